@@ -56,6 +56,7 @@ inline constexpr std::string_view no_active_sql_transaction = "25P01";
 inline constexpr std::string_view in_failed_sql_transaction = "25P02";
 inline constexpr std::string_view idle_in_transaction_session_timeout = "25P03";
 inline constexpr std::string_view invalid_sql_statement_name = "26000";
+inline constexpr std::string_view triggered_data_change_violation = "27000";
 inline constexpr std::string_view invalid_authorization_specification = "28000";
 inline constexpr std::string_view invalid_password = "28P01";
 inline constexpr std::string_view dependent_objects_still_exist = "2BP01";

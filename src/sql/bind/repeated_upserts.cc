@@ -12,7 +12,9 @@ namespace interlock::sql {
 namespace {
 
 LogicalNode& skip_returning(LogicalNode& node) {
-  return node.get_if<logical::Project>() != nullptr ? node.inputs.front() : node;
+  const bool follows_write = node.get_if<logical::Project>() != nullptr ||
+                             node.get_if<logical::AfterTriggers>() != nullptr;
+  return follows_write ? skip_returning(node.inputs.front()) : node;
 }
 
 // Makes the evaluation of `row` fail if it equals a row of `with` in the columns of `index`. The

@@ -15,6 +15,7 @@
 #include "sql/bind/routine_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/logical/tree_summary.h"
 
 namespace interlock::sql {
 namespace {
@@ -93,6 +94,7 @@ class TriggerBinder {
     auto& insert = *write.get_if<logical::Insert>();
     if (insert.conflict_action == ConflictAction::do_update) {
       TriggerBinder update(context_, target_, Trigger::on_update, insert.assignments);
+      update.is_conflict_update_ = true;
       LogicalNode input = make_single_row();
       insert.assignments = update.fire_before_modify(input);
       refuse_if(!is_single_row(input) || !update.list_triggers(false).empty() ||
@@ -146,13 +148,27 @@ class TriggerBinder {
   }
 
  private:
+  // As in PostgreSQL, UPDATE OF includes each generated column that is computed again.
+  bool is_updated_column(std::uint32_t position) const {
+    const auto is_assigned = [&](std::uint32_t column) {
+      return std::ranges::count(assignments_, column, &Assignment::column) != 0;
+    };
+    const auto may_assign_any_column = [](const Trigger& trigger) {
+      return (~trigger.type & (Trigger::before | Trigger::on_update)) == 0;
+    };
+    const std::optional<Expression>& value = table_.columns[position].generated_value;
+    return is_assigned(position) ||
+           (value && (std::ranges::any_of(get_used_columns(*value), is_assigned) ||
+                      std::ranges::any_of(table_.triggers, may_assign_any_column)));
+  }
+
   std::vector<const Trigger*> list_triggers(bool is_before) const {
     std::vector<const Trigger*> triggers;
     for (const Trigger& trigger : table_.triggers) {
-      const bool matches_columns =
-          event_ != Trigger::on_update || trigger.columns.empty() ||
-          std::ranges::find_first_of(assignments_, trigger.columns, {}, &Assignment::column) !=
-              assignments_.end();
+      const bool matches_columns = event_ != Trigger::on_update || trigger.columns.empty() ||
+                                   std::ranges::any_of(trigger.columns, [&](std::uint32_t column) {
+                                     return is_updated_column(column);
+                                   });
       if ((trigger.type & event_) != 0 && ((trigger.type & Trigger::before) != 0) == is_before &&
           matches_columns)
         triggers.push_back(&trigger);
@@ -239,7 +255,10 @@ class TriggerBinder {
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
     for (const Trigger* trigger : list_triggers(true)) {
       BoundQuery call = bind_call(*trigger, old_row, new_row);
-      if (std::optional<Values> row = inline_call(*call.node.get_if<logical::Call>())) {
+      // The reads of a trigger see the earlier writes of the statement, unlike inlined ones.
+      const bool may_inline =
+          is_conflict_update_ || summarize_tree(context_.get_plan(), call.node).scans.empty();
+      if (auto row = may_inline ? inline_call(*call.node.get_if<logical::Call>()) : std::nullopt) {
         call.outputs = std::move(*row);
       } else {
         input = join_call(std::move(input), std::move(call.node));
@@ -269,21 +288,19 @@ class TriggerBinder {
 
   LogicalNode fire_after(LogicalNode write, const Values& old_row, const Values& new_row) {
     const std::vector<const Trigger*> triggers = list_triggers(false);
-    for (const Trigger* trigger : triggers) {
-      write = join_call(std::move(write), bind_call(*trigger, old_row, new_row).node,
-                        logical::JoinKind::left);
-    }
     if (triggers.empty()) return write;
-    // The Sort runs every call, even if its consumer needs only the first row.
-    return make_logical_node(logical::Sort{{{marker_.index}}}, std::move(write));
+    LogicalNode node = make_logical_node(logical::AfterTriggers{}, std::move(write));
+    for (const Trigger* trigger : triggers)
+      node.inputs.push_back(bind_call(*trigger, old_row, new_row).node);
+    return node;
   }
 
   // The gate makes the join lateral even if the call uses no column of `rows`.
-  LogicalNode join_call(LogicalNode rows, LogicalNode call,
-                        logical::JoinKind kind = logical::JoinKind::inner) {
-    marker_ = make_constant(Value(true), TypeId::boolean);
-    context_.project_values(rows, {&marker_, 1});
-    return make_join(kind, std::move(rows), make_gate(std::move(call), {marker_}));
+  LogicalNode join_call(LogicalNode rows, LogicalNode call) {
+    Expression marker = make_constant(Value(true), TypeId::boolean);
+    context_.project_values(rows, {&marker, 1});
+    return make_join(logical::JoinKind::inner, std::move(rows),
+                     make_gate(std::move(call), {marker}));
   }
 
   BindContext& context_;
@@ -293,7 +310,7 @@ class TriggerBinder {
   const std::vector<Assignment> assignments_;
   Values columns_;
   Values nulls_;
-  Expression marker_;
+  bool is_conflict_update_ = false;  // It cannot call a trigger, but only inline one.
 };
 
 }  // namespace

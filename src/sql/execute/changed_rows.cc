@@ -33,7 +33,8 @@ ChangeReporter::ChangeReporter(const Table& table, const ProgramDefinition& defi
     report_columns(table.referenced_columns);
   }
   const std::uint32_t site_column = table.get_primary_key().columns.front();
-  if (table.fixed_site == 0 && !inserts && may_change(site_column))
+  if (table.fixed_site == 0 && (!inserts || definition.moves_conflicting_rows) &&
+      may_change(site_column))
     report_columns({&site_column, 1});
 
   for (const Index& index : table.indexes) {

@@ -185,10 +185,11 @@ std::vector<KeyValue> CompiledFragment::collect_targets(SiteFrame& frame) const 
 
 proto::OperationResult CompiledFragment::write_targets(std::vector<KeyValue> targets,
                                                        DecodedArguments& arguments,
-                                                       kv::TransactionView& view, SiteId storing_site) const {
-  ProgramRun run{*write_->table, write_->definition,
-                 write_->codec,  write_->update_plan.get(),
-                 arguments, view, storing_site};
+                                                       kv::TransactionView& view,
+                                                       SiteId storing_site) const {
+  ProgramRun run{
+      *write_->table, write_->definition, write_->codec, write_->update_plan.get(), arguments,
+      view,           storing_site};
   run.is_bulk_update = run.update_plan != nullptr && targets.size() > max_column_locked_row_count;
   if (run.is_bulk_update && !lock_targets(run, targets)) return {};
   absl::flat_hash_set<std::string> written_keys;
@@ -208,7 +209,8 @@ proto::OperationResult CompiledFragment::write_targets(std::vector<KeyValue> tar
 
 proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
                                              kv::TransactionView& view,
-                                             kv::QueryResources& resources, SiteId storing_site) const {
+                                             kv::QueryResources& resources,
+                                             SiteId storing_site) const {
   std::string_view input = operation.arguments();
   const std::uint64_t site = has_given_spans_ ? 0 : consume_varint(input);
   const std::string_view start_key = has_given_spans_ ? "" : consume_bytes(input);

@@ -93,9 +93,13 @@ class Executor final : public kv::OperationExecutor {
         fold_constants(root, {{}, arguments.parameters, arguments.environment});
       });
     }
-    ProgramRun run{*program->table, folded_definition ? *folded_definition : program->definition,
-                   program->codec,  program->update_plan.get(),
-                   arguments, view, site_};
+    ProgramRun run{*program->table,
+                   folded_definition ? *folded_definition : program->definition,
+                   program->codec,
+                   program->update_plan.get(),
+                   arguments,
+                   view,
+                   site_};
     run_program(run);
     return std::move(run.result);
   }
@@ -232,7 +236,8 @@ class Executor final : public kv::OperationExecutor {
 
 }  // namespace
 
-std::unique_ptr<kv::OperationExecutor> create_operation_executor(kv::QueryResources& resources, SiteId site) {
+std::unique_ptr<kv::OperationExecutor> create_operation_executor(kv::QueryResources& resources,
+                                                                 SiteId site) {
   return std::make_unique<Executor>(resources, site);
 }
 

@@ -53,6 +53,7 @@ void encode_definition(const ProgramDefinition& definition, proto::Program& enco
     encode_expression(assignment.value, *encoded_assignment.mutable_value());
   }
   encoded.set_conflict_action(static_cast<std::uint32_t>(definition.conflict_action));
+  encoded.set_moves_conflicting_rows(definition.moves_conflicting_rows);
   if (definition.conflict_index_position) {
     encoded.set_conflict_index_position(*definition.conflict_index_position);
   }
@@ -70,7 +71,8 @@ ProgramDefinition decode_definition(const proto::Program& encoded) {
       .is_for_share = encoded.is_for_share(),
       .lock_wait = static_cast<LockWait>(encoded.lock_wait()),
       .is_aggregate = encoded.is_aggregate(),
-      .conflict_action = static_cast<ConflictAction>(encoded.conflict_action())};
+      .conflict_action = static_cast<ConflictAction>(encoded.conflict_action()),
+      .moves_conflicting_rows = encoded.moves_conflicting_rows()};
   if (encoded.has_filter()) definition.filter = decode_expression(encoded.filter());
   for (const auto& output : encoded.outputs()) {
     definition.outputs.push_back(decode_expression(output));

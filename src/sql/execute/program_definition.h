@@ -53,7 +53,6 @@ struct ProgramDefinition {
   // at the limit.
   std::vector<SortKey> sort_keys;
 
-  // Those of ON CONFLICT must not change the site column.
   std::vector<Assignment> assignments;
 
   ConflictAction conflict_action = ConflictAction::fail;
@@ -62,6 +61,9 @@ struct ProgramDefinition {
   // One for each table column, cast to its type. Column 0 is the number, and so it is in `filter`.
   // Not for ConflictAction::do_update.
   std::vector<Expression> series_columns;
+  // ON CONFLICT DO UPDATE reports the rows whose site column it changes, even if no constraint
+  // needs a report (changed_rows.h). Needs cluster version 4.
+  bool moves_conflicting_rows = false;
 };
 
 // True if the program's scan ends once the result has `limit` rows.

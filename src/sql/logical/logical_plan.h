@@ -219,8 +219,15 @@ struct RowTemplate {
   std::vector<std::uint32_t> identity_columns;  // These positions take their next value instead.
 };
 
-// The three writes read all of their input first. They produce each written row in their own
-// TableColumns, and RETURNING is a Project above them.
+// The three writes produce each written row in their own TableColumns, and RETURNING is a Project
+// above them.
+
+// When a write stores its rows. Only a VOLATILE routine can tell the difference.
+enum class WriteMode : std::uint8_t {
+  batch,       // After it has read all of its input.
+  row_by_row,  // Each before it reads the next row of its input.
+  streaming,   // As row_by_row, and it also produces each row before it reads the next.
+};
 
 // With an input, the only template applies to each of its rows.
 struct Insert : TableColumns {
@@ -232,6 +239,7 @@ struct Insert : TableColumns {
   std::vector<Assignment> assignments;
   std::vector<Expression> conditions;
   ColumnId first_excluded_column = 0;
+  WriteMode mode = WriteMode::batch;
 };
 
 // UPDATE, or DELETE if there are no `assignments`. The one input contains the Scan, usually with
@@ -242,7 +250,15 @@ struct Modify : TableColumns {
   // Conditions on counters, which the write tests so that it can reserve them. Of the input rows
   // for one row of the table, it writes the first that satisfies them.
   std::vector<Expression> conditions;
+  WriteMode mode = WriteMode::batch;  // With any other, there are no `conditions`.
+  // A routine of the statement writes the table, so a row that differs from the input's is an
+  // error.
+  bool verifies_rows = false;
 };
+
+// The first input is a write, whose rows and columns it returns. The others are calls, which run
+// for each of those rows at the end of the statement, after its WITH queries and foreign keys.
+struct AfterTriggers {};
 
 struct RoutineStatement {
   ColumnIds computed_outputs;  // They may fail, so they are computed even if nothing uses them.
@@ -263,6 +279,7 @@ struct Call {
   // For PL/pgSQL. It decides which inputs run, and the rows have only `result_columns`.
   std::optional<procedure::Procedure> procedure;
   std::vector<RoutineStatement> statements;  // One for each input.
+  bool is_cacheable = false;  // Equal arguments give equal rows until the next write.
 };
 
 }  // namespace logical
@@ -281,7 +298,7 @@ struct LogicalNode {
                logical::ExternalScan, logical::Filter, logical::Project, logical::Join,
                logical::Group, logical::Sort, logical::Limit, logical::Unique, logical::Append,
                logical::Window, logical::With, logical::Recursion, logical::TableReference,
-               logical::Insert, logical::Modify, logical::Call>
+               logical::Insert, logical::Modify, logical::Call, logical::AfterTriggers>
       operation;
   std::vector<LogicalNode> inputs;
 };

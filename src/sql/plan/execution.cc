@@ -54,6 +54,7 @@ Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
       fiber_([this] {
         body_(*this);
         if (!queued_operations_.empty()) run_round(continuation);
+        check_changes_consumed();
       }) {}
 
 Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& context) {
@@ -129,6 +130,7 @@ void Execution::use_context(absl::FunctionRef<Task<>(StatementContext&)> make_ta
 
 std::uint64_t Execution::add_savepoint() {
   wait_for_queue();
+  check_changes_consumed();
   const auto savepoint = get_from_context<std::uint64_t>(
       [](StatementContext& context) { return context.add_savepoint(); });
   ++savepoint_count_;
@@ -250,10 +252,20 @@ RequestPointer Execution::find_read(const std::string& key) const {
 }
 
 void Execution::forget_reads() {
+  ++write_count_;
   for (ReadMemo* memo : read_memos) memo->clear();
 }
 
+void Execution::check_changes_consumed() const {
+  if (changed_rows.empty()) return;
+  throw Error(error_code::internal_error,
+              "a write has changed rows whose moves and keys the statement did not complete");
+}
+
 void Execution::run_round(Continuation later_work) {
+  // Neither COMMIT nor a later statement may join the round of an incomplete statement.
+  if (completion_run != nullptr) later_work = Continuation::more_rounds;
+  if (later_work != Continuation::more_rounds) check_changes_consumed();
   const ReplicationRound replication = std::exchange(replication_, {});
   if (!replication.has_writes() || site_count == 1) return send_queue(later_work, nullptr);
   send_queue(Continuation::more_rounds, &replication);
@@ -300,7 +312,6 @@ void Execution::clear_queue() {
   queued_operations_.clear();
   queued_requests_.clear();
   last_primary_index_.reset();
-  awaits_changed_rows = false;
   replication_ = {};
   queued_bytes_ = 0;
 }

@@ -20,6 +20,8 @@
 
 namespace interlock::sql {
 
+class CompletionRun;
+
 // Operations that one operator has queued, and then their results.
 struct Request {
   std::size_t operation_count = 0;
@@ -85,6 +87,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   RequestPointer find_read(const std::string& key) const;
   // Precedes every write, which could change the results of such reads.
   void forget_reads();
+  std::uint64_t get_write_count() const { return write_count_; }  // Calls of forget_reads().
 
   // Awaits a task on the gateway's thread. Its error ends the statement, but see add_savepoint().
   // The task must copy what it keeps: memory that leaves the fiber would count as the statement's.
@@ -108,9 +111,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   const SiteId home_site;
   const SiteId site_count;
   const bool has_cursor;
-  Row copied_values;                 // The rows of COPY FROM, concatenated.
-  std::string changed_rows;          // Those that write_completion.h has yet to consume.
-  bool awaits_changed_rows = false;  // A queued operation may report more.
+  Row copied_values;                        // The rows of COPY FROM, concatenated.
+  std::string changed_rows;                 // Those that write_completion.h has yet to consume.
+  CompletionRun* completion_run = nullptr;  // Of the innermost statement that is incomplete.
   bool returns_rows = false;
   bool is_nested = false;  // Its rows are not for the client.
   bool is_write = false;   // The statement writes.
@@ -133,6 +136,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Queues the operations of `replication` afterwards, unless that is null.
   void send_queue(Continuation later_work, const ReplicationRound* replication);
   void clear_queue();
+  // Throws Error if `changed_rows` has any. A commit or a savepoint would lose what they require.
+  void check_changes_consumed() const;
   void resume_fiber(kv::Work allowed_work) noexcept;
 
   std::shared_ptr<const CompiledPlan> plan_;
@@ -142,6 +147,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   ReplicationRound replication_;  // Follows the round of queued_operations_.
   std::size_t queued_bytes_ = 0;
   std::size_t submitted_count_ = 0;
+  std::uint64_t write_count_ = 0;
   std::optional<std::size_t> last_primary_index_;  // In queued_operations_.
   int savepoint_count_ = 0;
   std::optional<Error> task_error_;

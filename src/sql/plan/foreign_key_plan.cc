@@ -1,11 +1,13 @@
 #include "sql/plan/foreign_key_plan.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <string_view>
@@ -97,6 +99,45 @@ std::optional<Row> ForeignKeyPlan::find_required_key(std::span<const Value> chil
                          "MATCH FULL does not allow mixing of null and nonnull key values.");
   }
   return key;
+}
+
+std::vector<KeyUpdate> ForeignKeyPlan::sort_updates(std::vector<KeyUpdate> updates) const {
+  if (updates.size() < 2 || definition.update_action != ReferentialAction::cascade) return updates;
+  absl::flat_hash_map<std::string, std::size_t> unsorted;  // Indexes of `updates`, by old key.
+  std::vector<std::string> old_keys;
+  for (const KeyUpdate& update : updates) {
+    old_keys.push_back(encode_key_values(update.old_key));
+    unsorted.emplace(old_keys.back(), old_keys.size() - 1);
+  }
+  std::vector<KeyUpdate> sorted;
+  for (const std::string& first_key : old_keys) {
+    std::vector<std::size_t> chain;  // Each update takes the key that the next one releases.
+    std::string key = first_key;
+    while (const auto entry = unsorted.extract(key))
+      key = encode_key_values(updates[chain.emplace_back(entry.mapped())].new_key);
+    if (chain.size() > 1 && key == first_key) {
+      const std::string& index_name = parent->indexes[index_position_].name;
+      Error error(error_code::unique_violation,
+                  fmt::format("duplicate key value violates unique constraint \"{}\"", index_name));
+      error.detail =
+          fmt::format("Rows exchange keys that foreign key \"{}\" cascades.", definition.name);
+      error.table_name = parent->name;
+      error.constraint_name = index_name;
+      throw std::move(error);
+    }
+    for (const std::size_t index : chain | std::views::reverse)
+      sorted.push_back(std::move(updates[index]));
+  }
+  return sorted;
+}
+
+bool ForeignKeyPlan::may_round_key() const {
+  return !std::ranges::equal(definition.columns, definition.parent_columns,
+                             [&](std::uint32_t column, std::uint32_t parent_column) {
+                               const Type type = child->columns[column].type;
+                               return !type.has_modifier() ||
+                                      type == parent->columns[parent_column].type;
+                             });
 }
 
 Row ForeignKeyPlan::arrange_key(const Row& key) const {

@@ -12,6 +12,11 @@
 
 namespace interlock::sql {
 
+struct KeyUpdate {
+  Row old_key;
+  Row new_key;
+};
+
 // The programs that enforce one foreign key. Immutable. Its methods throw Error.
 //
 // They need no lock of their own kind. A new child reads its parent's key, and whoever removes that
@@ -37,6 +42,13 @@ class ForeignKeyPlan {
   // does not. `is_removal` selects the message for a change of the parent.
   void verify_keys(Execution& execution, KeySet keys, bool is_removal) const;
   void verify_unreferenced(Execution& execution, const KeySet& keys, bool is_removal) const;
+
+  // Returns the `updates` of one write of the parent in an order in which the children of a key
+  // have left it before other children arrive. Throws 23505 if a cascade has no such order, because
+  // the keys form a cycle: PostgreSQL, which checks a unique key for each row, refuses that too.
+  std::vector<KeyUpdate> sort_updates(std::vector<KeyUpdate> updates) const;
+  // True if the cast of a parent's key to the child's columns may change its value.
+  bool may_round_key() const;
 
   const std::shared_ptr<const Table> child;
   const std::shared_ptr<const Table> parent;

@@ -1,5 +1,6 @@
 #include "sql/plan/gateway_operators.h"
 
+#include "sql/operators/row_operators.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
 
@@ -79,6 +80,47 @@ class Choice final : public Operator {
   Starter try_start_;
   OperatorPointer preferred_;
   OperatorPointer alternative_;
+};
+
+class Materialization final : public UnaryOperator {
+ public:
+  Materialization(OperatorPointer input, MaterializationPlan plan)
+      : UnaryOperator(std::move(input), Continuation::cannot_fail), plan_(std::move(plan)) {}
+
+  void discard_rows(Frame&) const override {}
+
+ private:
+  struct State {
+    explicit State(Frame& frame) : rows(frame) {}
+
+    Spool rows;
+    std::string cache_key;  // Empty unless `rows` can be reused.
+  };
+
+  Continuation start_inputs(Frame& frame) const override {
+    auto& state = frame.get_state<State>(this, frame);
+    std::string cache_key;
+    if (plan_.cache_key) {
+      append_varint(cache_key, Execution::from(frame).get_write_count());
+      frame.save_columns(*plan_.cache_key, cache_key);
+      if (cache_key == state.cache_key) return Continuation::cannot_fail;
+    }
+    state.cache_key.clear();
+    state.rows.clear();
+    const std::uint64_t max_row_count = get_row_bound(frame, plan_.row_bound);
+    input_->start_and_run(frame, [&] {
+      state.rows.add_row(plan_.columns);
+      return state.rows.get_record_count() < max_row_count;
+    });
+    state.cache_key = std::move(cache_key);
+    return Continuation::cannot_fail;
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    return frame.get_state<State>(this, frame).rows.replay_rows(plan_.columns, consumer);
+  }
+
+  MaterializationPlan plan_;
 };
 
 class RoutineCall final : public Operator {
@@ -161,6 +203,10 @@ OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer la
     }
   };
   return std::make_unique<Choice>(try_start, std::move(eager), std::move(lazy));
+}
+
+OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan plan) {
+  return std::make_unique<Materialization>(std::move(input), std::move(plan));
 }
 
 OperatorPointer make_routine_call(CallPlan plan) {

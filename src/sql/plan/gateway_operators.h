@@ -23,6 +23,16 @@ OperatorPointer make_choice(std::function<bool(Frame&)> can_run, OperatorPointer
 // effects.
 OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer lazy);
 
+struct MaterializationPlan {
+  ColumnIds columns;
+  std::optional<ColumnId> row_bound;  // See Demand.
+  // If set, the rows are computed again only after a write, or for other values of these columns.
+  std::optional<ColumnIds> cache_key;
+};
+
+// Computes the rows of `input` when it starts.
+OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan plan);
+
 struct CallPlan {
   logical::Call call;
   std::vector<OperatorPointer> statements;  // Those whose rows nothing needs.

@@ -11,6 +11,7 @@
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
+#include "sql/rewrite/effects.h"
 #include "sql/rewrite/estimation.h"
 
 namespace interlock::sql {
@@ -25,7 +26,9 @@ bool has_interleaved_write(const LogicalPlan& plan) {
   };
   bool is_found = std::ranges::any_of(plan.subqueries, has_write, &Subquery::query);
   visit_tree(plan.root, [&](const LogicalNode& node) {
-    is_found = is_found || (node.get_if<logical::Join>() != nullptr && has_write(node));
+    is_found = is_found || get_write_mode(node) != logical::WriteMode::batch ||
+               node.get_if<logical::AfterTriggers>() != nullptr ||
+               (node.get_if<logical::Join>() != nullptr && has_write(node));
   });
   return is_found;
 }
@@ -90,30 +93,44 @@ bool must_run_to_end(const LogicalNode& statement) {
       statement.get_if<logical::Project>() != nullptr) {
     return must_run_to_end(statement.inputs.back());
   }
-  return statement.get_if<logical::Insert>() != nullptr ||
-         statement.get_if<logical::Modify>() != nullptr;
+  return find_written_table(statement) != nullptr ||
+         statement.get_if<logical::AfterTriggers>() != nullptr;
 }
 
 GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count)
     : PlanCompiler(plan),
       version_(version),
       site_count_(site_count),
-      allows_paging_(!has_interleaved_write(plan)) {
-  find_completion_points(plan.root, false);
-  for (const Subquery& subquery : plan.subqueries) find_completion_points(subquery.query, false);
-}
+      allows_paging_(!has_interleaved_write(plan)),
+      statements_{&plan.root} {}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   check_stack_depth();
+  return statements_.contains(&node) ? compile_statement(node, demand)
+                                     : compile_query(node, demand);
+}
+
+OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, const Demand& demand) {
+  const ScopedValue scope(scope_, find_statement_scope(get_plan(), node));
+  OperatorPointer statement = compile_query(node, demand);
+  if (!scope_) return statement;
+  return add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
+}
+
+OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
   OperatorPointer fragment = place_fragment(node, demand);
   OperatorPointer placed = fragment ? std::move(fragment) : compile_in_parts(node, demand);
-  const auto point = completion_points_.find(&node);
-  // place_write() adds the completion of a write.
-  if (point == completion_points_.end() || node.get_if<logical::Insert>() != nullptr ||
-      node.get_if<logical::Modify>() != nullptr) {
+  MaterializationPlan plan;
+  if (const auto* call = node.get_if<logical::Call>(); call != nullptr && call->is_cacheable) {
+    const ColumnSet arguments = summarize(node).free_columns;
+    plan.cache_key.emplace(arguments.begin(), arguments.end());
+  } else if (!scope_ || scope_->materialized_query != &node) {
     return placed;
+  } else if (!must_run_to_end(node)) {
+    plan.row_bound = demand.row_bound;
   }
-  return add_completion(std::move(placed), completion_, point->second, false);
+  plan.columns = select_output_columns(node, demand.columns);
+  return add_materialization(std::move(placed), std::move(plan));
 }
 
 OperatorPointer GatewayCompiler::place_program(const LogicalNode& node, const Demand& demand) {
@@ -137,6 +154,7 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
   }
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
   if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
+  if (node.get_if<logical::AfterTriggers>() != nullptr) return compile_after_triggers(node, demand);
   if (const auto* scan = node.get_if<logical::ExternalScan>())
     return make_external_scan(*scan, demand.columns);
   return compile_node(node, demand);
@@ -443,6 +461,7 @@ OperatorPointer GatewayCompiler::place_single_row(const LogicalNode& node, const
 
 OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Demand& demand) {
   const auto& call = *node.get_if<logical::Call>();
+  for (const LogicalNode& statement : node.inputs) statements_.insert(&statement);
   if (call.procedure) return compile_procedure(node);
   CallPlan plan{.call = call};
   for (const LogicalNode& statement : node.inputs) {
@@ -485,6 +504,8 @@ OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
                                                 const LogicalNode& input_node,
                                                 const Demand& input_demand, Probe probe) {
   if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
+  // The calls for a row must follow the write of the row before it.
+  if (scope_ && scope_->has_row_by_row_write && has_volatile_expression(input_node)) return input;
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early});

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 
@@ -8,6 +8,7 @@
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/program_builder.h"
 #include "sql/plan/site_read.h"
+#include "sql/plan/statement_scope.h"
 #include "sql/plan/write_completion.h"
 
 namespace interlock::sql {
@@ -33,6 +34,8 @@ class GatewayCompiler final : public PlanCompiler {
     bool passes_input_columns = false;  // The consumer uses some, and not only `outputs`.
   };
 
+  OperatorPointer compile_statement(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_query(const LogicalNode& node, const Demand& demand);
   // Each place_ method returns null if `node` does not have its form.
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
@@ -50,8 +53,7 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer compile_insert(const LogicalNode& node, Returning returning,
                                  SubqueryExtractor& subqueries,
                                  const WriteCompletion::TablePlan* completion);
-  // A statement is completed after the last of its writes, of which WITH can give it several.
-  void find_completion_points(const LogicalNode& node, bool is_in_common_table);
+  OperatorPointer compile_after_triggers(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_series_insert(const LogicalNode& node, ProgramDefinition definition,
                                       const ColumnIds& columns);
   OperatorPointer add_write_fragment(const LogicalNode& node, const Returning& returning,
@@ -85,7 +87,8 @@ class GatewayCompiler final : public PlanCompiler {
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
   std::deque<LogicalNode> peeking_nodes_;  // The inputs of place_claim().
   std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
-  absl::flat_hash_map<const LogicalNode*, CompletionPoint> completion_points_;
+  absl::flat_hash_set<const LogicalNode*> statements_;  // The root, and the inputs of calls.
+  std::optional<StatementScope> scope_;                 // Of the statement that is being compiled.
 };
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.

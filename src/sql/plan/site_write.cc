@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "kv/error_conversion.h"
 #include "sql/execute/operation_format.h"
 #include "sql/execute/row_codec.h"
 #include "sql/operators/key_table.h"
@@ -10,10 +11,13 @@
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/site_read.h"
+#include "sql/plan/upsert_batches.h"
 #include "sql/types/cast.h"
 
 namespace interlock::sql {
 namespace {
+
+using logical::WriteMode;
 
 // Rows are encoded, which makes them several times smaller, once they take this much memory.
 constexpr std::size_t max_chunk_bytes = std::size_t{16} << 20;
@@ -24,7 +28,9 @@ std::uint32_t get_site_column(const Table& table) {
 
 class SiteWrite : public Operator {
  public:
-  void discard_rows(Frame&) const final {}
+  void discard_rows(Frame& frame) const final {
+    if (mode_ == WriteMode::streaming) Operator::discard_rows(frame);
+  }
 
  protected:
   struct Submission {
@@ -35,18 +41,24 @@ class SiteWrite : public Operator {
   };
   using Submissions = std::vector<Submission>;
 
-  SiteWrite(ColumnIds columns, ColumnIds input_columns)
-      : columns_(std::move(columns)), input_columns_(std::move(input_columns)) {}
+  using RowCallback = absl::FunctionRef<void()>;
 
-  virtual void submit_writes(Execution& execution, Submissions& submissions) const = 0;
+  SiteWrite(ColumnIds columns, ColumnIds input_columns, WriteMode mode = WriteMode::batch)
+      : columns_(std::move(columns)), input_columns_(std::move(input_columns)), mode_(mode) {}
+
+  // Except in WriteMode::batch, it calls `end_row` after it has submitted each row.
+  virtual void submit_writes(Execution& execution, Submissions& submissions,
+                             RowCallback end_row) const = 0;
 
   const ColumnIds columns_;
   const ColumnIds input_columns_;
+  const WriteMode mode_;
 
  private:
   Continuation start_inputs(Frame& frame) const final {
+    if (mode_ == WriteMode::streaming) return Continuation::more_rounds;
     Submissions submissions;
-    submit_writes(Execution::from(frame), submissions);
+    submit_writes(Execution::from(frame), submissions, [] {});
     if (submissions.empty()) Execution::from(frame).mark_empty_write();
     Execution::from(frame).forget_reads();
     frame.get_state<Submissions>(this) = std::move(submissions);
@@ -54,7 +66,21 @@ class SiteWrite : public Operator {
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const final {
-    const Submissions submissions = std::move(frame.get_state<Submissions>(this));
+    Submissions submissions = std::exchange(frame.get_state<Submissions>(this), {});
+    if (mode_ != WriteMode::streaming) return produce_submissions(frame, submissions, consumer);
+    bool needs_rows = true;
+    submit_writes(Execution::from(frame), submissions, [&] {
+      std::string input_values;  // An UPDATE returns its rows in the columns of its input.
+      frame.save_columns(columns_, input_values);
+      needs_rows = needs_rows && produce_submissions(frame, submissions, consumer);
+      frame.load_columns(columns_, input_values);
+      submissions.clear();
+    });
+    return needs_rows;
+  }
+
+  bool produce_submissions(Frame& frame, const Submissions& submissions,
+                           RowConsumer consumer) const {
     return std::ranges::all_of(submissions, [&](const Submission& submission) {
       const OperationResults& results = Execution::from(frame).wait_for(*submission.request);
       frame.load_columns(input_columns_, submission.input_row);
@@ -93,7 +119,7 @@ class FragmentWrite final : public SiteWrite {
         site_(std::move(site)) {}
 
  private:
-  void submit_writes(Execution& execution, Submissions& submissions) const override {
+  void submit_writes(Execution& execution, Submissions& submissions, RowCallback) const override {
     SiteOperations operations(1);
     auto& [site, operation, is_secondary] = operations.front();
     site = static_cast<SiteId>(execution.evaluate(site_).get_integer());
@@ -115,10 +141,18 @@ class FragmentWrite final : public SiteWrite {
 
 class ProgramWrite : public SiteWrite {
  protected:
-  ProgramWrite(Program program, ColumnIds columns, ColumnIds input_columns = {})
-      : SiteWrite(std::move(columns), std::move(input_columns)),
+  ProgramWrite(Program program, ColumnIds columns, ColumnIds input_columns = {},
+               WriteMode mode = WriteMode::batch)
+      : SiteWrite(std::move(columns), std::move(input_columns), mode),
         program_(std::move(program)),
-        table_(program_.get_table()) {}
+        table_(program_.get_table()),
+        reporter_(table_, program_.get_definition()) {}
+
+  // Lets whatever runs next see the rows that are submitted so far.
+  void complete_rows(Execution& execution) const {
+    execution.forget_reads();
+    if (reporter_.is_needed()) complete_write(execution, reporter_.runs_at_site());
+  }
 
   void add_operation(const EvaluationContext& context, SiteId site, Arguments arguments,
                      SiteOperations& operations) const {
@@ -137,24 +171,18 @@ class ProgramWrite : public SiteWrite {
 
   const Program program_;
   const Table& table_;
+  const ChangeReporter reporter_;
 };
 
 class RowInsert final : public ProgramWrite, public CountedWrite {
  public:
   RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
-            ColumnIds columns, const WriteCompletion::TablePlan* completion)
-      : ProgramWrite(std::move(program), std::move(columns)),
+            ColumnIds columns, const WriteCompletion::TablePlan* completion, WriteMode mode)
+      : ProgramWrite(std::move(program), std::move(columns), {}, mode),
         input_(std::move(input)),
         templates_(std::move(templates)),
-        reporter_(table_, program_.get_definition()),
-        completion_(reporter_.runs_at_site() ? nullptr : completion) {
-    const ProgramDefinition& definition = program_.get_definition();
-    const std::optional<std::uint32_t> arbiter = definition.conflict_index_position;
-    if (definition.conflict_action != ConflictAction::fail &&
-        (arbiter ? table_.indexes[*arbiter].is_global()
-                 : std::ranges::any_of(table_.indexes, &Index::is_global))) {
-      global_arbiters_ = completion;
-    }
+        completion_(reporter_.runs_at_site() ? nullptr : completion),
+        upsert_(program_, completion) {
     for (const logical::RowTemplate& row : templates_) {
       for (const std::uint32_t column : row.identity_columns) identity_columns_.insert(column);
       has_subquery_ |= classify_work(row.columns) == Continuation::more_rounds;
@@ -220,10 +248,40 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     return values;
   }
 
-  void submit_writes(Execution& execution, Submissions& submissions) const override {
+  void visit_rows(Execution& execution,
+                  absl::FunctionRef<bool(const logical::RowTemplate&)> visitor) const {
+    if (input_) {
+      input_->start_and_run(execution, [&] { return visitor(templates_.front()); });
+    } else {
+      std::ranges::for_each(templates_, visitor);
+    }
+  }
+
+  void submit_writes(Execution& execution, Submissions& submissions,
+                     RowCallback end_row) const override {
+    if (mode_ == WriteMode::batch) return submit_all_rows(execution, submissions);
+    UpsertBatches batches(execution, upsert_);
+    std::vector<Row> rows;
+    visit_rows(execution, [&](const logical::RowTemplate& row) {
+      rows = {evaluate_in_order(row, execution)};
+      execution.charge_row(2000 + estimate_row_bytes(rows.front()));
+      if (program_.get_definition().conflict_action == ConflictAction::fail) {
+        submit_chunk(execution, encode_chunk(execution, rows), submissions);
+      } else {
+        propose_rows(execution, batches, rows, submissions);
+      }
+      complete_rows(execution);
+      end_row();
+      return true;
+    });
+    // An operation without rows still checks the table's version.
+    if (rows.empty()) submit_chunk(execution, encode_chunk(execution, rows), submissions);
+  }
+
+  void submit_all_rows(Execution& execution, Submissions& submissions) const {
     // One operation must see all rows, to find those that DO UPDATE would affect twice.
     const bool is_one_chunk =
-        input_ == nullptr || global_arbiters_ != nullptr ||
+        input_ == nullptr || !upsert_.global_arbiters.empty() ||
         program_.get_definition().conflict_action == ConflictAction::do_update;
     std::vector<Chunk> chunks;
     std::vector<Row> rows;
@@ -248,34 +306,27 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       row_bytes = 0;
       return true;
     };
-    if (input_) {
-      input_->start_and_run(execution, [&] { return add_row(templates_.front()); });
-    } else {
-      std::ranges::for_each(templates_, add_row);
+    visit_rows(execution, add_row);
+    if (!upsert_.global_arbiters.empty() && !rows.empty()) {
+      assign_identities(execution, rows);
+      UpsertBatches batches(execution, upsert_);
+      return propose_rows(execution, batches, rows, submissions);
     }
-    if (global_arbiters_ != nullptr && !rows.empty())
-      return propose_rows(execution, rows, submissions);
     if (!rows.empty() || chunks.empty()) chunks.push_back(encode_chunk(execution, rows));
     // Only now, or later pages of the input could have the new rows.
-    for (Chunk& chunk : chunks) {
-      submissions.push_back({execution.submit(std::move(chunk.operations), std::move(chunk.step)),
-                             std::move(chunk.row_operations)});
-      execution.changed_rows += chunk.changed_rows;
-    }
+    for (Chunk& chunk : chunks) submit_chunk(execution, std::move(chunk), submissions);
   }
 
-  void propose_rows(Execution& execution, std::vector<Row>& all_rows,
+  static void submit_chunk(Execution& execution, Chunk chunk, Submissions& submissions) {
+    submissions.push_back({execution.submit(std::move(chunk.operations), std::move(chunk.step)),
+                           std::move(chunk.row_operations)});
+    execution.changed_rows += chunk.changed_rows;
+  }
+
+  void propose_rows(Execution& execution, UpsertBatches& batches, std::span<Row> rows,
                     Submissions& submissions) const {
-    for (const std::uint32_t column : identity_columns_)
-      assign_identity(execution, column, all_rows);
-    const ProgramDefinition& definition = program_.get_definition();
-    for (std::span<Row> rows = all_rows; !rows.empty();) {
-      const std::vector<SiteId> sites = find_conflict_sites(
-          execution, *global_arbiters_, definition.conflict_index_position, rows);
-      if (sites.size() < rows.size() && definition.conflict_action == ConflictAction::do_update) {
-        throw Error(error_code::cardinality_violation,
-                    "ON CONFLICT DO UPDATE command cannot affect row a second time");
-      }
+    while (true) {
+      const std::vector<SiteId> sites = batches.begin_batch(rows);
       Submission& submission = submissions.emplace_back();
       SiteOperations operations =
           distribute_rows(rows.first(sites.size()), execution.get_context(), execution.home_site,
@@ -283,15 +334,21 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->sites.insert(sites.begin(), sites.end());
       submission.request = execution.submit(std::move(operations), std::move(step));
-      execution.awaits_changed_rows = true;
+      batches.end_batch(submission.request);
       rows = rows.subspan(sites.size());
+      if (rows.empty()) return;
+      complete_rows(execution);
     }
   }
 
+  // Does nothing for the rows of evaluate_in_order().
+  void assign_identities(Execution& execution, std::vector<Row>& rows) const {
+    if (has_volatile_call_ || mode_ != WriteMode::batch) return;
+    for (const std::uint32_t column : identity_columns_) assign_identity(execution, column, rows);
+  }
+
   Chunk encode_chunk(Execution& execution, std::vector<Row>& rows) const {
-    for (const std::uint32_t column : identity_columns_) {
-      if (!has_volatile_call_) assign_identity(execution, column, rows);
-    }
+    assign_identities(execution, rows);
     Chunk chunk{.step = begin_step(execution)};
     for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
       const Value& key = rows[index][get_site_column(table_)];
@@ -366,10 +423,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
 
   OperatorPointer input_;
   std::vector<logical::RowTemplate> templates_;
-  ChangeReporter reporter_;
   const WriteCompletion::TablePlan* completion_;  // Set if the gateway reports the rows.
-  const WriteCompletion::TablePlan* global_arbiters_ =
-      nullptr;  // Set if ON CONFLICT uses a global key.
+  UpsertPlan upsert_;
   absl::btree_set<std::uint32_t> identity_columns_;
   bool has_subquery_ = false;
   bool has_volatile_call_ = false;
@@ -383,7 +438,7 @@ class SeriesInsert final : public ProgramWrite {
         site_(std::move(site)) {}
 
  private:
-  void submit_writes(Execution& execution, Submissions& submissions) const override {
+  void submit_writes(Execution& execution, Submissions& submissions, RowCallback) const override {
     const SiteId site =
         get_row_site(table_, execution.evaluate(site_), execution.home_site, execution.site_count);
     Arguments arguments;
@@ -405,11 +460,18 @@ class SeriesInsert final : public ProgramWrite {
 
 class KeyedWrite final : public ProgramWrite {
  public:
-  KeyedWrite(OperatorPointer input, ColumnId first_column, ColumnIds input_columns, Program program,
-             ColumnIds columns)
-      : ProgramWrite(std::move(program), std::move(columns), std::move(input_columns)),
+  KeyedWrite(OperatorPointer input, const logical::Modify& modify, ColumnIds input_columns,
+             Program program, ColumnIds columns)
+      : ProgramWrite(std::move(program), std::move(columns), std::move(input_columns), modify.mode),
         input_(std::move(input)),
-        first_column_(first_column) {}
+        first_column_(modify.first_column) {
+    if (!modify.verifies_rows) return;
+    changed_row_error_.emplace(
+        error_code::triggered_data_change_violation,
+        fmt::format(
+            "tuple to be {} was already modified by an operation triggered by the current command",
+            modify.assignments.empty() ? "deleted" : "updated"));
+  }
 
  private:
   struct Target {
@@ -420,42 +482,52 @@ class KeyedWrite final : public ProgramWrite {
         false;  // It is written only if the earlier ones for its key fail the filter.
   };
 
-  std::vector<Target> collect_targets(Execution& execution) const {
-    std::vector<Target> targets;
+  void visit_targets(Execution& execution, absl::FunctionRef<void(Target)> visitor) const {
     KeyTable keys;
     MemoryGrant grant(execution);
     std::size_t byte_count = 0;
     const auto row = std::span<const Value>(execution.values).subspan(first_column_);
     input_->start_and_run(execution, [&] {
       Target target;
-      // A key is NULL only in the dry run of EXPLAIN.
-      if (!encode_key(table_.get_primary_key(), row, target.span.begin)) return true;
+      // The dry run of EXPLAIN reads rows of NULLs. A real key has one in a former site column.
+      if (!encode_key(table_.get_primary_key(), row, target.span.begin) && execution.is_dry_run)
+        return true;
       target.is_repeated = !keys.insert_key(target.span.begin).is_new;
-      if (target.is_repeated && !program_.get_definition().filter) return true;
+      if (target.is_repeated && (mode_ != WriteMode::batch || !program_.get_definition().filter))
+        return true;
       target.site = get_row_site(table_, row[get_site_column(table_)], execution.home_site,
                                  execution.site_count);
       execution.save_columns(input_columns_, target.input_row);
       byte_count += 2 * sizeof(Target) + target.span.begin.size() + target.input_row.size();
       grant.grow(byte_count + keys.get_byte_count());
-      targets.push_back(std::move(target));
+      visitor(std::move(target));
       return true;
     });
-    return targets;
   }
 
-  void submit_writes(Execution& execution, Submissions& submissions) const override {
+  void submit_writes(Execution& execution, Submissions& submissions,
+                     RowCallback end_row) const override {
     const auto submit = [&](SiteId site, std::span<const KeySpan> spans, std::string input_row) {
       SiteOperations operations;
       add_operation(execution.get_context(), site, {.spans = spans}, operations);
+      if (changed_row_error_)
+        *operations.back().operation.mutable_no_row_error() = kv::encode_error(*changed_row_error_);
       execution.charge_row(2000);
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->add_spans(site, spans);
       submissions.push_back(
           {execution.submit(std::move(operations), std::move(step)), {}, std::move(input_row)});
     };
+    std::vector<Target> targets;
+    visit_targets(execution, [&](Target target) {
+      if (mode_ == WriteMode::batch) return targets.push_back(std::move(target));
+      submit(target.site, {&target.span, 1}, std::move(target.input_row));
+      complete_rows(execution);
+      end_row();
+    });
     absl::btree_map<SiteId, std::vector<KeySpan>> spans_by_site;
     absl::btree_map<std::string, RequestPointer> last_requests;  // By key, if there is a filter.
-    for (Target& target : collect_targets(execution)) {
+    for (Target& target : targets) {
       if (target.is_repeated &&
           (input_columns_.empty() ||
            execution.wait_for(*last_requests.at(target.span.begin)).front().row_count() > 0)) {
@@ -482,15 +554,16 @@ class KeyedWrite final : public ProgramWrite {
 
   OperatorPointer input_;
   ColumnId first_column_;
+  std::optional<Error> changed_row_error_;
 };
 
 }  // namespace
 
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
                                 Program program, ColumnIds columns,
-                                const WriteCompletion::TablePlan* completion) {
+                                const WriteCompletion::TablePlan* completion, WriteMode mode) {
   return std::make_unique<RowInsert>(std::move(input), std::move(templates), std::move(program),
-                                     std::move(columns), completion);
+                                     std::move(columns), completion, mode);
 }
 
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,
@@ -499,9 +572,9 @@ OperatorPointer make_series_insert(logical::Series series, Expression site, Prog
                                         std::move(columns));
 }
 
-OperatorPointer make_keyed_write(OperatorPointer input, ColumnId first_column,
+OperatorPointer make_keyed_write(OperatorPointer input, const logical::Modify& modify,
                                  ColumnIds input_columns, Program program, ColumnIds columns) {
-  return std::make_unique<KeyedWrite>(std::move(input), first_column, std::move(input_columns),
+  return std::make_unique<KeyedWrite>(std::move(input), modify, std::move(input_columns),
                                       std::move(program), std::move(columns));
 }
 

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,6 +16,7 @@
 #include <vector>
 
 #include "sql/operators/memory_grant.h"
+#include "sql/operators/spool.h"
 #include "sql/plan/deferred_checks.h"
 #include "sql/plan/site_read.h"
 #include "sql/plan/site_write.h"
@@ -38,10 +41,55 @@ Task<> use_deferred_checks(StatementContext& context,
   co_return;
 }
 
-// One run of WriteCompletion::complete_statement().
+}  // namespace
+
+// The completion of one run of a statement.
 class CompletionRun {
  public:
-  explicit CompletionRun(Execution& execution) : execution_(execution), grant_(execution) {}
+  CompletionRun(Execution& execution, const WriteCompletion& completion)
+      : execution_(execution), completion_(completion), grant_(execution) {}
+
+  void complete_write(bool awaits_reports) {
+    if (awaits_reports) execution_.wait_for_queue();
+    const std::string changes = std::exchange(execution_.changed_rows, {});
+    first_open_action_ = actions_.size();
+    ChangedRow change;
+    for (std::string_view unread = changes; !unread.empty();) {
+      consume_changed_row(unread, change);
+      add_change(completion_.get_table_plan(change.table_id), change);
+    }
+    submit_moves_and_entries();
+  }
+
+  void add_triggers(std::function<void()> fire) { triggers_.push_back(std::move(fire)); }
+
+  void complete_statement(bool has_routine_write) {
+    const bool may_have_changed_child = has_routine_write || !actions_.empty();
+    while (!actions_.empty()) run_actions(std::exchange(actions_, {}));
+    check_keys(may_have_changed_child);
+    for (const std::function<void()>& fire : triggers_) fire();
+  }
+
+ private:
+  // The checks of one foreign key.
+  struct Work {
+    const ForeignKeyPlan* plan = nullptr;
+    KeySet required_keys;    // Children have gained them.
+    KeySet removed_keys;     // The parent has lost them, but may have regained them.
+    KeySet restricted_keys;  // No child may have them.
+  };
+
+  // What one write of a parent requires of the children of one foreign key.
+  struct Action {
+    const ForeignKeyPlan* plan = nullptr;
+    KeySet deleted_keys;
+    std::vector<KeyUpdate> updates;
+  };
+
+  struct Move {
+    const Program* program = nullptr;
+    std::vector<Row> rows;
+  };
 
   void add_change(const WriteCompletion::TablePlan& plan, const ChangedRow& change) {
     const std::size_t byte_count = estimate_row_bytes(change.new_row);
@@ -71,36 +119,49 @@ class CompletionRun {
     }
   }
 
-  // Queues the writes that the changes since the last call require.
-  void submit_writes() {
+  void submit_moves_and_entries() {
     for (const auto& [destination, move] : std::exchange(moves_, {})) {
       SiteOperations operations(1, {destination.second});
       move.program->build_operation({.rows = move.rows}, execution_.get_context().environment,
                                     operations.front().operation);
       execution_.submit_secondary(std::move(operations));
+      execution_.forget_reads();
     }
     for (const auto& [index, entry] : std::exchange(entry_changes_, {}))
       entry.first->submit_changes(execution_, entry.second);
-    for (Work& work : work_) {
-      if (!work.deleted_keys.empty())
-        submit_action(work.plan->delete_program.value(), std::exchange(work.deleted_keys, {}));
-      // In the order of the parent's updates, because one may take the key that another has left.
-      for (auto& [old_key, new_key] : std::exchange(work.updated_keys, {})) {
-        KeySet keys;
-        add_key(keys, std::move(old_key));
-        submit_action(work.plan->update_program.value(), keys, new_key);
-      }
-    }
   }
 
-  void check_keys() {
+  // The actions share a round, unless one may move a row that a later one must find.
+  void run_actions(std::vector<Action> actions) {
+    bool awaits_reports = false;
+    std::set<std::uint64_t> updated_tables;  // Those with updates whose reports are awaited.
+    for (Action& action : actions) {
+      const ForeignKeyPlan& plan = *action.plan;
+      if (updated_tables.contains(plan.child->id)) {
+        complete_write(std::exchange(awaits_reports, false));
+        updated_tables.clear();
+      }
+      if (!action.deleted_keys.empty())
+        awaits_reports |= submit_action(plan.delete_program.value(), action.deleted_keys);
+      for (auto& [old_key, new_key] : plan.sort_updates(std::move(action.updates))) {
+        KeySet keys;
+        add_key(keys, std::move(old_key));
+        if (!submit_action(plan.update_program.value(), keys, new_key)) continue;
+        awaits_reports = true;
+        updated_tables.insert(plan.child->id);
+      }
+    }
+    complete_write(awaits_reports);
+  }
+
+  void check_keys(bool may_have_changed_child) {
     for (Work& work : work_) {
       const ForeignKeyPlan& plan = *work.plan;
       plan.verify_unreferenced(execution_, work.restricted_keys, true);
       if (plan.definition.is_deferrable && try_to_defer(work)) continue;
       plan.verify_keys(execution_, std::move(work.removed_keys), true);
-      // An action may have changed or deleted the child that required a key.
-      if (has_run_action_ || work.required_keys.size() > max_direct_check_count) {
+      // An action or a routine may have changed or deleted the child that required a key.
+      if (may_have_changed_child || work.required_keys.size() > max_direct_check_count) {
         plan.verify_keys(execution_, std::move(work.required_keys), false);
       } else if (!work.required_keys.empty()) {
         plan.submit_checks(execution_, work.required_keys);
@@ -108,21 +169,11 @@ class CompletionRun {
     }
   }
 
- private:
-  // For one foreign key.
-  struct Work {
-    const ForeignKeyPlan* plan = nullptr;
-    KeySet required_keys;    // Children have gained them.
-    KeySet removed_keys;     // The parent has lost them, but may have regained them.
-    KeySet restricted_keys;  // No child may have them.
-    KeySet deleted_keys;
-    std::vector<std::pair<Row, Row>> updated_keys;
-  };
-
-  struct Move {
-    const Program* program = nullptr;
-    std::vector<Row> rows;
-  };
+  Action& get_action(const ForeignKeyPlan& plan) {
+    const auto open_actions = std::span(actions_).subspan(first_open_action_);
+    const auto action = std::ranges::find(open_actions, &plan, &Action::plan);
+    return action != open_actions.end() ? *action : actions_.emplace_back(Action{&plan});
+  }
 
   Work& get_work(const ForeignKeyPlan& plan) {
     const auto work = std::ranges::find(work_, &plan, &Work::plan);
@@ -149,24 +200,24 @@ class CompletionRun {
     if (action == ReferentialAction::restrict)
       return keep_key(work.restricted_keys, std::move(*key));
     if (action == ReferentialAction::no_action) return keep_key(work.removed_keys, std::move(*key));
-    // The default may be the removed key itself.
-    if (action == ReferentialAction::set_default) keep_key(work.removed_keys, *key);
-    if (is_delete) return keep_key(work.deleted_keys, std::move(*key));
+    // The default, or the new key as the child rounds it, may be the removed key itself.
+    if (action == ReferentialAction::set_default || (!is_delete && plan.may_round_key()))
+      keep_key(work.removed_keys, *key);
+    if (is_delete) return keep_key(get_action(plan).deleted_keys, std::move(*key));
     Row new_key;
     for (const std::uint32_t column : definition.parent_columns)
       new_key.push_back(change.new_row[column]);
     reserve_memory(2 * estimate_row_bytes(new_key));
-    work.updated_keys.emplace_back(std::move(*key), std::move(new_key));
+    get_action(plan).updates.push_back({std::move(*key), std::move(new_key)});
   }
 
-  void submit_action(const KeyedProgram& action, const KeySet& keys,
+  // Returns true if the sites report the changes of `action`.
+  bool submit_action(const KeyedProgram& action, const KeySet& keys,
                      std::span<const Value> parameters = {}) {
-    has_run_action_ = true;
     execution_.forget_reads();
     action.submit(execution_, keys, parameters);
     const Program& program = action.get_program();
-    execution_.awaits_changed_rows |=
-        ChangeReporter(program.get_table(), program.get_definition()).runs_at_site();
+    return ChangeReporter(program.get_table(), program.get_definition()).runs_at_site();
   }
 
   void use_checks(absl::FunctionRef<void(DeferredChecks&)> function) {
@@ -192,6 +243,7 @@ class CompletionRun {
   }
 
   Execution& execution_;
+  const WriteCompletion& completion_;
   MemoryGrant grant_;
   std::size_t byte_count_ = 0;
   std::vector<Work> work_;
@@ -200,48 +252,119 @@ class CompletionRun {
   std::map<std::pair<std::uint64_t, std::uint32_t>,
            std::pair<const GlobalKeyPlan*, GlobalKeyPlan::EntryChanges>>
       entry_changes_;
-  bool has_run_action_ = false;
+  std::vector<Action> actions_;        // In the order of their writes.
+  std::size_t first_open_action_ = 0;  // The first of the write that is being completed.
+  std::vector<std::function<void()>> triggers_;
 };
 
-// A write queues all of its operations when it starts.
-class Completion final : public Operator, public CountedWrite {
- public:
-  Completion(OperatorPointer input, std::shared_ptr<const WriteCompletion> completion,
-             CompletionPoint point, bool awaits_reports)
-      : input_(std::move(input)),
-        completion_(std::move(completion)),
-        point_(point),
-        awaits_reports_(awaits_reports),
-        counted_write_(awaits_reports ? nullptr : dynamic_cast<const CountedWrite*>(input_.get())) {
-  }
+namespace {
 
-  void discard_rows(Frame& frame) const override { input_->discard_rows(frame); }
+CompletionRun& get_completion_run(const Execution& execution) {
+  if (execution.completion_run != nullptr) return *execution.completion_run;
+  throw Error(error_code::internal_error, "a write ran after the end of its statement");
+}
+
+// Returns the rows of its input, and does its own work when it starts.
+class CompletionStep : public UnaryOperator, public CountedWrite {
+ public:
+  void discard_rows(Frame& frame) const final { input_->discard_rows(frame); }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  SiteId site_count) const override {
+                                  SiteId site_count) const final {
     if (counted_write_ == nullptr) return {};
     return counted_write_->build_operations(context, home_site, site_count);
   }
 
+ protected:
+  CompletionStep(OperatorPointer input, bool needs_execution)
+      : UnaryOperator(std::move(input), Continuation::cannot_fail),
+        counted_write_(needs_execution ? nullptr
+                                       : dynamic_cast<const CountedWrite*>(input_.get())) {}
+
+ private:
+  bool produce_rows(Frame& frame, RowConsumer consumer) const final {
+    return input_->run(frame, consumer);
+  }
+
+  const CountedWrite* counted_write_;
+};
+
+class WriteEnd final : public CompletionStep {
+ public:
+  WriteEnd(OperatorPointer write, bool awaits_reports)
+      : CompletionStep(std::move(write), awaits_reports), awaits_reports_(awaits_reports) {}
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    const Continuation continuation = input_->start(frame);
+    complete_write(Execution::from(frame), awaits_reports_);
+    return continuation;
+  }
+
+  bool awaits_reports_;
+};
+
+// The run is on the stack, so an error that a routine catches discards the runs of exactly the
+// statements that it rolls back.
+class StatementEnd final : public CompletionStep {
+ public:
+  StatementEnd(OperatorPointer statement, std::shared_ptr<const WriteCompletion> completion,
+               bool has_routine_write)
+      : CompletionStep(std::move(statement), has_routine_write),
+        completion_(std::move(completion)),
+        has_routine_write_(has_routine_write) {}
+
  private:
   Continuation start_inputs(Frame& frame) const override {
     Execution& execution = Execution::from(frame);
-    if (point_ == CompletionPoint::before_input) completion_->complete_statement(execution);
+    CompletionRun run(execution, *completion_);
+    const ScopedValue innermost_run(execution.completion_run, &run);
     const Continuation continuation = input_->start(frame);
-    execution.awaits_changed_rows |= awaits_reports_;
-    if (point_ == CompletionPoint::after_input) completion_->complete_statement(execution);
+    run.complete_statement(has_routine_write_);
+    return continuation;
+  }
+
+  std::shared_ptr<const WriteCompletion> completion_;
+  bool has_routine_write_;
+};
+
+class AfterTriggers final : public UnaryOperator {
+ public:
+  AfterTriggers(OperatorPointer write, ColumnIds columns, std::vector<OperatorPointer> calls)
+      : UnaryOperator(std::move(write), Continuation::more_rounds),
+        columns_(std::move(columns)),
+        calls_(std::move(calls)) {}
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    const Continuation continuation = input_->start(frame);
+    frame.get_state<Spool>(this, frame).clear();
+    get_completion_run(Execution::from(frame)).add_triggers([this, &frame] { run_calls(frame); });
     return continuation;
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
-    return input_->run(frame, consumer);
+    auto& rows = frame.get_state<Spool>(this, frame);
+    bool needs_rows = true;
+    input_->run(frame, [&] {
+      rows.add_row(columns_);
+      needs_rows = needs_rows && consumer();
+      return true;
+    });
+    return needs_rows;
   }
 
-  OperatorPointer input_;
-  std::shared_ptr<const WriteCompletion> completion_;
-  CompletionPoint point_;
-  bool awaits_reports_;
-  const CountedWrite* counted_write_;
+  void run_calls(Frame& frame) const {
+    auto& rows = frame.get_state<Spool>(this, frame);
+    rows.replay_rows(columns_, [&] {
+      for (const OperatorPointer& call : calls_) call->start_and_run(frame, [] { return true; });
+      return true;
+    });
+    rows.clear();
+  }
+
+  ColumnIds columns_;
+  std::vector<OperatorPointer> calls_;
 };
 
 }  // namespace
@@ -254,7 +377,6 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
   TablePlan& plan = tables_[table->id];
   if (!plan.table) {
     plan.table = table;
-    plan.completion = this;
     for (std::uint32_t position = 0; position < table->indexes.size(); ++position) {
       if (table->indexes[position].is_global())
         plan.global_keys.emplace_back(catalog, *table, position);
@@ -275,23 +397,6 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
   return plan;
 }
 
-void WriteCompletion::complete_statement(Execution& execution) const {
-  if (!execution.awaits_changed_rows && execution.changed_rows.empty()) return;
-  CompletionRun run(execution);
-  do {
-    if (execution.awaits_changed_rows) execution.wait_for_queue();
-    execution.awaits_changed_rows = false;
-    const std::string changes = std::exchange(execution.changed_rows, {});
-    ChangedRow change;
-    for (std::string_view unread = changes; !unread.empty();) {
-      consume_changed_row(unread, change);
-      run.add_change(tables_.at(change.table_id), change);
-    }
-    run.submit_writes();
-  } while (execution.awaits_changed_rows || !execution.changed_rows.empty());
-  run.check_keys();
-}
-
 void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& row,
                              Environment& environment, SiteId home_site, SiteId site_count,
                              SiteOperations& operations) {
@@ -307,50 +412,24 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
   }
 }
 
-std::vector<SiteId> find_conflict_sites(Execution& execution,
-                                        const WriteCompletion::TablePlan& plan,
-                                        std::optional<std::uint32_t> arbiter_position,
-                                        std::span<const Row> rows) {
-  plan.completion->complete_statement(execution);  // The entries must match the rows.
-  std::vector<SiteId> own_sites;
-  for (const Row& row : rows) {
-    own_sites.push_back(get_row_site(*plan.table,
-                                     row[plan.table->get_primary_key().columns.front()],
-                                     execution.home_site, execution.site_count));
-  }
-  std::vector<SiteId> sites = own_sites;
-  for (const GlobalKeyPlan& key : plan.global_keys) {
-    if (arbiter_position.value_or(key.get_index_position()) != key.get_index_position()) continue;
-    KeySet keys;
-    std::vector<std::string> encoded_keys(sites.size());
-    for (std::size_t index = 0; index < sites.size(); ++index) {
-      execution.charge_row();
-      if (std::optional<Row> values = key.find_entry_key(rows[index])) {
-        encoded_keys[index] = encode_key_values(*values);
-        keys.emplace(encoded_keys[index], std::move(*values));
-      }
-    }
-    const auto existing_sites = key.lock_entries(execution, keys);
-    absl::btree_map<std::string_view, SiteId> proposed_sites;
-    for (std::size_t index = 0; index < sites.size(); ++index) {
-      const std::string& encoded = encoded_keys[index];
-      if (const auto existing = existing_sites.find(encoded); existing != existing_sites.end()) {
-        sites[index] = static_cast<SiteId>(existing->second);
-      } else if (!encoded.empty() &&
-                 proposed_sites.emplace(encoded, own_sites[index]).first->second !=
-                     own_sites[index]) {
-        sites.resize(index);
-      }
-    }
-  }
-  return sites;
+void complete_write(Execution& execution, bool awaits_reports) {
+  get_completion_run(execution).complete_write(awaits_reports);
 }
 
-OperatorPointer add_completion(OperatorPointer input,
-                               std::shared_ptr<const WriteCompletion> completion,
-                               CompletionPoint point, bool awaits_reports) {
-  return std::make_unique<Completion>(std::move(input), std::move(completion), point,
-                                      awaits_reports);
+OperatorPointer add_write_completion(OperatorPointer write, bool awaits_reports) {
+  return std::make_unique<WriteEnd>(std::move(write), awaits_reports);
+}
+
+OperatorPointer add_statement_completion(OperatorPointer statement,
+                                         std::shared_ptr<const WriteCompletion> completion,
+                                         bool has_routine_write) {
+  return std::make_unique<StatementEnd>(std::move(statement), std::move(completion),
+                                        has_routine_write);
+}
+
+OperatorPointer add_after_triggers(OperatorPointer write, ColumnIds columns,
+                                   std::vector<OperatorPointer> calls) {
+  return std::make_unique<AfterTriggers>(std::move(write), std::move(columns), std::move(calls));
 }
 
 }  // namespace interlock::sql

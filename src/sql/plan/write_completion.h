@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "sql/execute/changed_rows.h"
@@ -15,10 +14,17 @@
 
 namespace interlock::sql {
 
-// What a statement does at its end about the rows that it has changed (sql/execute/changed_rows.h):
-// it inserts moved rows at their new sites, writes the entries of global keys, runs the actions of
-// foreign keys, whose changes it completes in turn, and then checks the foreign keys. Immutable
-// once the plan is compiled.
+// What a statement does about the rows that it has changed (sql/execute/changed_rows.h), in the
+// order of PostgreSQL:
+//
+// 1. After each write it inserts moved rows at their new sites and writes the entries of global
+// keys.
+//    So whatever runs next finds every row.
+// 2. At its end it runs the actions of foreign keys, whose changes it completes in turn, checks the
+//    foreign keys, and fires its AFTER triggers.
+//
+// A statement includes its WITH queries. Each statement of a routine has its own end. The class is
+// immutable once the plan is compiled.
 class WriteCompletion {
  public:
   struct TablePlan {
@@ -26,7 +32,6 @@ class WriteCompletion {
     std::vector<const ForeignKeyPlan*> own_keys;
     std::vector<const ForeignKeyPlan*> referencing_keys;
     std::list<GlobalKeyPlan> global_keys;
-    const WriteCompletion* completion = nullptr;
     std::optional<Program> insert_program;  // For the rows that move.
   };
 
@@ -34,8 +39,7 @@ class WriteCompletion {
   const TablePlan& add_table(const Catalog& catalog, const std::shared_ptr<const Table>& table,
                              bool may_remove_keys);
 
-  // Consumes Execution::changed_rows. It does not wait for its last operations. Throws Error.
-  void complete_statement(Execution& execution) const;
+  const TablePlan& get_table_plan(std::uint64_t table_id) const { return tables_.at(table_id); }
 
  private:
   std::map<std::uint64_t, TablePlan> tables_;
@@ -48,24 +52,22 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
                              Environment& environment, SiteId home_site, SiteId site_count,
                              SiteOperations& operations);
 
-// For INSERT ... ON CONFLICT on the index at `arbiter_position`, or on any. A site sees only
-// conflicts with its own rows, so a row must be proposed to the site that has its global key.
-// Returns that site, or else its own, for each of the leading `rows`. It ends before a row whose
-// site depends on whether an earlier one is inserted. Throws Error.
-std::vector<SiteId> find_conflict_sites(Execution& execution,
-                                        const WriteCompletion::TablePlan& plan,
-                                        std::optional<std::uint32_t> arbiter_position,
-                                        std::span<const Row> rows);
+// Does step 1 for Execution::changed_rows, without waiting for the operations that it queues.
+// `awaits_reports` is true if a queued operation may report more changes. Throws Error.
+void complete_write(Execution& execution, bool awaits_reports);
 
-enum class CompletionPoint {
-  later,         // The input is a write in a WITH query.
-  after_input,   // The input is the statement's last write.
-  before_input,  // The input is the query that follows the statement's writes.
-};
+// The inputs of the next two functions must queue all of their writes when they start.
 
-// `awaits_reports` is true if `input` is a write whose sites report its changes.
-OperatorPointer add_completion(OperatorPointer input,
-                               std::shared_ptr<const WriteCompletion> completion,
-                               CompletionPoint point, bool awaits_reports);
+// Calls complete_write() once `write` has started.
+OperatorPointer add_write_completion(OperatorPointer write, bool awaits_reports);
+// Does step 2 once `statement` has started. It does not wait for its last operations.
+// `has_routine_write` is true if a routine may write between one of its writes and that step.
+OperatorPointer add_statement_completion(OperatorPointer statement,
+                                         std::shared_ptr<const WriteCompletion> completion,
+                                         bool has_routine_write = false);
+
+// Keeps `columns` of each row that `write` produces, and runs `calls` for them in step 2.
+OperatorPointer add_after_triggers(OperatorPointer write, ColumnIds columns,
+                                   std::vector<OperatorPointer> calls);
 
 }  // namespace interlock::sql

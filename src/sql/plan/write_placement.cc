@@ -8,6 +8,7 @@
 #include "sql/plan/colocation.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/site_write.h"
+#include "sql/plan/upsert_batches.h"
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
@@ -38,11 +39,36 @@ bool may_move_rows(const logical::Modify& modify) {
          });
 }
 
+// Only a trigger can assign the site column another value than that of one of the two rows. Those
+// differ only if the arbiter is a global key, whose changes the site reports anyway.
+bool has_trigger_that_moves_rows(const logical::Insert& insert) {
+  const std::uint32_t position = insert.table->get_primary_key().columns.front();
+  const auto site = std::ranges::find(insert.assignments, position, &Assignment::column);
+  return insert.table->fixed_site == 0 && site != insert.assignments.end() &&
+         site->value != make_column(insert.first_column + position, site->value.type) &&
+         site->value != make_column(insert.first_excluded_column + position, site->value.type);
+}
+
 ProgramDefinition define_insertion(const logical::Insert& insert) {
   return {.kind = ProgramKind::insert,
           .assignments = insert.assignments,
           .conflict_action = insert.conflict_action,
-          .conflict_index_position = insert.conflict_index_position};
+          .conflict_index_position = insert.conflict_index_position,
+          .moves_conflicting_rows = has_trigger_that_moves_rows(insert)};
+}
+
+// Returns the condition that the stored row equals the one that the gateway has read.
+Expression make_unchanged_row_filter(const logical::Modify& modify) {
+  Conditions conditions;
+  for (const Column& column : modify.table->columns) {
+    const std::uint32_t position = conditions.size();
+    conditions.push_back(
+        make_not({.kind = ExpressionKind::is_distinct,
+                  .type = TypeId::boolean,
+                  .arguments = {make_column(position, column.type),
+                                make_parameter(modify.first_column + position, column.type)}}));
+  }
+  return make_and(std::move(conditions));
 }
 
 ProgramDefinition define_modification(const logical::Modify& modify,
@@ -141,52 +167,40 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
   }
   OperatorPointer placed;
   if (insert != nullptr) {
+    refuse_if(
+        version_ < ClusterVersion::v4 && has_trigger_that_moves_rows(*insert),
+        "ON CONFLICT with a trigger that assigns the site column, before every node is upgraded,");
     placed = compile_insert(write, std::move(returning), subqueries, completion);
   } else {
     refuse_if(version_ < ClusterVersion::v3 && may_move_rows(*write.get_if<logical::Modify>()),
               "updating the site column before every node is upgraded");
-    placed = place_modify(write, returning);
+    const bool is_batch = get_write_mode(write) == logical::WriteMode::batch;
+    if (is_batch) placed = place_modify(write, returning);
     // A second round costs less than an exclusive lock on a counter that could be reserved.
     const bool keeps_reservation = placed && locks_counter_in_scan(write);
     if (!placed) placed = compile_keyed_modify(write, returning);
-    if (!keeps_reservation) placed = add_write_fragment(write, returning, std::move(placed));
+    if (is_batch && !keeps_reservation)
+      placed = add_write_fragment(write, returning, std::move(placed));
   }
-  const auto point = completion_points_.find(&write);
-  if (point != completion_points_.end() || completion != nullptr) {
-    placed = add_completion(
-        std::move(placed), completion_,
-        point != completion_points_.end() ? point->second : CompletionPoint::after_input,
-        reporter.runs_at_site());
+  if (completion != nullptr && get_write_mode(write) == logical::WriteMode::batch) {
+    placed = add_write_completion(std::move(placed), reporter.runs_at_site());
+    if (!scope_) placed = add_statement_completion(std::move(placed), completion_);
   }
   return subqueries.add_subqueries(std::move(placed));
 }
 
-void GatewayCompiler::find_completion_points(const LogicalNode& node, bool is_in_common_table) {
-  if (node.get_if<logical::Call>() != nullptr) is_in_common_table = false;
-  if (is_in_common_table && find_written_table(node) != nullptr)
-    completion_points_[&node] = CompletionPoint::later;
-  if (node.get_if<logical::With>() == nullptr || !summarize(node.inputs[0]).has_write) {
-    for (const LogicalNode& input : node.inputs) find_completion_points(input, is_in_common_table);
-    return;
+OperatorPointer GatewayCompiler::compile_after_triggers(const LogicalNode& node,
+                                                        const Demand& demand) {
+  Demand write_demand;
+  std::vector<OperatorPointer> calls;
+  for (const LogicalNode& call : std::span(node.inputs).subspan(1)) {
+    write_demand.columns.merge(summarize(call).free_columns);
+    calls.push_back(compile(call, {}));
   }
-  const LogicalNode* body = &node;
-  while (body->get_if<logical::With>() != nullptr) body = &body->inputs[1];
-  const LogicalNode& source = find_pipeline_source(*body, false);
-  if (find_written_table(source) != nullptr) {
-    completion_points_[&source] = CompletionPoint::after_input;
-  } else {
-    completion_points_[body] = CompletionPoint::before_input;
-  }
-  find_completion_points(node.inputs[0], true);
-  find_completion_points(node.inputs[1], is_in_common_table);
-
-  const auto& with = *node.get_if<logical::With>();
-  if (!with.is_eager || summarize(node.inputs[1]).free_tables.contains(with.table_index)) return;
-  // A WITH query that nothing reads runs after all of `node.inputs[1]`, so it is the last write.
-  for (const LogicalNode* inner = &node; inner != body; inner = &inner->inputs[1])
-    completion_points_.erase(&inner->inputs[1]);
-  if (find_written_table(source) != nullptr) completion_points_[&source] = CompletionPoint::later;
-  completion_points_[&node] = CompletionPoint::after_input;
+  ColumnIds columns = select_output_columns(node, write_demand.columns);
+  write_demand.columns.insert(demand.columns.begin(), demand.columns.end());
+  return add_after_triggers(compile(node.inputs[0], write_demand), std::move(columns),
+                            std::move(calls));
 }
 
 OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returning returning,
@@ -201,6 +215,16 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
     convert_conflict_expression(expression, insert, subqueries);
   });
   definition.outputs = std::move(returning.outputs);
+  const Table& table = *insert.table;
+  const bool is_batch = insert.mode == logical::WriteMode::batch;
+  if (insert.conflict_action == ConflictAction::do_update &&
+      (!node.inputs.empty() || insert.templates.size() > 1) &&
+      (!is_batch || table.indexes[insert.conflict_index_position.value()].is_global())) {
+    for (const std::uint32_t position : list_arbiter_columns(table, definition)) {
+      definition.outputs.push_back(make_column(position, table.columns[position].type));
+      returning.columns.push_back(allocate_column());
+    }
+  }
 
   std::vector<logical::RowTemplate> templates = insert.templates;
   OperatorPointer input;
@@ -211,15 +235,16 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
       }
     }
   } else if (OperatorPointer placed =
-                 completion != nullptr ? nullptr
-                                       : place_series_insert(node, definition, returning.columns)) {
+                 completion != nullptr || !is_batch
+                     ? nullptr
+                     : place_series_insert(node, definition, returning.columns)) {
     return placed;
   } else {
     input = compile(node.inputs[0], make_input_demand(node, {}));
   }
   return make_row_insert(std::move(input), std::move(templates),
                          Program(insert.table, std::move(definition)), std::move(returning.columns),
-                         completion);
+                         completion, insert.mode);
 }
 
 // For rows that depend only on a series of integers, and all go to one site.
@@ -355,9 +380,14 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
     localize_columns(expression, modify);
   });
   visit_read_columns(node, [&](ColumnId column) { demand.columns.insert(column); });
+  if (modify.verifies_rows) {
+    definition.filter = make_unchanged_row_filter(modify);
+    for (ColumnId column = modify.first_column; modify.contains(column); ++column)
+      demand.columns.insert(column);
+  }
   // The new columns are beyond the frame of a fragment, so the Project stays at the gateway.
   OperatorPointer input = add_projection(node.inputs[0], project.columns, demand);
-  return make_keyed_write(std::move(input), modify.first_column, std::move(input_columns),
+  return make_keyed_write(std::move(input), modify, std::move(input_columns),
                           Program(modify.table, std::move(definition)),
                           std::move(returning.columns));
 }

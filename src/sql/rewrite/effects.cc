@@ -1,9 +1,29 @@
 #include "sql/rewrite/effects.h"
 
+#include <algorithm>
+
 #include "sql/bind/system_objects.h"
 #include "sql/expression/builtin_function.h"
 
 namespace interlock::sql {
+namespace {
+
+void add_action_tables(const Catalog& catalog, std::uint64_t parent_id, TableIds& tables) {
+  const auto writes_child = [](ReferentialAction action) {
+    return action != ReferentialAction::no_action && action != ReferentialAction::restrict;
+  };
+  for (const auto& [name, child] : catalog.get_tables()) {
+    for (const ForeignKey& key : child->foreign_keys) {
+      if (key.parent_id == parent_id &&
+          (writes_child(key.delete_action) || writes_child(key.update_action)) &&
+          tables.insert(child->id).second) {
+        add_action_tables(catalog, child->id, tables);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 void visit_subquery_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> visitor) {
   visit_expressions(node, [&](Expression& root) {
@@ -45,6 +65,31 @@ const TableColumns* find_written_table(const LogicalNode& node) {
   return node.get_if<logical::Modify>();
 }
 
+logical::WriteMode get_write_mode(const LogicalNode& node) {
+  if (const auto* insert = node.get_if<logical::Insert>()) return insert->mode;
+  const auto* modify = node.get_if<logical::Modify>();
+  return modify != nullptr ? modify->mode : logical::WriteMode::batch;
+}
+
+bool may_remove_values(const LogicalNode& write, std::span<const std::uint32_t> columns) {
+  const auto* modify = write.get_if<logical::Modify>();
+  const std::vector<Assignment>& assignments =
+      modify != nullptr ? modify->assignments : write.get_if<logical::Insert>()->assignments;
+  return std::ranges::any_of(columns, [&](std::uint32_t column) {
+    if (assignments.empty()) return modify != nullptr;
+    return std::ranges::count(assignments, column, &Assignment::column) != 0 ||
+           find_written_table(write)->table->columns[column].generated_value.has_value();
+  });
+}
+
+TableIds find_action_tables(const LogicalPlan& plan, const LogicalNode& write) {
+  TableIds tables;
+  const TableColumns* target = find_written_table(write);
+  if (target != nullptr && may_remove_values(write, target->table->referenced_columns))
+    add_action_tables(*plan.catalog, target->table->id, tables);
+  return tables;
+}
+
 Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
   Effects effects;
   ColumnSet defined_common_tables;
@@ -70,6 +115,11 @@ Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
     } else if (const auto* call = member.get_if<logical::Call>()) {
       effects.calls_volatile_function |=
           call->procedure && procedure::has_side_effects(*call->procedure);
+      for (const LogicalNode& statement : member.inputs) {
+        visit_statement_nodes(statement, [&](const LogicalNode& write) {
+          for (const std::uint64_t id : find_action_tables(plan, write)) ++effects.write_counts[id];
+        });
+      }
     } else if (const auto* reference = member.get_if<logical::TableReference>()) {
       effects.referenced_common_tables.insert(reference->table_index);
     } else if (const auto* with = member.get_if<logical::With>()) {

@@ -1,115 +1,171 @@
 #include "sql/rewrite/row_by_row_writes.h"
 
-#include <algorithm>
+#include <absl/functional/function_ref.h>
 
-#include "sql/expression/expression_builder.h"
+#include <algorithm>
+#include <utility>
+#include <vector>
+
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
 namespace {
 
-// Ignores conditions. Their results would depend on the order of the rows, and WHERE id = f() would
-// have to visit every row.
-bool has_call_that_reads(LogicalPlan& plan, LogicalNode& tree, const Table& table) {
-  bool is_found = false;
-  visit_tree(tree, [&](LogicalNode& node) {
-    if (node.get_if<logical::Filter>() != nullptr) return;
-    visit_subquery_expressions(node, [&](const Expression& expression) {
-      Subquery& subquery = plan.subqueries[expression.index];
-      is_found = is_found || (subquery.is_call && expression.value.is_true() &&
-                              find_effects(plan, subquery.query).read_tables.contains(table.id));
+using logical::WriteMode;
+
+// True if the outcome of `inner`, a node of a routine, depends on the rows that `write` has stored.
+bool depends_on_write(const LogicalPlan& plan, const LogicalNode& inner, const LogicalNode& write) {
+  const Table& table = *find_written_table(write)->table;
+  if (const auto* scan = inner.get_if<logical::Scan>()) return scan->table->id == table.id;
+  const TableColumns* target = find_written_table(inner);
+  if (target == nullptr) return false;
+  const auto changes_columns = [](const LogicalNode& node, const auto& columns) {
+    return node.get_if<logical::Insert>() != nullptr || may_remove_values(node, columns);
+  };
+  const auto shares_foreign_key = [&](const LogicalNode& child, const LogicalNode& parent) {
+    return std::ranges::any_of(
+        find_written_table(child)->table->foreign_keys, [&](const ForeignKey& key) {
+          return key.parent_id == find_written_table(parent)->table->id &&
+                 changes_columns(child, key.columns) && changes_columns(parent, key.parent_columns);
+        });
+  };
+  return target->table->id == table.id || shares_foreign_key(inner, write) ||
+         (may_remove_values(inner, target->table->referenced_columns) &&
+          shares_foreign_key(write, inner)) ||
+         find_action_tables(plan, inner).contains(table.id);
+}
+
+// Chooses the mode of one write.
+class ModeSelector {
+ public:
+  ModeSelector(LogicalPlan& plan, LogicalNode& write) : plan_(plan), write_(write) {}
+
+  void set_mode(LogicalNode& statement) {
+    auto* insert = write_.get_if<logical::Insert>();
+    if (insert != nullptr && write_.inputs.empty() && insert->templates.size() == 1) return;
+    WriteMode mode = WriteMode::batch;
+    visit_statement_nodes(write_, [&](LogicalNode& node) {
+      if (!has_dependent_call(node)) return;
+      mode = WriteMode::row_by_row;
+      if (node.get_if<logical::Filter>() != nullptr) isolate_conditions(node);
     });
-  });
-  return is_found;
-}
-
-// Makes `rows` compute `value`, which becomes that column.
-void move_value(LogicalPlan& plan, Expression& value, LogicalNode& rows) {
-  const Expression column = make_column(plan.allocate_columns(), value.type);
-  rows = make_project(std::move(rows), {{column.index, std::exchange(value, column)}});
-}
-
-// These return the rows to write, and leave `node` as the write of one of them.
-
-std::optional<LogicalNode> split_insert(LogicalPlan& plan, LogicalNode& node) {
-  std::vector<logical::RowTemplate>& templates = node.get_if<logical::Insert>()->templates;
-  logical::RowTemplate row = templates.front();
-  std::optional<LogicalNode> rows;
-  if (!node.inputs.empty()) {
-    rows = std::move(std::exchange(node.inputs, {}).front());
-    for (Expression& value : row.columns) move_value(plan, value, *rows);
-  } else if (templates.size() > 1 &&
-             std::ranges::count(templates, row.identity_columns,
-                                &logical::RowTemplate::identity_columns) == std::ssize(templates)) {
-    logical::Values values;
-    for (const logical::RowTemplate& source : templates) values.rows.push_back(source.columns);
-    for (Expression& value : row.columns) {
-      value = make_column(values.columns.emplace_back(plan.allocate_columns()), value.type);
+    visit_statement_nodes(statement, [&](LogicalNode& node) {
+      if (node.get_if<logical::Project>() == nullptr || !is_returning(node)) return;
+      LogicalNode outputs{node.operation};
+      if (has_dependent_call(outputs) || find_effects(plan_, outputs).reads_sequence_state)
+        mode = WriteMode::streaming;
+    });
+    if (insert != nullptr) {
+      insert->mode = mode;
+      return;
     }
-    rows = make_logical_node(std::move(values));
+    auto& modify = *write_.get_if<logical::Modify>();
+    modify.verifies_rows = has_routine_write(statement, *modify.table);
+    modify.mode = modify.verifies_rows ? std::max(mode, WriteMode::row_by_row) : mode;
+    if (modify.mode == WriteMode::batch) return;
+    LogicalNode& input = write_.inputs.front();
+    input = make_filter(std::move(input), std::exchange(modify.conditions, {}));
   }
-  if (rows) templates = {std::move(row)};
-  return rows;
+
+ private:
+  bool is_returning(const LogicalNode& node) const {
+    return &node == &write_ || ((node.get_if<logical::Project>() != nullptr ||
+                                 node.get_if<logical::AfterTriggers>() != nullptr) &&
+                                is_returning(node.inputs.front()));
+  }
+
+  // True if `tree` calls a VOLATILE routine that depends on the write.
+  bool contains_dependent_call(LogicalNode& tree) {
+    bool is_found = false;
+    visit_tree_and_subqueries(plan_, tree, [&](LogicalNode& node) {
+      const auto* call = node.get_if<logical::Call>();
+      if (is_found || call == nullptr || !call->is_volatile) return;
+      visit_tree_and_subqueries(plan_, node, [&](const LogicalNode& inner) {
+        is_found = is_found || depends_on_write(plan_, inner, write_);
+      });
+    });
+    return is_found;
+  }
+
+  // True if `node` itself makes such a call for each of its rows.
+  bool has_dependent_call(LogicalNode& node) {
+    bool is_found = node.get_if<logical::Join>() != nullptr &&
+                    contains_dependent_call(node.inputs[1]) &&
+                    !find_free_columns(node.inputs[1]).empty();
+    visit_subquery_expressions(node, [&](const Expression& expression) {
+      is_found = is_found ||
+                 (expression.value.is_true() && use_subquery(expression, [&](LogicalNode& use) {
+                    return contains_dependent_call(use);
+                  }));
+    });
+    return is_found;
+  }
+
+  // Calls `function` with a temporary node that only evaluates the subquery of `expression`.
+  static bool use_subquery(const Expression& expression,
+                           absl::FunctionRef<bool(LogicalNode&)> function) {
+    LogicalNode use{logical::Filter{{{.kind = expression.kind, .index = expression.index}}}};
+    return function(use);
+  }
+
+  bool has_routine_write(LogicalNode& statement, const Table& table) {
+    const auto writes_table = [&](LogicalNode& node) {
+      return find_effects(plan_, node).write_counts.contains(table.id);
+    };
+    bool is_found = false;
+    visit_statement_nodes(statement, [&](LogicalNode& node) {
+      is_found = is_found || (node.get_if<logical::Call>() != nullptr && writes_table(node));
+      visit_subquery_expressions(node, [&](const Expression& expression) {
+        is_found = is_found || use_subquery(expression, writes_table);
+      });
+    });
+    return is_found;
+  }
+
+  // Puts a Limit, which no condition passes, below the conditions of the Filter `node` that depend
+  // on the write. Inside a join they would be tested for many rows before the first is written.
+  void isolate_conditions(LogicalNode& node) {
+    Conditions& dependent = node.get_if<logical::Filter>()->conditions;
+    Conditions others;
+    for (Expression& condition : std::exchange(dependent, {})) {
+      LogicalNode use{logical::Filter{{condition}}};
+      (has_dependent_call(use) ? dependent : others).push_back(std::move(condition));
+    }
+    LogicalNode& input = node.inputs.front();
+    input = make_logical_node(logical::Limit{}, make_filter(std::move(input), std::move(others)));
+    // WHERE id = f() tests every row, and must not take a round for each.
+    visit_subquery_expressions(node, [&](const Expression& expression) {
+      LogicalNode& query = plan_.subqueries[expression.index].query;
+      auto* call = query.get_if<logical::Call>();
+      if (call == nullptr) return;
+      const Effects effects = find_effects(plan_, query);
+      call->is_cacheable = !effects.is_volatile() && !effects.reads_settings;
+    });
+  }
+
+  LogicalPlan& plan_;
+  LogicalNode& write_;
+};
+
+void set_write_modes(LogicalPlan& plan, LogicalNode& statement) {
+  visit_statement_nodes(statement, [&](LogicalNode& node) {
+    if (find_written_table(node) != nullptr) ModeSelector(plan, node).set_mode(statement);
+  });
 }
 
-std::optional<LogicalNode> split_modify(LogicalPlan& plan, LogicalNode& node) {
-  auto& modify = *node.get_if<logical::Modify>();
-  LogicalNode& input = node.inputs.front();
-  auto* filter = input.get_if<logical::Filter>();
-  // A join may produce a row twice.
-  auto* scan = (filter != nullptr ? input.inputs.front() : input).get_if<logical::Scan>();
-  if (scan == nullptr) return std::nullopt;
-  const logical::Scan target = *scan;
-  const ColumnId first_copy = scan->first_column =
-      plan.allocate_columns(scan->table->columns.size());
-  const auto use_copy = [&](Expression& value) { move_columns(value, target, first_copy); };
-  if (filter != nullptr) std::ranges::for_each(filter->conditions, use_copy);
-
-  Conditions key;
-  for (const std::uint32_t position : target.table->get_primary_key().columns) {
-    const Type type = target.table->columns[position].type;
-    key.push_back(make_call("=", make_column(target.first_column + position, type),
-                            make_column(first_copy + position, type)));
-  }
-  LogicalNode rows = std::exchange(input, make_filter(make_logical_node(target), std::move(key)));
-  for (Assignment& assignment : modify.assignments) {
-    use_copy(assignment.value);
-    move_value(plan, assignment.value, rows);
-  }
-  return rows;
-}
-
-void rewrite_tree(LogicalPlan& plan, LogicalNode& node) {
-  const bool has_returning = node.get_if<logical::Project>() != nullptr;
-  LogicalNode& write = has_returning ? node.inputs.front() : node;
-  const TableColumns* target = find_written_table(write);
-  if (target == nullptr) {
-    for (LogicalNode& input : node.inputs) rewrite_tree(plan, input);
-    return;
-  }
-  LogicalNode returning = has_returning ? LogicalNode{node.operation} : make_single_row();
-  if (!has_call_that_reads(plan, node, *target->table) &&
-      !find_effects(plan, returning).reads_sequence_state) {
-    return;
-  }
-  std::optional<LogicalNode> rows = write.get_if<logical::Insert>() != nullptr
-                                        ? split_insert(plan, write)
-                                        : split_modify(plan, write);
-  if (!rows) return;
-  // The gate makes the join lateral even if the write uses no column of `rows`. The Sort makes it
-  // write every row even if its consumer needs only the first.
-  Expression marker = make_constant(Value(true), TypeId::boolean);
-  move_value(plan, marker, *rows);
-  write =
-      make_join(logical::JoinKind::inner, std::move(*rows), make_gate(std::move(write), {marker}));
-  node = make_logical_node(logical::Sort{{{marker.index}}}, std::move(node));
+void rewrite_tree(LogicalPlan& plan, LogicalNode& tree) {
+  set_write_modes(plan, tree);
+  visit_tree(tree, [&](LogicalNode& node) {
+    if (node.get_if<logical::Call>() == nullptr) return;
+    for (LogicalNode& statement : node.inputs) set_write_modes(plan, statement);
+  });
 }
 
 }  // namespace
 
 void write_row_by_row(LogicalPlan& plan) {
   for (Subquery& subquery : plan.subqueries) rewrite_tree(plan, subquery.query);
-  if (!plan.subqueries.empty()) rewrite_tree(plan, plan.root);
+  rewrite_tree(plan, plan.root);
 }
 
 }  // namespace interlock::sql

@@ -4,10 +4,9 @@
 
 namespace interlock::sql {
 
-// A write computes all its rows before it stores one, but a VOLATILE routine must see the rows that
-// its statement has written so far. If one that computes the rows or RETURNING reads the written
-// table, or if RETURNING calls currval(), the write becomes a lateral join that writes one row at a
-// time.
+// A write computes all its rows before it stores one, but a VOLATILE routine, such as a BEFORE
+// trigger, must see the rows that its statement has written so far. This sets the WriteMode of each
+// write whose routines could tell the difference, and Modify::verifies_rows.
 void write_row_by_row(LogicalPlan& plan);
 
 }  // namespace interlock::sql

@@ -25,9 +25,10 @@ std::vector<LogicalNode*> list_statements(LogicalPlan& plan) {
 }
 
 // Returns the writes that may precede a read below `node`, given those that may precede `node`. A
-// write follows all of its own input.
+// write in WriteMode::batch follows all of its own input.
 WriteCounts exclude_own_write(const LogicalNode& node, WriteCounts writes) {
-  if (const TableColumns* target = find_written_table(node)) {
+  const TableColumns* target = find_written_table(node);
+  if (target != nullptr && get_write_mode(node) == logical::WriteMode::batch) {
     const auto entry = writes.find(target->table->id);
     if (entry != writes.end() && --entry->second == 0) writes.erase(entry);
   }
@@ -72,6 +73,9 @@ class ReadHoister {
   void hoist_reads(LogicalNode& statement) {
     const WriteCounts writes = find_effects(plan_, statement).write_counts;
     if (writes.empty()) return;
+    visit_statement_nodes(statement, [&](const LogicalNode& node) {
+      if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
+    });
     visit_node(statement, writes);
     for (; !hoisted_.empty(); hoisted_.pop_back()) {
       hoisted_.back().inputs.push_back(std::move(statement));
@@ -84,7 +88,7 @@ class ReadHoister {
     const WriteCounts writes = exclude_own_write(node, outer_writes);
     if (!reads_written_table(find_effects(plan_, node), writes)) return;
     if (can_run_first(node)) return hoist_tree(node);
-    if (const auto* modify = node.get_if<logical::Modify>()) targets_.insert(modify->first_column);
+    if (node.get_if<logical::Modify>() != nullptr) add_target(node);
     const auto* call = node.get_if<logical::Call>();
     for (std::size_t index = 0; call != nullptr && index < call->arguments.size(); ++index) {
       inner_parameters_.insert(call->arguments[index].id);
@@ -107,6 +111,12 @@ class ReadHoister {
       return;
     }
     for (LogicalNode& input : node.inputs) visit_node(input, writes);
+  }
+
+  void add_target(const LogicalNode& write) {
+    const auto& modify = *write.get_if<logical::Modify>();
+    if (modify.mode == logical::WriteMode::batch || own_writes_[modify.table->id] > 1)
+      targets_.insert(modify.first_column);
   }
 
   bool can_run_first(LogicalNode& node) {
@@ -172,7 +182,10 @@ class ReadHoister {
   LogicalPlan& plan_;
   std::vector<LogicalNode> hoisted_;  // They lack their second input.
   ColumnSet inner_parameters_;        // Those that have no value at the start of the statement.
-  ColumnSet targets_;                 // The first column of each Modify.
+  // The first column of each Modify that keeps its Scan. Any other takes its rows as they were at
+  // the start of the statement, so that it can tell whether a routine has changed them.
+  ColumnSet targets_;
+  WriteCounts own_writes_;  // Without those of routines.
   absl::flat_hash_set<std::uint32_t> visited_subqueries_;
 };
 

@@ -27,14 +27,16 @@ struct WriteGuardTest : testing::Test, TestSite {
     const std::vector<KeySpan> spans = {make_point(id)};
     const ProgramKind kind = assignments.empty() ? ProgramKind::erase : ProgramKind::update;
     return get_error_code([&] {
-      EXPECT_EQ(run_program({.kind = kind, .assignments = assignments}, {.spans = spans}).row_count(), 1);
+      EXPECT_EQ(
+          run_program({.kind = kind, .assignments = assignments}, {.spans = spans}).row_count(), 1);
     });
   }
 
   void expect_refusal(const Value& value, const std::string& expected_code) {
     EXPECT_EQ(try_insert(Value(++last_id), value), expected_code);
     ASSERT_EQ(try_insert(Value(last_id), Value()), "none");
-    EXPECT_EQ(try_modify(last_id, {{1, make_constant(value, table.columns[1].type)}}), expected_code);
+    EXPECT_EQ(try_modify(last_id, {{1, make_constant(value, table.columns[1].type)}}),
+              expected_code);
   }
 
   std::int64_t last_id = 0;

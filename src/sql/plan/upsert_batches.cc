@@ -1,0 +1,169 @@
+#include "sql/plan/upsert_batches.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "sql/execute/row_codec.h"
+#include "sql/expression/builtin_function.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/plan/site_write.h"
+
+namespace interlock::sql {
+namespace {
+
+// Compares values of a row before and after the assignments of DO UPDATE.
+class UpdateAnalysis {
+ public:
+  UpdateAnalysis(const Table& table, std::span<const Assignment> assignments)
+      : column_count_(table.columns.size()) {
+    for (const auto& [column, value] : assignments) assigned_values_[column] = value;
+    for (std::uint32_t column = 0; column < column_count_; ++column) {
+      if (const auto& value = table.columns[column].generated_value)
+        generated_values_[column] = *value;
+    }
+  }
+
+  Expression make_new_value(Expression value) const {
+    replace_columns(value, generated_values_);
+    replace_columns(value, assigned_values_);
+    return value;
+  }
+
+  // For a `value` that is equal in the existing and the proposed row.
+  bool may_change(Expression value) const {
+    const Expression new_value = make_new_value(value);
+    replace_columns(value, generated_values_);
+    if (new_value == value) return false;
+    rewrite_nodes(value, [&](Expression& node) {
+      if (node.kind == ExpressionKind::column) node.index += column_count_;
+    });
+    return new_value != value;
+  }
+
+ private:
+  std::uint32_t column_count_;
+  ColumnValues assigned_values_;
+  ColumnValues generated_values_;
+};
+
+}  // namespace
+
+UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion)
+    : program(insert_program) {
+  const ProgramDefinition& definition = program.get_definition();
+  if (completion == nullptr || definition.conflict_action == ConflictAction::fail) return;
+  for (const GlobalKeyPlan& key : completion->global_keys) {
+    const std::uint32_t position = key.get_index_position();
+    if (definition.conflict_index_position.value_or(position) == position)
+      global_arbiters.push_back(&key);
+  }
+  if (global_arbiters.empty() || definition.assignments.empty()) return;
+
+  const Table& table = program.get_table();
+  const Index& arbiter = table.indexes[definition.conflict_index_position.value()];
+  const UpdateAnalysis update(table, definition.assignments);
+  may_change_entry =
+      (arbiter.predicate && update.may_change(arbiter.predicate->value)) ||
+      std::ranges::count(definition.assignments, table.get_primary_key().columns.front(),
+                         &Assignment::column) != 0;
+  for (const Expression& key : arbiter.list_keys(table)) {
+    if (!update.may_change(key)) continue;
+    const Expression new_key = update.make_new_value(key);
+    may_change_entry = true;
+    may_take_other_key |= new_key.kind != ExpressionKind::constant || !new_key.value.is_null();
+  }
+}
+
+std::vector<std::uint32_t> list_arbiter_columns(const Table& table,
+                                                const ProgramDefinition& definition) {
+  return table.indexes[definition.conflict_index_position.value()].list_used_columns();
+}
+
+std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
+  const Table& table = plan_.program.get_table();
+  std::vector<SiteId> sites;
+  for (Row& row : rows) {
+    for (std::size_t position = 0; position < row.size(); ++position) {
+      if (const auto& value = table.columns[position].generated_value)
+        row[position] =
+            evaluate_expression(*value, {row, {}, execution_.get_context().environment});
+    }
+    sites.push_back(get_own_site(row));
+  }
+  for (const GlobalKeyPlan* key : plan_.global_arbiters)
+    find_conflicts(*key, rows.first(sites.size()), sites);
+
+  if (!last_request_ || plan_.program.get_definition().assignments.empty()) return sites;
+  add_written_keys(execution_.wait_for(*last_request_));
+  for (const Row& row : rows.first(sites.size())) {
+    const std::optional<std::string> key = encode_arbiter_key(row);
+    if (key && written_keys_.find_key(*key)) throw_repeated_upsert();
+  }
+  return sites;
+}
+
+void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
+                                   std::vector<SiteId>& sites) {
+  KeySet keys;
+  std::vector<std::string> encoded_keys(rows.size());
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    execution_.charge_row();
+    if (std::optional<Row> values = key.find_entry_key(rows[index])) {
+      encoded_keys[index] = encode_key_values(*values);
+      keys.emplace(encoded_keys[index], std::move(*values));
+    }
+  }
+  const auto existing_sites = key.lock_entries(execution_, keys);
+  absl::btree_map<std::string_view, SiteId> proposed_sites;
+  bool has_conflict = false;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const std::string& encoded = encoded_keys[index];
+    if (encoded.empty()) continue;
+    const SiteId own_site = get_own_site(rows[index]);
+    const auto [proposal, is_first] = proposed_sites.emplace(encoded, own_site);
+    if (const auto existing = existing_sites.find(encoded); existing != existing_sites.end()) {
+      if (!is_first && plan_.may_change_entry) return sites.resize(index);
+      sites[index] = static_cast<SiteId>(existing->second);
+      has_conflict = true;
+    } else if (proposal->second != own_site || (has_conflict && plan_.may_take_other_key)) {
+      return sites.resize(index);
+    }
+  }
+}
+
+SiteId UpsertBatches::get_own_site(const Row& row) const {
+  const Table& table = plan_.program.get_table();
+  return get_row_site(table, row[table.get_primary_key().columns.front()], execution_.home_site,
+                      execution_.site_count);
+}
+
+std::optional<std::string> UpsertBatches::encode_arbiter_key(const Row& row) const {
+  const Program& program = plan_.program;
+  const Index& arbiter =
+      program.get_table().indexes[program.get_definition().conflict_index_position.value()];
+  std::string key;
+  if (!has_index_entry(arbiter, row) || !encode_key(arbiter, row, key)) return std::nullopt;
+  return key;
+}
+
+void UpsertBatches::add_written_keys(const OperationResults& results) {
+  const Table& table = plan_.program.get_table();
+  const std::vector<std::uint32_t> columns =
+      list_arbiter_columns(table, plan_.program.get_definition());
+  std::vector<Row> outputs;
+  for (const proto::OperationResult& result : results) decode_result_rows(result, outputs);
+  Row row(table.columns.size());
+  for (Row& output : outputs) {
+    const std::span<Value> values = std::span(output).last(columns.size());
+    for (std::size_t index = 0; index < columns.size(); ++index)
+      row[columns[index]] = std::move(values[index]);
+    if (const std::optional<std::string> key = encode_arbiter_key(row))
+      written_keys_.insert_key(*key);
+  }
+  grant_.grow(written_keys_.get_byte_count());
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/operators/key_table.h"
+#include "sql/operators/memory_grant.h"
+#include "sql/plan/write_completion.h"
+
+// INSERT ... ON CONFLICT must decide for each row as if all earlier rows were written, but a site
+// sees only the conflicts with its own rows, and only the rows of one operation. So the gateway
+// proposes the rows in *batches*, within which no row affects one that goes to another site.
+namespace interlock::sql {
+
+// Immutable. Its arguments must outlive it.
+struct UpsertPlan {
+  // `completion` is null if the rows need none.
+  UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion);
+
+  const Program& program;
+  std::vector<const GlobalKeyPlan*> global_arbiters;
+  // What DO UPDATE may do to the entry that the conflicting row has in the arbiter.
+  bool may_change_entry = false;  // Remove it, or change its key or its row's site.
+  bool may_take_other_key = false;
+};
+
+// Returns the columns that must be the last outputs of a DO UPDATE with several batches.
+std::vector<std::uint32_t> list_arbiter_columns(const Table& table,
+                                                const ProgramDefinition& definition);
+
+// The batches of one run of a statement. Methods throw Error.
+class UpsertBatches {
+ public:
+  UpsertBatches(Execution& execution, const UpsertPlan& plan)
+      : execution_(execution), plan_(plan), grant_(execution) {}
+
+  // The next batch is the leading `rows`, at least one. Returns the site of each: the one that has
+  // its global key, or else its own. The write of the previous batch must be complete.
+  std::vector<SiteId> begin_batch(std::span<Row> rows);
+  void end_batch(RequestPointer request) { last_request_ = std::move(request); }
+
+ private:
+  // Redirects the rows that conflict in `key`, and shortens `sites` to the end of the batch.
+  void find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
+                      std::vector<SiteId>& sites);
+  SiteId get_own_site(const Row& row) const;
+  std::optional<std::string> encode_arbiter_key(const Row& row) const;
+  void add_written_keys(const OperationResults& results);
+
+  Execution& execution_;
+  const UpsertPlan& plan_;
+  RequestPointer last_request_;
+  KeyTable written_keys_;  // In the arbiter, of the rows that earlier batches have written.
+  MemoryGrant grant_;
+};
+
+}  // namespace interlock::sql
