@@ -128,6 +128,7 @@ void CopyReader::parse_line(std::string_view line, sql::Row& values,
                                : sql::Value());
   }
   if (!line.empty()) throw_bad_format("extra data after last expected column");
+  if (columns_.empty()) values.emplace_back();  // See prepare_copy_from().
 }
 
 bool CopyReader::read_text_field(std::string_view& line) {
@@ -221,6 +222,7 @@ bool CopyReader::read_binary_row(sql::Row& values) {
     values.push_back(field ? sql::parse_binary(*field, columns_[column_index_].type)
                            : sql::Value());
   }
+  if (columns_.empty()) values.emplace_back();
   mark_consumed();
   return true;
 }

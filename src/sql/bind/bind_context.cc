@@ -5,6 +5,7 @@
 
 #include "base/stack_guard.h"
 #include "kv/query_meter.h"
+#include "sql/bind/text_references.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/utf8.h"
 
@@ -217,6 +218,8 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
   ScopeRange range = make_range(relation, std::move(columns));
   range.table = source.table.get();
   range.first_column = source.first_column;
+  if (text_references != nullptr)
+    text_references->table_locations[source.first_column] = relation.location;
   return range;
 }
 

@@ -53,6 +53,7 @@ struct BoundQuery {
 };
 
 struct Aggregation;
+struct TextReferences;
 struct VariableScope;
 struct WindowCall;
 
@@ -142,6 +143,10 @@ struct BindContext {
   void require_columns(const Table& table, Privileges privileges,
                        std::span<const std::uint32_t> positions) const;
 
+  // True if the text is bound to be stored or printed, so that its plan never runs.
+  bool is_definition_only() const {
+    return recorded_bindings != nullptr || text_references != nullptr;
+  }
   LogicalPlan& get_plan() const { return shared->plan; }
   TableColumns allocate_columns(std::shared_ptr<const Table> table) const;
   Expression allocate_column(Type type) const;
@@ -174,6 +179,7 @@ struct BindContext {
   const NameBindings* stored_bindings = nullptr;
   NameBindings* recorded_bindings = nullptr;
   std::optional<Environment> literal_environment;
+  TextReferences* text_references = nullptr;  // Set if the text is bound only to be printed.
 
   // Within a SECURITY DEFINER routine, its owner is the current role.
   std::optional<std::string> definer_role;

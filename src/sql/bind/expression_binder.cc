@@ -6,6 +6,7 @@
 
 #include "base/stack_guard.h"
 #include "sql/bind/plpgsql_variables.h"
+#include "sql/bind/text_references.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/types/text_format.h"
@@ -38,6 +39,17 @@ Expression bind_constant(const PgQuery__AConst& constant) {
     default:
       throw_unsupported("a bit string");
   }
+}
+
+void record_literals(const Expression& expression, Environment& environment,
+                     TextReferences& references) {
+  visit_nodes(expression, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::cast || node.arguments.front().type.id != TypeId::unknown)
+      return;
+    if (Expression value = convert_literals(node, environment);
+        value.kind == ExpressionKind::constant)
+      references.literals[static_cast<int>(node.arguments.front().index)] = std::move(value);
+  });
 }
 
 }  // namespace
@@ -129,13 +141,18 @@ const std::vector<ScopeColumn>* ExpressionBinder::find_star_columns(const Node& 
   if (node.node_case != PG_QUERY__NODE__NODE_COLUMN_REF) return nullptr;
   const NodeList fields(node.column_ref->fields, node.column_ref->n_fields);
   if (fields.back()->node_case != PG_QUERY__NODE__NODE_A_STAR) return nullptr;
+  TextReferences* references = context_.text_references;
   if (fields.size() == 1) {
+    if (references != nullptr) references->add_star(node.column_ref->location, scope_, nullptr);
     if (!scope_.ranges.empty()) return &scope_.columns;
     throw_error(error_code::syntax_error, "SELECT * with no tables specified is not valid");
   }
   const std::string_view name = get_qualified_name(fields.first(fields.size() - 1)).name;
   for (const Scope* scope : list_scopes()) {
-    if (const ScopeRange* range = scope->find_range(name)) return &range->columns;
+    const ScopeRange* range = scope->find_range(name);
+    if (range == nullptr) continue;
+    if (references != nullptr) references->add_star(node.column_ref->location, *scope, range);
+    return &range->columns;
   }
   if (const std::vector<ScopeColumn>* columns = find_record_columns(node)) return columns;
   throw_error(error_code::undefined_table, "missing FROM-clause entry for table \"{}\"", name);
@@ -213,8 +230,13 @@ Expression ExpressionBinder::bind_node(const Node& node) {
   check_stack_depth();
   kv::QueryMeter::count_value();
   switch (node.node_case) {
-    case PG_QUERY__NODE__NODE_A_CONST:
-      return bind_constant(*node.a_const);
+    case PG_QUERY__NODE__NODE_A_CONST: {
+      Expression constant = bind_constant(*node.a_const);
+      // For record_literals(). A constant has no other use for its index.
+      if (context_.text_references != nullptr && constant.type.id == TypeId::unknown)
+        constant.index = node.a_const->location;
+      return constant;
+    }
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return bind_column(*node.column_ref);
     case PG_QUERY__NODE__NODE_PARAM_REF:
@@ -300,8 +322,11 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   const std::string_view range_name =
       fields.size() == 1 ? "" : get_qualified_name(fields.first(fields.size() - 1)).name;
   for (const Scope* scope : list_scopes()) {
-    if (const ScopeColumn* column = scope->find_column(range_name, name))
+    if (const ScopeColumn* column = scope->find_column(range_name, name)) {
+      if (TextReferences* references = context_.text_references)
+        references->columns[reference.location] = references->describe_column(*scope, *column);
       return use_column(*column);
+    }
     for (const ScopeRange& range : scope->ranges) {
       if (name == "tableoid" && range.system_table_oid != 0 &&
           (range_name.empty() || range_name == range.name)) {
@@ -316,6 +341,8 @@ Expression ExpressionBinder::bind_column(const PgQuery__ColumnRef& reference) {
   const auto parameter = std::ranges::find(context_.parameter_names, name);
   if (parameter != context_.parameter_names.end() &&
       (range_name.empty() || range_name == context_.routine_name)) {
+    if (context_.text_references != nullptr)
+      context_.text_references->parameters[reference.location] = context_.routine_name;
     return bind_parameter(parameter - context_.parameter_names.begin());
   }
   if (range_name.empty()) {
@@ -421,6 +448,8 @@ Expression ExpressionBinder::bind_case(const PgQuery__CaseExpr& expression) {
 
 Expression ExpressionBinder::infer_parameters(Expression expression) {
   if (context_.literal_environment) {
+    if (context_.text_references != nullptr)
+      record_literals(expression, *context_.literal_environment, *context_.text_references);
     expression = convert_literals(std::move(expression), *context_.literal_environment);
   }
   if (context_.parameter_types.empty()) return expression;

@@ -6,6 +6,7 @@
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
+#include "sql/bind/text_references.h"
 #include "sql/bind/view_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/window_frame.h"
@@ -173,6 +174,8 @@ class FromBinder {
 
   FromClause bind_relation(const PgQuery__RangeVar& relation) {
     if (std::optional<BoundQuery> query = bind_common_table(context_, relation)) {
+      if (context_.text_references != nullptr)
+        context_.text_references->common_tables.insert(relation.location);
       return add_query(std::move(*query), relation.relname, relation.alias);
     }
     if (const VirtualTable* table = context_.find_virtual_table(relation)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kv/query_meter.h"
+#include "sql/bind/text_references.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -130,7 +131,10 @@ class GroupBuilder {
             make_column(range.first_column + position, range.table->columns[position].type)));
       };
       for (const Index& index : range.table->indexes) {
-        if (index.is_primary && std::ranges::all_of(index.columns, is_grouped)) return;
+        if (!index.is_primary || !std::ranges::all_of(index.columns, is_grouped)) continue;
+        if (context_.text_references != nullptr)
+          context_.text_references->required_keys.insert(index.key_space);
+        return;
       }
     }
     throw_error(error_code::grouping_error,

@@ -82,21 +82,6 @@ std::map<int, ObjectLiteral> list_object_literals(const Node& root) {
   return literals;
 }
 
-// Returns the size of the string constant that `text` starts with. It may have a prefix, further
-// lines, and UESCAPE.
-std::size_t measure_constant(std::string_view text) {
-  std::size_t size = 0;
-  Lexer lexer(text);
-  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
-    if (token.kind == TokenKind::string || token.kind == TokenKind::special_string) {
-      size = token.text.end() - text.begin();
-    } else if (size != 0 && !token.is_keyword("uescape")) {
-      break;
-    }
-  }
-  return size;
-}
-
 }  // namespace
 
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,

@@ -91,6 +91,25 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
   result_columns.resize(signature.results.size());
 }
 
+// As bind_body(), for a plan that never runs.
+BoundQuery make_call_without_body(const BindContext& context, const Signature& signature) {
+  logical::Call call{.returns_rows = !signature.results.empty(),
+                     .returns_set = signature.returns_set,
+                     .is_volatile = signature.is_volatile};
+  BoundQuery query;
+  for (const RoutineParameter& parameter : signature.parameters)
+    call.arguments.push_back({context.allocate_column(parameter.type).index});
+  for (const auto& [name, type] : signature.results) {
+    query.outputs.push_back(make_constant({}, type));
+    query.names.push_back(name);
+  }
+  LogicalNode row = make_single_row();
+  call.result_columns = context.project_values(row, query.outputs);
+  call.statements.emplace_back();
+  query.node = make_logical_node(std::move(call), std::move(row));
+  return query;
+}
+
 // Returns a Call that lacks its routine and the values of its arguments.
 BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                      const Signature& signature) {
@@ -201,7 +220,11 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   const ParsedStatement body =
       routine->bindings ? parse_bound_text(routine->definition, context.catalog, *routine->bindings)
                         : parsed;
-  BoundQuery query = bind_body(nested, *body.node->create_function_stmt, signature);
+  // A definition depends only on the signature. The body may need another search path, or tables
+  // that a dump creates later.
+  BoundQuery query = context.is_definition_only()
+                         ? make_call_without_body(nested, signature)
+                         : bind_body(nested, *body.node->create_function_stmt, signature);
   query.row_relation = signature.row_relation;
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;
@@ -241,7 +264,7 @@ bool is_builtin_name(const BindContext& context, std::string_view name,
 }
 
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
-                                std::string_view text) {
+                                std::string_view text, bool checks_body) {
   Signature signature;
   RoutineHeader header = bind_header(context, node, nullptr, signature);
   const std::string& name = signature.name;
@@ -270,11 +293,19 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   // As in PostgreSQL, the names in a PL/pgSQL body need not exist yet.
   if (signature.is_plpgsql) {
     plpgsql::parse_program(signature.source_text);
-  } else {
+  } else if (checks_body || node.sql_body != nullptr) {
     bind_body(nested, node, signature);
   }
   return {std::move(stored_name), node.is_procedure != 0, std::move(signature.parameters),
           std::string(text),      std::move(bindings),    std::move(header)};
+}
+
+TextReferences collect_body_references(const BindContext& context, const Routine& routine,
+                                       const PgQuery__CreateFunctionStmt& node) {
+  return collect_references(
+      context, routine.bindings.value_or(NameBindings()), [&](BindContext& nested) {
+        bind_body(nested, node, bind_routine_signature(context, routine, node));
+      });
 }
 
 NameBindings complete_body_bindings(BindContext& context, const Routine& routine,

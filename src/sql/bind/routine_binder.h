@@ -6,6 +6,7 @@
 
 #include "sql/bind/bind_context.h"
 #include "sql/bind/routine_signature.h"
+#include "sql/bind/text_references.h"
 
 // The definitions and bodies of routines. Every function throws Error.
 namespace interlock::sql {
@@ -26,9 +27,14 @@ BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& nod
 // True if a new routine cannot have `name`. One that an earlier release created may have it.
 bool is_builtin_name(const BindContext& context, std::string_view name, std::size_t argument_count);
 
-// Validates CREATE FUNCTION or CREATE PROCEDURE, body included. `text` is the statement's SQL.
+// Validates CREATE FUNCTION or CREATE PROCEDURE. `text` is the statement's SQL. Without
+// `checks_body`, a SQL body in the form AS '...' is not examined.
 Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunctionStmt& node,
-                                std::string_view text);
+                                std::string_view text, bool checks_body = true);
+
+// `node` is the definition of `routine`, and has a RETURN or BEGIN ATOMIC body.
+TextReferences collect_body_references(const BindContext& context, const Routine& routine,
+                                       const PgQuery__CreateFunctionStmt& node);
 
 // Returns the bindings of the RETURN or BEGIN ATOMIC body of `routine`, with those that an earlier
 // release did not store. `node` is its definition.

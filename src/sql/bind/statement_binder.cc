@@ -21,7 +21,6 @@ std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
       copy.n_attlist != 0) {
     throw_error(error_code::invalid_column_reference, "generated columns cannot be used in COPY");
   }
-  refuse_if(positions.empty(), "COPY of a table without columns");
   return positions;
 }
 
@@ -71,6 +70,7 @@ BoundQuery bind_copy_from(BindContext& context, const PgQuery__CopyStmt& copy) {
     query.outputs.push_back(make_column(id, column.type));
     query.names.push_back(column.name);
   }
+  if (targets.empty()) source.columns.push_back(context.get_plan().allocate_columns());
   insert.templates.push_back(make_row_template(context, *insert.table, targets, std::move(values)));
   context.shared->is_write = true;
   query.node = add_triggers(
@@ -82,7 +82,8 @@ BoundQuery bind_copy_to(BindContext& context, const PgQuery__CopyStmt& copy) {
   BoundQuery query;
   if (copy.query != nullptr) {
     query = bind_statement(context, *copy.query);
-    refuse_if(query.outputs.empty(), "COPY of a query without result columns");
+    refuse_if(query.outputs.empty() && copy.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT,
+              "COPY of a query without result columns");
     return query;
   }
   const logical::Scan scan{context.allocate_columns(context.get_table(*copy.relation))};

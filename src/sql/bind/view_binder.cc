@@ -50,6 +50,13 @@ BoundQuery bind_view(BindContext& context, const View& view, NameBindings* compl
   return query;
 }
 
+TextReferences collect_view_references(const BindContext& context, const View& view,
+                                       const PgQuery__ViewStmt& node) {
+  return collect_references(context, view.bindings, [&](BindContext& nested) {
+    bind_query(nested, *node.query->select_stmt);
+  });
+}
+
 View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
                           std::string_view text) {
   refuse_if(node.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION,

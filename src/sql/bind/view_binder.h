@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "sql/bind/bind_context.h"
+#include "sql/bind/text_references.h"
 
 // Every function throws Error.
 namespace interlock::sql {
@@ -11,6 +12,10 @@ namespace interlock::sql {
 // to `completed_bindings`, unless that is nullptr.
 BoundQuery bind_view(BindContext& context, const View& view,
                      NameBindings* completed_bindings = nullptr);
+
+// `node` is the definition of `view`.
+TextReferences collect_view_references(const BindContext& context, const View& view,
+                                       const PgQuery__ViewStmt& node);
 
 // Validates CREATE VIEW. `text` is the statement's SQL.
 View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,

@@ -9,6 +9,7 @@
 #include "sql/bind/select_binder.h"
 #include "sql/bind/system_objects.h"
 #include "sql/bind/target_lock.h"
+#include "sql/bind/text_references.h"
 #include "sql/bind/trigger_binder.h"
 #include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
@@ -338,6 +339,8 @@ class WriteBinder {
       const Index& index = table_->indexes[position];
       if (index.is_unique && index.state == IndexState::ready &&
           (index.name == clause.conname || is_inferred(index))) {
+        if (context_.text_references != nullptr && is_set(clause.conname))
+          context_.text_references->required_keys.insert(index.key_space);
         return position;
       }
     }
@@ -345,6 +348,7 @@ class WriteBinder {
       throw_error(error_code::undefined_object, "constraint \"{}\" for table \"{}\" does not exist",
                   clause.conname, table_->name);
     }
+    if (context_.is_definition_only()) return 0;  // A dump creates routines before keys.
     throw_error(
         error_code::invalid_column_reference,
         "there is no unique or exclusion constraint matching the ON CONFLICT specification");

@@ -362,7 +362,6 @@ std::string format_default(const Catalog& catalog, const Table& table, const Col
   const std::string& text = column.default_text;
   const std::optional<Expression>& stored =
       column.generated_value ? column.generated_value : column.default_value;
-  if (text == "current_user" || text == "session_user") return absl::AsciiStrToUpper(text);
   if (!stored || is_number_literal(text)) return text;
   // The cast to the column's type is not shown.
   if (stored->kind == ExpressionKind::constant)

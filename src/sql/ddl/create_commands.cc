@@ -247,7 +247,8 @@ Task<> create_view(SchemaContext& context) {
 
 Task<> create_routine(SchemaContext& context) {
   const PgQuery__CreateFunctionStmt& node = *context.get_node().create_function_stmt;
-  Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text());
+  Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text(),
+                                            context.checks_function_bodies());
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);
   if (context.get_session().get_cluster_version() < ClusterVersion::v4) routine.header.reset();

@@ -92,6 +92,7 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
     : session_(session),
       parsed_(parsed),
       role_(environment.role.value_or(std::string(public_role))),
+      checks_function_bodies_(environment.checks_function_bodies),
       run_access_statement_(environment.run_access_statement),
       catalog_(environment.catalog),
       bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
@@ -158,7 +159,8 @@ PrepareEnvironment SchemaContext::make_environment() const {
           .system_objects = &bind_context_.system_objects,
           .role = role_,
           .run_access_statement = run_access_statement_,
-          .is_nested = true};
+          .is_nested = true,
+          .checks_function_bodies = checks_function_bodies_};
 }
 
 void SchemaContext::require_version_3(std::string_view construct) const {

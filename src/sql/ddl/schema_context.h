@@ -24,6 +24,7 @@ class SchemaContext {
   const Node& get_node() const { return *parsed_.node; }
   std::string_view get_text() const { return parsed_.text; }
   const std::string& get_role() const { return role_; }
+  bool checks_function_bodies() const { return checks_function_bodies_; }
   // Returns the catalog with the changes so far. The reference is valid until the next change.
   const Catalog& get_catalog() const { return *catalog_; }
   // Returns a table of get_catalog() that existed when the statement began.
@@ -82,6 +83,7 @@ class SchemaContext {
   StatementContext& session_;
   const ParsedStatement& parsed_;
   const std::string role_;
+  const bool checks_function_bodies_;
   const decltype(PrepareEnvironment::run_access_statement) run_access_statement_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;

@@ -31,34 +31,11 @@ bool has_sql_syntax(const Node& node) {
          node.func_call->funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX;
 }
 
-// True if no adjacent operator can take a part of the text of `node`.
-bool is_atomic(const Node& node) {
-  switch (node.node_case) {
-    case PG_QUERY__NODE__NODE_A_CONST:
-      if (node.a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL)
-        return node.a_const->ival->ival >= 0;
-      return node.a_const->val_case != PG_QUERY__A__CONST__VAL_FVAL ||
-             *node.a_const->fval->fval != '-';
-    case PG_QUERY__NODE__NODE_FUNC_CALL:
-      return !has_sql_syntax(node);
-    case PG_QUERY__NODE__NODE_SUB_LINK:
-      return node.sub_link->testexpr == nullptr;
-    case PG_QUERY__NODE__NODE_A_EXPR:
-    case PG_QUERY__NODE__NODE_BOOL_EXPR:
-    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
-    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
-    case PG_QUERY__NODE__NODE_NULL_TEST:
-      return false;
-    default:
-      return true;
-  }
-}
-
 // Appends the children of `parent` that need parentheses.
 void collect_operands(const Node& parent, std::vector<Node*>& operands) {
   const auto add_operands = [&](NodeList nodes) {
     for (Node* node : nodes) {
-      if (node != nullptr && !is_atomic(*node)) operands.push_back(node);
+      if (node != nullptr && !is_atomic_expression(*node)) operands.push_back(node);
     }
   };
   switch (parent.node_case) {
@@ -160,6 +137,28 @@ bool is_text_of_tree(const std::string& text, const Node& expression) {
 }
 
 }  // namespace
+
+bool is_atomic_expression(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST:
+      if (node.a_const->val_case == PG_QUERY__A__CONST__VAL_IVAL)
+        return node.a_const->ival->ival >= 0;
+      return node.a_const->val_case != PG_QUERY__A__CONST__VAL_FVAL ||
+             *node.a_const->fval->fval != '-';
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return !has_sql_syntax(node);
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return node.sub_link->testexpr == nullptr;
+    case PG_QUERY__NODE__NODE_A_EXPR:
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST:
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+      return false;
+    default:
+      return true;
+  }
+}
 
 // libpg_query's deparser omits most of the parentheses that precedence requires.
 std::string deparse_expression(const Node& expression) {

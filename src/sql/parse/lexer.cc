@@ -143,4 +143,17 @@ std::string_view find_clause(std::string_view text,
   return {begin, end};
 }
 
+std::size_t measure_constant(std::string_view text) {
+  std::size_t size = 0;
+  Lexer lexer(text);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
+    if (token.kind == TokenKind::string || token.kind == TokenKind::special_string) {
+      size = token.text.end() - text.begin();
+    } else if (size != 0 && !token.is_keyword("uescape")) {
+      break;
+    }
+  }
+  return size;
+}
+
 }  // namespace interlock::sql

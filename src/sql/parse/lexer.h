@@ -62,4 +62,8 @@ class Lexer {
 std::string_view find_clause(std::string_view text,
                              std::initializer_list<std::string_view> keywords);
 
+// Returns the size of the string constant that `text` starts with. It may have a prefix, further
+// lines, and UESCAPE.
+std::size_t measure_constant(std::string_view text);
+
 }  // namespace interlock::sql

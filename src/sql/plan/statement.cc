@@ -162,6 +162,7 @@ std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   BoundQuery query = bind_copy_to(context, copy);
   StatementDescription description = describe_statement(context, *parsed.node, query);
+  description.returns_rows = true;
   return finish_plan(context, environment, std::move(query), std::move(description));
 }
 

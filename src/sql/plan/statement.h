@@ -84,6 +84,7 @@ struct PrepareEnvironment {
   // returns the resulting catalog.
   std::function<Task<Catalog>(StatementContext&, ParsedStatement)> run_access_statement;
   bool is_nested = false;  // It is a step of a schema change, which continues afterwards.
+  bool checks_function_bodies = true;  // The setting check_function_bodies.
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type
@@ -95,7 +96,8 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
 
 // Returns the target of COPY FROM: an INSERT that takes its rows as one flat parameter list.
 // parameter_types describes one row, and `columns` names its columns; execute() accepts any number
-// of rows, concatenated. It applies defaults, type modifiers and constraints.
+// of rows, concatenated. A row without columns is one NULL. It applies defaults, type modifiers and
+// constraints.
 std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy,
                                                    const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment);

@@ -143,6 +143,8 @@ std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement&
 PrepareEnvironment make_schema_environment(Session& session) {
   PrepareEnvironment environment = make_prepare_environment(session.get_catalog());
   environment.role = session.get_authorization().get_current_role();
+  environment.checks_function_bodies =
+      session.get_settings().get_value("check_function_bodies") == "on";
   environment.run_access_statement = std::bind_front(run_nested_statement, std::ref(session));
   return environment;
 }

@@ -29,6 +29,10 @@ CatalogSnapshot::CatalogSnapshot(std::shared_ptr<const Catalog> catalog,
   }
 }
 
+BindContext CatalogSnapshot::make_bind_context(BindBudget& budget) const {
+  return {*catalog_, system_objects_, budget};
+}
+
 const CatalogObject* CatalogSnapshot::find_object(std::uint32_t oid) const {
   const auto object = std::ranges::lower_bound(objects_, oid, {}, &CatalogObject::oid);
   return object != objects_.end() && object->oid == oid ? &*object : nullptr;
@@ -73,7 +77,7 @@ std::uint32_t CatalogSnapshot::get_type_oid(const PgQuery__TypeName& type_name) 
   }
   const bool is_array = type_name.n_array_bounds != 0;
   BindBudget budget;
-  if (const auto type = BindContext{*catalog_, system_objects_, budget}.find_user_type(type_name)) {
+  if (const auto type = make_bind_context(budget).find_user_type(type_name)) {
     return get_oid(NameKind::type, type->name) + (is_array ? 1 : 0);
   }
   if (const std::optional<TypeId> id = find_type_by_name(name))

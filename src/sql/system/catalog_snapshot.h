@@ -16,6 +16,9 @@
 
 namespace interlock::sql {
 
+class BindBudget;
+struct BindContext;
+
 // The OIDs that PostgreSQL's clients assume.
 namespace system_oid {
 inline constexpr std::uint32_t database = 5;
@@ -35,6 +38,7 @@ inline constexpr std::uint32_t pg_class = 1259;
 inline constexpr std::uint32_t pg_constraint = 2606;
 inline constexpr std::uint32_t pg_namespace = 2615;
 inline constexpr std::uint32_t pg_proc = 1255;
+inline constexpr std::uint32_t pg_rewrite = 2618;
 inline constexpr std::uint32_t pg_trigger = 2620;
 inline constexpr std::uint32_t pg_type = 1247;
 }  // namespace system_oid
@@ -48,6 +52,7 @@ class CatalogSnapshot {
 
   const Catalog& get_catalog() const { return *catalog_; }
   const std::string& get_database_name() const { return database_name_; }
+  BindContext make_bind_context(BindBudget& budget) const;
   // In the order of their OIDs, and so of their creation.
   const std::vector<CatalogObject>& get_objects() const { return objects_; }
 

@@ -1,7 +1,10 @@
 #include <cstdint>
+#include <set>
 #include <span>
 #include <string>
+#include <string_view>
 
+#include "sql/bind/view_binder.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_rows.h"
 
@@ -19,9 +22,12 @@ class DependencyLister {
       add_dependency(system_oid::pg_namespace, snapshot_.get_schema_oid(object_.name.schema));
     }
     if (object_.table != nullptr) add_table_dependencies(*object_.table);
-    if (object_.view != nullptr) add_bindings(object_.view->bindings);
-    if (object_.kind == ObjectClass::type && object_.type->is_domain)
+    if (object_.view != nullptr) return add_rule_dependencies(*object_.view);
+    if (object_.kind == ObjectClass::type && object_.type->is_domain) {
       add_type(snapshot_.get_type_oid(object_.type->column));
+      add_enums(object_.type->column.default_value.value_or(Expression()));
+      for (const CheckConstraint& check : object_.type->checks) add_enums(check.condition);
+    }
     if (object_.kind == ObjectClass::domain_constraint)
       add_dependency(system_oid::pg_type, snapshot_.get_oid(NameKind::type, object_.type->name),
                      'a');
@@ -32,6 +38,10 @@ class DependencyLister {
       for (const RoutineDescription::Parameter& parameter : routine.parameters)
         add_type(parameter.type_oid);
       add_type(routine.result_oid);
+      add_keys(routine.required_keys);
+      if (!routine.row_relation.empty() && !object_.routine->header)
+        add_dependency(system_oid::pg_class,
+                       snapshot_.get_oid(NameKind::relation, routine.row_relation));
     }
     if (const Sequence* sequence = object_.sequence;
         sequence != nullptr && sequence->owner_table_id != 0) {
@@ -42,7 +52,7 @@ class DependencyLister {
 
  private:
   void add_dependency(std::uint32_t class_oid, std::uint32_t oid, char type = 'n') {
-    rows_.add_row({{"classid", get_class_oid(object_.kind)},
+    rows_.add_row({{"classid", class_oid_},
                    {"objid", object_.oid},
                    {"refclassid", class_oid},
                    {"refobjid", oid},
@@ -71,6 +81,35 @@ class DependencyLister {
       add_dependency(system_oid::pg_proc, snapshot_.get_oid(NameKind::routine, name));
     for (const std::string& name : bindings.types)
       add_type(snapshot_.get_oid(NameKind::type, name));
+  }
+
+  void add_enums(const Expression& expression) {
+    std::set<std::uint32_t> oids;
+    visit_nodes(expression, [&](const Expression& node) {
+      if (node.type.is_user_defined()) oids.insert(node.type.get_oid());
+    });
+    for (const std::uint32_t oid : oids) add_type(oid);
+  }
+
+  void add_keys(const std::set<KeySpace>& key_spaces) {
+    if (key_spaces.empty()) return;
+    for (const CatalogObject& key : snapshot_.get_objects()) {
+      if (key.kind == ObjectClass::key_constraint &&
+          key_spaces.contains(key.table->indexes[key.position].key_space))
+        add_dependency(system_oid::pg_constraint, key.oid);
+    }
+  }
+
+  // pg_dump can create the rule of a view after the keys that it needs, and the view before them.
+  void add_rule_dependencies(const View& view) {
+    class_oid_ = system_oid::pg_rewrite;
+    add_dependency(system_oid::pg_class, object_.oid, 'i');
+    add_bindings(view.bindings);
+    const ParsedStatement parsed = parse_query(view.definition).front();
+    BindBudget budget;
+    add_keys(
+        collect_view_references(snapshot_.make_bind_context(budget), view, *parsed.node->view_stmt)
+            .required_keys);
   }
 
   void add_table_dependencies(const Table& table) {
@@ -116,9 +155,23 @@ class DependencyLister {
   const Catalog& catalog_;
   const CatalogObject& object_;
   SystemRows& rows_;
+  std::uint32_t class_oid_ = get_class_oid(object_.kind);
 };
 
 }  // namespace
+
+// The rule of a view has the view's OID.
+void list_rules(const CatalogSnapshot& snapshot, SystemRows& rows) {
+  for (const CatalogObject& object : snapshot.get_objects()) {
+    if (object.kind != ObjectClass::view) continue;
+    rows.add_row({{"oid", object.oid},
+                  {"rulename", std::string_view("_RETURN")},
+                  {"ev_class", object.oid},
+                  {"ev_type", '1'},
+                  {"ev_enabled", 'O'},
+                  {"is_instead", true}});
+  }
+}
 
 void list_dependencies(const CatalogSnapshot& snapshot, SystemRows& rows) {
   for (const CatalogObject& object : snapshot.get_objects())

@@ -1,127 +1,86 @@
 #include "sql/system/stored_text.h"
 
-#include <absl/container/btree_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cstdint>
-#include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "sql/bind/bind_context.h"
+#include "sql/bind/default_binder.h"
+#include "sql/bind/expression_binder.h"
+#include "sql/bind/object_literals.h"
+#include "sql/bind/routine_binder.h"
+#include "sql/bind/view_binder.h"
+#include "sql/catalog/expression_text.h"
 #include "sql/parse/deparser.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
+#include "sql/system/name_rewriter.h"
 
 namespace interlock::sql {
 namespace {
 
-// Replaces the names in one stored statement.
-class NameRewriter {
- public:
-  NameRewriter(const Catalog& catalog, const ParsedStatement& parsed, const NameBindings& bindings)
-      : catalog_(catalog), text_(parsed.query), bindings_(bindings) {
-    visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
-      if (message.descriptor == &pg_query__a__star__descriptor) uses_all_columns_ = true;
-      if (message.descriptor == &pg_query__node__descriptor)
-        visit_node(reinterpret_cast<const Node&>(message));
-    });
-    visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
-      if (message.descriptor == &pg_query__range_var__descriptor)
-        replace_relation(reinterpret_cast<const PgQuery__RangeVar&>(message));
-      if (message.descriptor == &pg_query__type_name__descriptor) {
-        const auto& type = reinterpret_cast<const PgQuery__TypeName&>(message);
-        replace_object(NameKind::type, {type.names, type.n_names}, type.location, bindings.types);
-      }
-      if (message.descriptor == &pg_query__func_call__descriptor) {
-        const auto& call = reinterpret_cast<const PgQuery__FuncCall&>(message);
-        replace_object(NameKind::routine, {call.funcname, call.n_funcname}, call.location,
-                       bindings.routines);
-      }
-    });
-  }
+// Parses stored text, after the edits that change its tree.
+ParsedStatement parse_for_display(const Catalog& catalog, std::string_view text,
+                                  const NameBindings& bindings) {
+  return expand_table_commands(rewrite_object_literals(
+      parse_query(text).front(), catalog, bindings,
+      [&](NameKind kind, std::string_view name) { return catalog.format_name(kind, name); }));
+}
 
-  // `part` points into the statement.
-  std::string rewrite_text(std::string_view part) const {
-    std::string result;
-    for (const auto& [location, replacement] : replacements_) {
-      if (text_.begin() + location < part.begin() || text_.begin() + location >= part.end())
-        continue;
-      Lexer lexer(text_.substr(location));
-      Token last = lexer.read_token();
-      while (lexer.read_token().is_symbol('.')) last = lexer.read_token();
-      result.append(part.begin(), text_.begin() + location).append(replacement);
-      part = {last.text.end(), part.end()};
-    }
-    return result.append(part);
-  }
+// `text` is an expression without columns, whose value is assigned to `type`.
+std::string format_stored_expression(const CatalogSnapshot& snapshot, const std::string& text,
+                                     const NameBindings& bindings, Type type) {
+  const std::string prefix = "SELECT ";
+  const ParsedStatement parsed = parse_for_display(snapshot.get_catalog(), prefix + text, bindings);
+  BindBudget budget;
+  const TextReferences references =
+      collect_references(snapshot.make_bind_context(budget), bindings, [&](BindContext& context) {
+        const Scope scope;
+        ExpressionBinder binder(context, scope, {"DEFAULT", true});
+        binder.cast_expression(
+            binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val),
+            type, CastContext::assignment);
+      });
+  return rewrite_names(snapshot.get_catalog(), parsed, bindings, references,
+                       parsed.query.substr(prefix.size()));
+}
 
- private:
-  void visit_node(const Node& node) {
-    if (node.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) from_items_.insert(node.range_var);
-    if (node.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR)
-      uses_all_columns_ |= node.join_expr->is_natural != 0;
-  }
-
-  void replace_object(NameKind kind, NodeList names, int location,
-                      const absl::btree_set<std::string>& used_names) {
-    if (names.size() != 1 || location < 0) return;
-    const std::string name =
-        catalog_.resolve_name(kind, get_qualified_name(names), bindings_.search_path);
-    if (used_names.contains(name)) replacements_[location] = catalog_.format_name(kind, name);
-  }
-
-  void replace_relation(const PgQuery__RangeVar& relation) {
-    const auto binding = bindings_.relations.find(get_binding_key(relation, bindings_.search_path));
-    if (binding == bindings_.relations.end() || relation.location < 0) return;
-    const auto& [name, columns] = binding->second;
-    std::string text = catalog_.format_name(NameKind::relation, name);
-    bool needs_alias = catalog_.split_name(name).name != relation.relname;
-    // A subquery restores the columns that the table had.
-    if (const auto table = catalog_.find_table(name); table && from_items_.contains(&relation)) {
-      bool has_changed =
-          uses_all_columns_ &&
-          std::ranges::count(table->columns, false, &Column::is_hidden) != std::ssize(columns);
-      std::vector<std::string> items;
-      for (const auto& [position, old_name] : columns) {
-        has_changed |= table->columns[position].name != old_name;
-        items.push_back(fmt::format("{} AS {}", quote_identifier(table->columns[position].name),
-                                    quote_identifier(old_name)));
-      }
-      if (has_changed) text = fmt::format("(SELECT {} FROM {})", fmt::join(items, ", "), text);
-      needs_alias |= has_changed;
-    }
-    if (needs_alias && relation.alias == nullptr)
-      text += " AS " + quote_identifier(relation.relname);
-    replacements_[relation.location] = std::move(text);
-  }
-
-  const Catalog& catalog_;
-  std::string_view text_;
-  const NameBindings& bindings_;
-  bool uses_all_columns_ = false;
-  std::set<const PgQuery__RangeVar*> from_items_;  // The others are targets of writes.
-  std::map<int, std::string> replacements_;        // By location.
-};
-
+// `type` is what `declared` was bound to, or the base type if that is a domain.
 RoutineDescription::Parameter describe_type(const CatalogSnapshot& snapshot,
-                                            const PgQuery__TypeName& type) {
+                                            const BindContext& header,
+                                            const PgQuery__TypeName& declared, Type type) {
+  const std::shared_ptr<const UserType> user_type = header.find_user_type(declared);
+  const std::uint32_t oid = user_type != nullptr && user_type->is_domain
+                                ? snapshot.get_oid(NameKind::type, user_type->name)
+                                : type.get_oid();
+  return {.type_oid = oid, .type_text = snapshot.format_type_name(oid)};
+}
+
+// For a pseudo-type, or for a type of a routine whose signature is invalid.
+RoutineDescription::Parameter describe_type_name(const CatalogSnapshot& snapshot,
+                                                 const PgQuery__TypeName& type) {
   if (const std::uint32_t oid = snapshot.get_type_oid(type))
     return {.type_oid = oid, .type_text = snapshot.format_type_name(oid)};
-  // The row of a table.
-  const Catalog& catalog = snapshot.get_catalog();
-  const std::string name = catalog.resolve_name(
-      NameKind::relation,
-      get_qualified_name(
-          NodeList(type.names, type.n_names).first(std::min<std::size_t>(type.n_names, 2))));
   return {.type_oid = pseudo_types[0].oid,
-          .type_text = catalog.format_name(NameKind::relation, name)};
+          .type_text = quote_identifier(get_string(*type.names[type.n_names - 1]))};
+}
+
+// Release 0.3.0 could drop an object that a signature names. The result is then nullopt.
+std::optional<Signature> find_signature(const BindContext& header, const Routine& routine,
+                                        const PgQuery__CreateFunctionStmt& node) {
+  try {
+    return bind_signature(header, node, &routine);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 char get_mode(PgQuery__FunctionParameterMode mode) {
@@ -133,10 +92,14 @@ char get_mode(PgQuery__FunctionParameterMode mode) {
 }  // namespace
 
 std::string format_view_query(const CatalogSnapshot& snapshot, const View& view) {
-  const ParsedStatement parsed = parse_query(view.definition).front();
+  const ParsedStatement parsed =
+      parse_for_display(snapshot.get_catalog(), view.definition, view.bindings);
   const std::string_view clause = find_clause(parsed.query, {"as"}).substr(2);
-  std::string query = NameRewriter(snapshot.get_catalog(), parsed, view.bindings)
-                          .rewrite_text({Lexer(clause).read_token().text.begin(), clause.end()});
+  BindBudget budget;
+  const TextReferences references =
+      collect_view_references(snapshot.make_bind_context(budget), view, *parsed.node->view_stmt);
+  std::string query = rewrite_names(snapshot.get_catalog(), parsed, view.bindings, references,
+                                    {Lexer(clause).read_token().text.begin(), clause.end()});
   if (parsed.node->view_stmt->n_aliases != 0) {
     std::vector<std::string> names(view.columns.size());
     std::ranges::transform(view.columns, names.begin(), quote_identifier, &ViewColumn::name);
@@ -147,6 +110,19 @@ std::string format_view_query(const CatalogSnapshot& snapshot, const View& view)
                               fmt::join(names, ", "));
   }
   return fmt::format(" {};", query);
+}
+
+std::string format_column_default(const CatalogSnapshot& snapshot, const Table& table,
+                                  const Column& column, bool is_pretty) {
+  const Catalog& catalog = snapshot.get_catalog();
+  if (!column.has_text_default()) return format_default(catalog, table, column, is_pretty);
+  const ParsedStatement parsed = parse_stored_text(column.default_text);
+  if (parsed.node->node_case == PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION)
+    return absl::AsciiStrToUpper(column.default_text);
+  std::string text = format_stored_expression(
+      snapshot, column.default_text, get_default_bindings(catalog, table, column), column.type);
+  // DEFAULT takes only some operators without parentheses.
+  return is_atomic_expression(*parsed.node) ? text : fmt::format("({})", text);
 }
 
 RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Routine& routine)
@@ -163,20 +139,47 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
     if (name == "strict") is_strict = argument.boolean->boolval != 0;
     if (name == "security") is_security_definer = argument.boolean->boolval != 0;
   }
+  const Catalog& catalog = snapshot.get_catalog();
+  BindBudget budget;
+  const BindContext context = snapshot.make_bind_context(budget);
   if (node.sql_body != nullptr) {
     const NameBindings bindings = routine.bindings.value_or(NameBindings());
-    sql_body = NameRewriter(snapshot.get_catalog(), parsed, bindings)
-                   .rewrite_text(find_clause(parsed.query, {"begin", "return"}));
+    const ParsedStatement body = parse_for_display(catalog, routine.definition, bindings);
+    TextReferences references =
+        collect_body_references(context, routine, *body.node->create_function_stmt);
+    sql_body = rewrite_names(catalog, body, bindings, references,
+                             find_clause(body.query, {"begin", "return"}));
+    required_keys = std::move(references.required_keys);
   }
 
+  const NameBindings header_bindings =
+      get_header_bindings(catalog, routine, catalog.get_search_path());
+  const BindContext header = context.make_nested("routine header", &header_bindings);
+  const std::optional<Signature> signature = find_signature(header, routine, node);
+  if (signature) {
+    search_path = signature->search_path;
+    row_relation = signature->row_relation;
+  }
+  std::size_t input_count = 0;
   std::vector<Parameter> outputs;
   std::vector<std::string> table_columns;
   for (const Node* item : NodeList(node.parameters, node.n_parameters)) {
     const PgQuery__FunctionParameter& declared = *item->function_parameter;
-    Parameter& parameter = parameters.emplace_back(describe_type(snapshot, *declared.arg_type));
+    const char mode = get_mode(declared.mode);
+    std::optional<Type> type;
+    if (mode == 'i' || mode == 'b') {
+      type = routine.parameters.at(input_count++).type;
+    } else if (signature) {
+      type = signature->results.at(outputs.size()).type;
+    }
+    Parameter& parameter =
+        parameters.emplace_back(type ? describe_type(snapshot, header, *declared.arg_type, *type)
+                                     : describe_type_name(snapshot, *declared.arg_type));
     parameter.name = declared.name;
-    parameter.mode = get_mode(declared.mode);
-    if (declared.defexpr != nullptr) parameter.default_text = deparse_expression(*declared.defexpr);
+    parameter.mode = mode;
+    if (declared.defexpr != nullptr && type)
+      parameter.default_text = format_stored_expression(
+          snapshot, deparse_expression(*declared.defexpr), header_bindings, *type);
     if (parameter.mode != 'i') outputs.push_back(parameter);
     if (parameter.mode == 't')
       table_columns.push_back(quote_identifier(parameter.name) + ' ' + parameter.type_text);
@@ -184,7 +187,15 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
   const PseudoType& pseudo_type = pseudo_types[outputs.empty() ? 1 : 0];
   Parameter result{.type_oid = pseudo_type.oid, .type_text = std::string(pseudo_type.name)};
   if (outputs.size() == 1 && !is_procedure) result = outputs.front();
-  if (node.return_type != nullptr) result = describe_type(snapshot, *node.return_type);
+  if (!row_relation.empty()) {
+    result = {.type_oid = pseudo_types[0].oid,
+              .type_text = catalog.format_name(NameKind::relation, row_relation)};
+  } else if (node.return_type != nullptr && outputs.empty()) {
+    result =
+        signature && !signature->results.empty()
+            ? describe_type(snapshot, header, *node.return_type, signature->results.front().type)
+            : describe_type_name(snapshot, *node.return_type);
+  }
   result_oid = result.type_oid;
   returns_set = node.return_type != nullptr && node.return_type->setof != 0;
   if (!is_procedure) result_text = (returns_set ? "SETOF " : "") + result.type_text;
@@ -216,6 +227,8 @@ std::string RoutineDescription::format_definition() const {
   if (is_strict) text += " STRICT";
   if (is_security_definer) text += " SECURITY DEFINER";
   if (!text.ends_with('\n')) text += '\n';
+  if (search_path)
+    text += fmt::format(" SET search_path TO {}\n", *search_path == R"("")" ? "''" : *search_path);
   if (!sql_body.empty()) return text + sql_body + '\n';
   std::string delimiter = is_procedure ? "$procedure" : "$function";
   while (source.find(delimiter) != std::string::npos) delimiter += 'x';

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +15,9 @@ namespace interlock::sql {
 // edited so that its names mean what they meant then.
 
 std::string format_view_query(const CatalogSnapshot& snapshot, const View& view);
+// As format_default(), also for a default that is stored only as text.
+std::string format_column_default(const CatalogSnapshot& snapshot, const Table& table,
+                                  const Column& column, bool is_pretty);
 
 // What pg_proc and the pg_get_function* functions show of a routine.
 struct RoutineDescription {
@@ -39,8 +44,11 @@ struct RoutineDescription {
   char volatility = 'v';
   bool is_strict = false;
   bool is_security_definer = false;
-  std::string source;    // The body in the form AS '...'.
-  std::string sql_body;  // The body in any other form.
+  std::optional<std::string> search_path;
+  std::string row_relation;          // As in Signature.
+  std::set<KeySpace> required_keys;  // As in TextReferences.
+  std::string source;                // The body in the form AS '...'.
+  std::string sql_body;              // The body in any other form.
 };
 
 }  // namespace interlock::sql

@@ -54,8 +54,8 @@ Value get_expression(const CatalogSnapshot& snapshot, const Row& arguments) {
   const bool is_pretty = get_flag(arguments, 2);
   const Table* table = object->table;
   if (object->kind == ObjectClass::column_default)
-    return Value(format_default(snapshot.get_catalog(), *table, table->columns[object->position],
-                                is_pretty));
+    return Value(
+        format_column_default(snapshot, *table, table->columns[object->position], is_pretty));
   if (object->kind == ObjectClass::type)
     return Value(format_default(snapshot.get_catalog(), {}, object->type->column, is_pretty));
   if (object->kind == ObjectClass::check_constraint ||

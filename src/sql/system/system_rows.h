@@ -71,6 +71,7 @@ std::uint32_t get_collation_oid(Type type);
 char get_storage_code(Type type);
 
 // In dependency_rows.cc.
+void list_rules(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_dependencies(const CatalogSnapshot& snapshot, SystemRows& rows);
 
 // The OID of the one operator class, which serves every type.

@@ -133,6 +133,7 @@ constexpr auto row_listers =
         {"pg_namespace", list_schemas},
         {"pg_opclass", list_operator_classes},
         {"pg_proc", list_routines},
+        {"pg_rewrite", list_rules},
         {"pg_sequence", list_sequences},
         {"pg_tablespace", list_tablespaces},
         {"pg_trigger", list_triggers},

@@ -152,6 +152,8 @@ void list_routines(const CatalogSnapshot& snapshot, SystemRows& rows) {
     }
     if (std::ranges::count(names, "", &Value::get_string) != std::ssize(names))
       rows.set_fields({{"proargnames", make_array(names)}});
+    if (routine.search_path)
+      rows.set_fields({{"proconfig", make_array({Value("search_path=" + *routine.search_path)})}});
     if (!routine.sql_body.empty()) rows.set_fields({{"prosqlbody", routine.sql_body}});
   }
 }
