@@ -176,9 +176,12 @@ Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
     view = router_.mirrors.get_view(router_.home_site);
   }
   const mvcc::VersionView& versions = *view->versions;
-  const LogicalTime timestamp =
-      std::max<LogicalTime>({position->closed_timestamp(), versions.get_closed_timestamp(),
-                             versions.get_max_timestamp()});
+  const LogicalTime closed_timestamp =
+      std::max<LogicalTime>(position->closed_timestamp(), versions.get_closed_timestamp());
+  // A history that starts at a checkpoint has its clock bound in place of the last commit's
+  // timestamp. The leader's clock may not have reached that bound.
+  if (versions.get_oldest_timestamp() > closed_timestamp) co_return false;
+  const LogicalTime timestamp = std::max(closed_timestamp, versions.get_max_timestamp());
   const mvcc::ReadPoint point{timestamp,
                               position->vote_times(static_cast<int>(router_.home_site) - 1)};
   LocalRead read{versions.create_snapshot(point, router_.executor)};

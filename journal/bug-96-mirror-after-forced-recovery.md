@@ -1,6 +1,6 @@
-# BUG-S1: a mirror kept commits that its source lost in a forced recovery
+# BUG-96: a mirror kept commits that its source lost in a forced recovery
 
-An independent tester (a model) suspected it from reading.
+One independent tester (a model) suspected it, and another reproduced it.
 
 **How it showed.** A mirror had flushed 5,000 rows after its last checkpoint. Both sites were killed, and the source was forced to recover from an
 older disk. Stale reads counted 5,000 rows where the source had none.
@@ -11,4 +11,4 @@ older disk. Stale reads counted 5,000 rows where the source had none.
 
 **Cost.** All mirrors of a site are copied again after its forced recovery, even one that lost nothing.
 
-**Tests.** `test_mirror_drops_commits_that_a_forced_recovery_lost` in `tests/regression/test_old_disks.py`.
+**Tests.** `test_mirror_drops_commits_that_a_forced_recovery_lost` in `tests/regression/test_old_disks.py`; `test_mirror_after_forced_recovery.py`.
