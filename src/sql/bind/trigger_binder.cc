@@ -1,6 +1,5 @@
 #include "sql/bind/trigger_binder.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include <vector>
 
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/trigger_inlining.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/logical/tree_summary.h"
@@ -23,57 +23,6 @@ namespace {
 using procedure::Step;
 using procedure::StepKind;
 using Values = std::vector<Expression>;  // One for each column of the table.
-
-// Follows `steps` for as long as they only assign. Returns false if they do anything else before
-// they return a row, which then is in `row`.
-bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
-                           std::optional<Values>& row) {
-  for (const Step& step : steps) {
-    Values values = step.values;
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      replace_columns(values[index], variables);
-      if (is_volatile(values[index]) || count_nodes(values[index]) > max_inlined_node_count)
-        return false;
-      if (step.kind == StepKind::assign)
-        variables.insert_or_assign(step.targets[index], values[index]);
-    }
-    if (step.kind == StepKind::return_row) {
-      row = std::move(values);
-    } else if (step.kind == StepKind::branch && values[0].kind == ExpressionKind::constant) {
-      const auto& taken = values[0].value.is_true() ? step.body : step.alternatives;
-      if (!evaluate_symbolically(taken, variables, row)) return false;
-    } else if (step.kind != StepKind::assign &&
-               (step.kind != StepKind::block || !step.alternatives.empty() ||
-                !evaluate_symbolically(step.body, variables, row))) {
-      return false;
-    }
-    if (row) break;
-  }
-  return true;
-}
-
-// Returns the row of `call` as expressions, if it has that form.
-std::optional<Values> inline_call(const logical::Call& call) {
-  const procedure::Procedure& procedure = call.procedure.value();
-  ColumnValues variables;
-  std::optional<Values> row;
-  if (!evaluate_symbolically({&procedure.block, 1}, variables, row) || !row) return std::nullopt;
-  absl::flat_hash_map<ColumnId, int> use_counts;
-  for (const Expression& value : *row) {
-    visit_nodes(value, [&](const Expression& node) {
-      use_counts[node.index] += node.kind == ExpressionKind::parameter ? 1 : 0;
-    });
-  }
-  if (std::ranges::any_of(procedure.variables, [&](ColumnId id) { return use_counts[id] != 0; }))
-    return std::nullopt;
-  ColumnValues arguments;
-  for (const auto& [id, value] : call.arguments) {
-    if (is_volatile(value) && use_counts[id] != 1) return std::nullopt;
-    arguments.emplace(id, value);
-  }
-  for (Expression& value : *row) replace_columns(value, arguments);
-  return row;
-}
 
 class TriggerBinder {
  public:
@@ -252,13 +201,38 @@ class TriggerBinder {
                                {std::move(unchanged_row), {StepKind::finish}}});
   }
 
+  // Returns the outputs of `call` as expressions that fail whenever the call would.
+  std::optional<Values> try_inline_call(const LogicalNode& call) const {
+    // The reads of a trigger see the earlier writes of the statement, unlike inlined ones.
+    if (!is_conflict_update_ && !summarize_tree(context_.get_plan(), call).scans.empty())
+      return std::nullopt;
+    std::optional<InlinedTrigger> inlined =
+        inline_trigger(*call.get_if<logical::Call>(), event_ != Trigger::on_delete);
+    if (!inlined) return std::nullopt;
+    if (inlined->dropped_values.empty()) return std::move(inlined->row);
+    // A column that the write computes anyway evaluates the dropped values too. In the site column,
+    // they would make the write prepare for a move.
+    auto output = inlined->row.begin();
+    for (std::uint32_t position = 0; event_ != Trigger::on_delete && position < columns_.size();
+         ++position) {
+      if (table_.columns[position].is_hidden) continue;
+      Expression& value = *output++;
+      const bool is_site =
+          table_.fixed_site == 0 && position == table_.get_primary_key().columns.front();
+      if (is_site || (value == columns_[position] &&
+                      std::ranges::count(assignments_, position, &Assignment::column) == 0)) {
+        continue;
+      }
+      value = make_evaluation_sequence(std::move(inlined->dropped_values), std::move(value));
+      return std::move(inlined->row);
+    }
+    return std::nullopt;
+  }
+
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
     for (const Trigger* trigger : list_triggers(true)) {
       BoundQuery call = bind_call(*trigger, old_row, new_row);
-      // The reads of a trigger see the earlier writes of the statement, unlike inlined ones.
-      const bool may_inline =
-          is_conflict_update_ || summarize_tree(context_.get_plan(), call.node).scans.empty();
-      if (auto row = may_inline ? inline_call(*call.node.get_if<logical::Call>()) : std::nullopt) {
+      if (std::optional<Values> row = try_inline_call(call.node)) {
         call.outputs = std::move(*row);
       } else {
         input = join_call(std::move(input), std::move(call.node));

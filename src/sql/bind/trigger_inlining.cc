@@ -1,0 +1,135 @@
+#include "sql/bind/trigger_inlining.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstddef>
+#include <iterator>
+#include <ranges>
+#include <span>
+#include <utility>
+
+#include "sql/expression/expression_builder.h"
+#include "sql/logical/node_builder.h"
+
+namespace interlock::sql {
+namespace {
+
+using procedure::Step;
+using procedure::StepKind;
+using Values = std::vector<Expression>;
+
+// Each of a series of triggers that use a column twice would double its expression.
+constexpr std::size_t max_copied_node_count = 2000;
+
+bool may_fail(const Expression& value) {
+  const bool is_computation =
+      value.kind == ExpressionKind::cast || value.kind == ExpressionKind::call;
+  return value.kind == ExpressionKind::subquery || (is_computation && !value.arguments.empty()) ||
+         std::ranges::any_of(value.arguments, may_fail);
+}
+
+// True if every evaluation of `root` evaluates `value`.
+bool always_evaluates(const Expression& root, const Expression& value) {
+  // Any other operator may skip each of its operands, as a strict function does beside a NULL.
+  const bool evaluates_first =
+      root.kind == ExpressionKind::coalesce || root.kind == ExpressionKind::case_when ||
+      (root.arguments.size() == 1 && root.kind != ExpressionKind::subquery);
+  return root == value || (evaluates_first && always_evaluates(root.arguments.front(), value));
+}
+
+// Follows `steps` for as long as they only assign. Returns false if they do anything else before
+// they return a row, which then is in `row`. Appends each value that they assign to
+// `assigned_values`.
+bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
+                           Values& assigned_values, std::optional<Values>& row) {
+  for (const Step& step : steps) {
+    Values values = step.values;
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      replace_columns(values[index], variables);
+      if (is_volatile(values[index]) || count_nodes(values[index]) > max_inlined_node_count)
+        return false;
+      if (step.kind != StepKind::assign) continue;
+      variables.insert_or_assign(step.targets[index], values[index]);
+      assigned_values.push_back(values[index]);
+    }
+    if (step.kind == StepKind::return_row) {
+      row = std::move(values);
+    } else if (step.kind == StepKind::branch && values[0].kind == ExpressionKind::constant) {
+      const auto& taken = values[0].value.is_true() ? step.body : step.alternatives;
+      if (!evaluate_symbolically(taken, variables, assigned_values, row)) return false;
+    } else if (step.kind != StepKind::assign &&
+               (step.kind != StepKind::block || !step.alternatives.empty() ||
+                !evaluate_symbolically(step.body, variables, assigned_values, row))) {
+      return false;
+    }
+    if (row) break;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool uses_row) {
+  const procedure::Procedure& procedure = call.procedure.value();
+  Values values;  // All that the call computes.
+  for (const auto& [id, value] : call.arguments) {
+    if (may_fail(value) || is_volatile(value)) values.push_back(make_parameter(id, value.type));
+  }
+  ColumnValues variables;
+  Values assigned_values;
+  std::optional<Values> row;
+  if (!evaluate_symbolically({&procedure.block, 1}, variables, assigned_values, row) || !row)
+    return std::nullopt;
+  std::ranges::copy_if(assigned_values, std::back_inserter(values), may_fail);
+
+  InlinedTrigger inlined{uses_row ? std::move(*row) : Values()};
+  const auto lists = {&inlined.row, &inlined.dropped_values};
+  for (Expression& value : values | std::views::reverse) {
+    const auto evaluates_value = [&](const Expression& root) {
+      return always_evaluates(root, value);
+    };
+    if (std::ranges::none_of(inlined.row, evaluates_value) &&
+        std::ranges::none_of(inlined.dropped_values, evaluates_value)) {
+      inlined.dropped_values.insert(inlined.dropped_values.begin(), std::move(value));
+    }
+    if (inlined.dropped_values.size() > max_inlined_node_count) return std::nullopt;
+  }
+
+  absl::flat_hash_map<ColumnId, std::size_t> use_counts;
+  for (const Values* list : lists) {
+    for (const Expression& value : *list) {
+      visit_nodes(value, [&](const Expression& node) {
+        if (node.kind == ExpressionKind::parameter) ++use_counts[node.index];
+      });
+    }
+  }
+  if (std::ranges::any_of(procedure.variables, [&](ColumnId id) { return use_counts[id] != 0; }))
+    return std::nullopt;
+  ColumnValues arguments;
+  for (const auto& [id, value] : call.arguments) {
+    if (is_volatile(value) && use_counts[id] != 1) return std::nullopt;
+    if (use_counts[id] > 1 && use_counts[id] * count_nodes(value) > max_copied_node_count)
+      return std::nullopt;
+    arguments.emplace(id, value);
+  }
+  for (Values* list : lists) {
+    for (Expression& value : *list) {
+      replace_columns(value, arguments);
+      if (compute_depth(value) > max_expression_depth) return std::nullopt;
+    }
+  }
+  return inlined;
+}
+
+Expression make_evaluation_sequence(Values discarded_values, Expression result) {
+  Expression sequence{.kind = ExpressionKind::case_when, .type = result.type};
+  for (Expression& value : discarded_values) {
+    sequence.arguments.push_back(make_is_null(make_is_null(std::move(value))));  // Never true.
+    sequence.arguments.push_back(make_constant({}, result.type));
+  }
+  sequence.arguments.push_back(std::move(result));
+  return sequence;
+}
+
+}  // namespace interlock::sql

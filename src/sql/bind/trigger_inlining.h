@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/logical/logical_plan.h"
+
+namespace interlock::sql {
+
+// A BEFORE trigger as expressions over its arguments.
+struct InlinedTrigger {
+  std::vector<Expression> row;  // One for each visible column.
+  // The arguments and assigned values that may fail, and that `row` may not evaluate.
+  std::vector<Expression> dropped_values;
+};
+
+// Returns nullopt unless the routine of `call` only assigns, and then returns a row. Without
+// `uses_row`, that row is dropped too.
+std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool uses_row);
+
+// Returns an expression that evaluates `discarded_values`, and then has the value of `result`.
+Expression make_evaluation_sequence(std::vector<Expression> discarded_values, Expression result);
+
+}  // namespace interlock::sql
