@@ -352,7 +352,8 @@ OperatorPointer PlanCompiler::compile_append(const LogicalNode& node, const Dema
         compile(node.inputs[inputs.size()],
                 {{columns.begin(), columns.end()}, demand.row_bound, demand.may_stop_early}));
   }
-  return make_append(std::move(inputs), std::move(append), summarize(node).has_side_effects);
+  return make_append(std::move(inputs), std::move(append),
+                     summarize(node).has_side_effects || has_row_by_row_write());
 }
 
 std::shared_ptr<CommonTablePlan> PlanCompiler::get_table(std::uint32_t index) {

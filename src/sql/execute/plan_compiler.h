@@ -77,6 +77,8 @@ class PlanCompiler {
                                          const Demand& input_demand, Probe probe) = 0;
 
   virtual bool ends_pages(const LogicalNode& /*sort*/) const { return false; }
+  // True if the statement may write between two rows of the node that is being compiled.
+  virtual bool has_row_by_row_write() const { return false; }
 
  private:
   OperatorPointer compile_sort(const LogicalNode& node, Demand demand);

@@ -78,6 +78,7 @@ class GatewayCompiler final : public PlanCompiler {
   SubqueryPlan::FunctionCall compile_function(const SessionFunction& function) const override;
   OperatorPointer add_read_ahead(OperatorPointer input, const LogicalNode& input_node,
                                  const Demand& input_demand, Probe probe) override;
+  bool has_row_by_row_write() const override { return scope_ && scope_->has_row_by_row_write; }
 
   ClusterVersion version_;
   SiteId site_count_;

@@ -177,10 +177,12 @@ class ProgramWrite : public SiteWrite {
 class RowInsert final : public ProgramWrite, public CountedWrite {
  public:
   RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
-            ColumnIds columns, const WriteCompletion::TablePlan* completion, WriteMode mode)
+            ColumnIds columns, const WriteCompletion::TablePlan* completion, WriteMode mode,
+            std::vector<ComputedColumn> row_parameters)
       : ProgramWrite(std::move(program), std::move(columns), {}, mode),
         input_(std::move(input)),
         templates_(std::move(templates)),
+        row_parameters_(std::move(row_parameters)),
         completion_(reporter_.runs_at_site() ? nullptr : completion),
         upsert_(program_, completion) {
     for (const logical::RowTemplate& row : templates_) {
@@ -264,6 +266,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     std::vector<Row> rows;
     visit_rows(execution, [&](const logical::RowTemplate& row) {
       rows = {evaluate_in_order(row, execution)};
+      for (const auto& [id, value] : row_parameters_)
+        execution.values[id] = execution.evaluate(value);
       execution.charge_row(2000 + estimate_row_bytes(rows.front()));
       if (program_.get_definition().conflict_action == ConflictAction::fail) {
         submit_chunk(execution, encode_chunk(execution, rows), submissions);
@@ -423,6 +427,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
 
   OperatorPointer input_;
   std::vector<logical::RowTemplate> templates_;
+  std::vector<ComputedColumn> row_parameters_;
   const WriteCompletion::TablePlan* completion_;  // Set if the gateway reports the rows.
   UpsertPlan upsert_;
   absl::btree_set<std::uint32_t> identity_columns_;
@@ -561,9 +566,11 @@ class KeyedWrite final : public ProgramWrite {
 
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
                                 Program program, ColumnIds columns,
-                                const WriteCompletion::TablePlan* completion, WriteMode mode) {
+                                const WriteCompletion::TablePlan* completion, WriteMode mode,
+                                std::vector<ComputedColumn> row_parameters) {
   return std::make_unique<RowInsert>(std::move(input), std::move(templates), std::move(program),
-                                     std::move(columns), completion, mode);
+                                     std::move(columns), completion, mode,
+                                     std::move(row_parameters));
 }
 
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,

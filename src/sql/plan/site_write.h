@@ -17,10 +17,12 @@ namespace interlock::sql {
 SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count);
 
 // `input` is null if each of `templates` is one row. `completion` is null if the rows need none.
+// `row_parameters` are computed for each row, and must be empty in WriteMode::batch.
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
                                 Program program, ColumnIds columns,
                                 const WriteCompletion::TablePlan* completion,
-                                logical::WriteMode mode);
+                                logical::WriteMode mode,
+                                std::vector<ComputedColumn> row_parameters);
 
 // Has `site`, which is not used for a table with a fixed site, generate the rows.
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,

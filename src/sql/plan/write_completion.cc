@@ -28,10 +28,13 @@ namespace {
 // More keys are looked up together, and COMMIT follows.
 constexpr std::size_t max_direct_check_count = 64;
 
-bool has_equal_columns(const ChangedRow& change, std::span<const std::uint32_t> columns) {
+bool are_equal(const Value& left, const Value& right) { return compare_values(left, right) == 0; }
+
+bool keeps_columns(const ChangedRow& change, std::span<const std::uint32_t> columns,
+                   absl::FunctionRef<bool(const Value&, const Value&)> are_same) {
   return !change.old_row.empty() && !change.new_row.empty() &&
          std::ranges::all_of(columns, [&](std::uint32_t column) {
-           return compare_values(change.old_row[column], change.new_row[column]) == 0;
+           return are_same(change.old_row[column], change.new_row[column]);
          });
 }
 
@@ -110,12 +113,15 @@ class CompletionRun {
       reserve_memory(std::max(byte_count, estimate_row_bytes(change.old_row)));
     }
     for (const ForeignKeyPlan* key : plan.own_keys) {
-      if (change.new_row.empty() || has_equal_columns(change, key->definition.columns)) continue;
+      if (change.new_row.empty() || keeps_columns(change, key->definition.columns, are_equal))
+        continue;
       if (auto values = key->find_required_key(change.new_row))
         keep_key(get_work(*key).required_keys, std::move(*values));
     }
     for (const ForeignKeyPlan* key : plan.referencing_keys) {
-      if (!has_equal_columns(change, key->definition.parent_columns)) add_removal(*key, change);
+      // As in PostgreSQL, a change from 1.0 to 1.00 runs the action too.
+      if (!keeps_columns(change, key->definition.parent_columns, are_identical))
+        add_removal(*key, change);
     }
   }
 

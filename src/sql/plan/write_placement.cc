@@ -209,14 +209,20 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   const auto& insert = *node.get_if<logical::Insert>();
   ProgramDefinition definition = define_insertion(insert);
   if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
+  const bool is_batch = insert.mode == logical::WriteMode::batch;
+  std::vector<ComputedColumn> row_parameters;
   visit_expressions(definition, [&](Expression& expression) {
     refuse_if(has_subquery_with_side_effects(get_plan(), expression),
               "a volatile call in ON CONFLICT DO UPDATE");
+    rewrite_nodes(expression, [&](Expression& part) {
+      if (is_batch || part.kind != ExpressionKind::subquery || !find_columns(part).empty()) return;
+      const ColumnId id = allocate_column();
+      row_parameters.push_back({id, std::exchange(part, make_parameter(id, part.type))});
+    });
     convert_conflict_expression(expression, insert, subqueries);
   });
   definition.outputs = std::move(returning.outputs);
   const Table& table = *insert.table;
-  const bool is_batch = insert.mode == logical::WriteMode::batch;
   if (insert.conflict_action == ConflictAction::do_update &&
       (!node.inputs.empty() || insert.templates.size() > 1) &&
       (!is_batch || table.indexes[insert.conflict_index_position.value()].is_global())) {
@@ -231,7 +237,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   if (node.inputs.empty()) {
     for (logical::RowTemplate& row : templates) {
       for (Expression& column : row.columns) {
-        subqueries.extract(column, [](ColumnId) { return false; });
+        if (is_batch) subqueries.extract(column, [](ColumnId) { return false; });
       }
     }
   } else if (OperatorPointer placed =
@@ -244,7 +250,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   }
   return make_row_insert(std::move(input), std::move(templates),
                          Program(insert.table, std::move(definition)), std::move(returning.columns),
-                         completion, insert.mode);
+                         completion, insert.mode, std::move(row_parameters));
 }
 
 // For rows that depend only on a series of integers, and all go to one site.

@@ -73,6 +73,15 @@ bool is_limited_source(const LogicalNode& node, const LogicalNode& reference, bo
          is_limited_source(node.inputs.front(), reference, is_limited || is_limit);
 }
 
+// True if `node` reads `reference` exactly once, and writes each row before it reads the next.
+bool is_row_by_row_source(const LogicalNode& node, const LogicalNode& reference) {
+  bool is_below_write = false;
+  const LogicalNode* source = &node;
+  for (; !source->inputs.empty(); source = &source->inputs.front())
+    is_below_write |= get_write_mode(*source) != logical::WriteMode::batch;
+  return is_below_write && source == &reference;
+}
+
 // A WITH query that stays is computed whole, where PostgreSQL computes only the rows that are read.
 // That differs if it calls a function that writes, and a Limit stops reading it.
 void refuse_partial_reads_of_writes(LogicalPlan& plan, LogicalNode& node) {
@@ -89,7 +98,7 @@ void refuse_partial_reads_of_writes(LogicalPlan& plan, LogicalNode& node) {
 void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
   for (LogicalNode& input : node.inputs) inline_common_tables(plan, input);
   const auto* with = node.get_if<logical::With>();
-  if (with == nullptr || with->is_eager || with->is_materialized) return;
+  if (with == nullptr || with->is_eager) return;
   const auto is_reference = [&](const LogicalNode& member) {
     const auto* reference = member.get_if<logical::TableReference>();
     return reference != nullptr && reference->table_index == with->table_index;
@@ -98,7 +107,7 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
   visit_tree_and_subqueries(plan, node.inputs[1], [&](const LogicalNode& member) {
     if (is_reference(member)) ++reference_count;
   });
-  if (reference_count > 1) return;
+  if (reference_count > 1 || (reference_count == 0 && with->is_materialized)) return;
   if (reference_count == 1) {
     // A subquery cannot see the columns of this tree, so a reference inside one stays.
     LogicalNode* reference = nullptr;
@@ -106,7 +115,9 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
       if (is_reference(member)) reference = &member;
     });
     if (reference == nullptr) return;
-    bool is_fence = has_volatile_expression(node.inputs[0]);
+    const bool feeds_write = is_row_by_row_source(node.inputs[1], *reference);
+    if (with->is_materialized && !feeds_write) return;
+    bool is_fence = with->is_materialized || has_volatile_expression(node.inputs[0]);
     visit_tree(node.inputs[0], [&](LogicalNode& member) {
       if (member.get_if<logical::Project>() == nullptr) return;
       visit_expressions(member,
@@ -114,7 +125,7 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
     });
     if (is_fence) {
       // As in PostgreSQL, only the rows that are read are computed. No condition passes a Limit.
-      if (!is_limited_source(node.inputs[1], *reference, false)) return;
+      if (!feeds_write && !is_limited_source(node.inputs[1], *reference, false)) return;
       node.inputs[0] = make_logical_node(logical::Limit{}, std::move(node.inputs[0]));
     }
     const ColumnIds& columns = reference->get_if<logical::TableReference>()->columns;

@@ -44,10 +44,15 @@ class ModeSelector {
     auto* insert = write_.get_if<logical::Insert>();
     if (insert != nullptr && write_.inputs.empty() && insert->templates.size() == 1) return;
     WriteMode mode = WriteMode::batch;
-    visit_statement_nodes(write_, [&](LogicalNode& node) {
+    const auto visit_input = [&](LogicalNode& node) {
       if (!has_dependent_call(node)) return;
       mode = WriteMode::row_by_row;
       if (node.get_if<logical::Filter>() != nullptr) isolate_conditions(node);
+    };
+    visit_statement_nodes(write_, visit_input);
+    visit_statement_nodes(statement, [&](LogicalNode& node) {
+      const auto* with = node.get_if<logical::With>();
+      if (with != nullptr && !with->is_eager) visit_statement_nodes(node.inputs[0], visit_input);
     });
     visit_statement_nodes(statement, [&](LogicalNode& node) {
       if (node.get_if<logical::Project>() == nullptr || !is_returning(node)) return;
@@ -87,8 +92,14 @@ class ModeSelector {
     return is_found;
   }
 
-  // True if `node` itself makes such a call for each of its rows.
+  // True if `node` itself makes such a call after it has produced a row.
   bool has_dependent_call(LogicalNode& node) {
+    const auto* values = node.get_if<logical::Values>();
+    if (node.get_if<logical::Append>() != nullptr ||
+        (values != nullptr && values->rows.size() > 1) ||
+        (&node == &write_ && node.inputs.empty())) {
+      return contains_dependent_call(node);
+    }
     bool is_found = node.get_if<logical::Join>() != nullptr &&
                     contains_dependent_call(node.inputs[1]) &&
                     !find_free_columns(node.inputs[1]).empty();

@@ -64,6 +64,13 @@ void update_flags(LogicalPlan& plan, LogicalNode& node, const WriteCounts& outer
   if (!is_volatile_call(node)) std::ranges::for_each(node.inputs, update_node);
 }
 
+// True if `node` reads all of the Scan of `target` before it produces a row.
+bool precedes_first_row(const TableColumns& target, const LogicalNode& node) {
+  if (node.inputs.empty() || node.get_if<logical::Unique>() != nullptr)
+    return get_output_set(node).contains(target.first_column);  // A Unique follows a Sort.
+  return precedes_first_row(target, node.inputs.front());
+}
+
 // Replaces reads with references to With nodes, which it puts above the statement. A reference has
 // the ids of the tree that it replaces, so the nodes above it stay as they are.
 class ReadHoister {
@@ -107,7 +114,9 @@ class ReadHoister {
     if (is_volatile_call(node)) return;
     const bool is_filter = node.get_if<logical::Filter>() != nullptr && !node.inputs.empty();
     if (const auto* scan = (is_filter ? node.inputs.front() : node).get_if<logical::Scan>()) {
-      if (writes.contains(scan->table->id)) hoist_scan(node, *scan);
+      const auto entry = writes.find(scan->table->id);
+      const int later_write_count = leading_targets_.contains(scan->first_column) ? 1 : 0;
+      if (entry != writes.end() && entry->second > later_write_count) hoist_scan(node, *scan);
       return;
     }
     for (LogicalNode& input : node.inputs) visit_node(input, writes);
@@ -117,6 +126,8 @@ class ReadHoister {
     const auto& modify = *write.get_if<logical::Modify>();
     if (modify.mode == logical::WriteMode::batch || own_writes_[modify.table->id] > 1)
       targets_.insert(modify.first_column);
+    if (modify.mode != logical::WriteMode::batch && precedes_first_row(modify, write))
+      leading_targets_.insert(modify.first_column);
   }
 
   bool can_run_first(LogicalNode& node) {
@@ -151,7 +162,8 @@ class ReadHoister {
       const Type type = scan.table->columns[position].type;
       const Expression column = make_column(original.first_column + position, type);
       const Expression copy = make_column(scan.first_column + position, type);
-      const bool is_key = std::ranges::count(scan.table->get_primary_key().columns, position) != 0;
+      const bool is_key = scan.table->columns[position].is_not_null &&
+                          std::ranges::count(scan.table->get_primary_key().columns, position) != 0;
       is_unchanged.push_back({.kind = is_key ? ExpressionKind::equal : ExpressionKind::is_distinct,
                               .type = TypeId::boolean,
                               .arguments = {column, copy}});
@@ -185,7 +197,8 @@ class ReadHoister {
   // The first column of each Modify that keeps its Scan. Any other takes its rows as they were at
   // the start of the statement, so that it can tell whether a routine has changed them.
   ColumnSet targets_;
-  WriteCounts own_writes_;  // Without those of routines.
+  ColumnSet leading_targets_;  // Of the row-by-row writes that follow all of their own Scan.
+  WriteCounts own_writes_;     // Without those of routines.
   absl::flat_hash_set<std::uint32_t> visited_subqueries_;
 };
 

@@ -14,6 +14,16 @@ INSERT INTO berths SELECT n, 1, 9, total FROM generate_series(10, 12) n,
 INSERT INTO berths SELECT n, 1, 9, (SELECT count_berths(9 + n - n)) FROM generate_series(13, 14) n
   RETURNING *;
 INSERT INTO berths SELECT n, 1, 9, count_berths(9), 99 FROM generate_series(15, 16) n;
+WITH source AS (SELECT count_berths(9) AS total FROM generate_series(1, 2))
+  INSERT INTO berths SELECT 100 + total, 1, 9 FROM source RETURNING *;
+WITH source AS MATERIALIZED (SELECT count_berths(9) AS total FROM generate_series(1, 2))
+  INSERT INTO berths SELECT 100 + total, 1, 9 FROM source RETURNING *;
+INSERT INTO berths SELECT 100 + count_berths(9), 1, 9
+  UNION ALL SELECT 100 + total, 2, 9 FROM count_berths(9) total RETURNING *;
+INSERT INTO berths VALUES (100 + (SELECT count_berths(9)), 1, 9), (100 + (SELECT count_berths(9)), 2, 9)
+  RETURNING *;
+INSERT INTO berths VALUES (10, 1, 9), (15, 1, 9), (11, 1, 9)
+  ON CONFLICT (id) DO UPDATE SET rank = count_berths(9) RETURNING *;
 DELETE FROM berths WHERE slot = 9 AND count_berths(9) > 2;
 DELETE FROM berths WHERE slot = 9 RETURNING count_berths(9);
 UPDATE berths SET slot = 1 WHERE count_berths(1) < 2;

@@ -52,6 +52,12 @@ WITH dropped AS (DELETE FROM depots WHERE id = 1 RETURNING id)
 WITH changed AS (UPDATE depots SET id = 20 WHERE id = 3 RETURNING id)
   UPDATE depots SET id = 3 FROM changed WHERE depots.id = 4;
 SELECT cranes.id, label FROM cranes LEFT JOIN depots ON depot = depots.id;
+CREATE TABLE rates (rate numeric PRIMARY KEY);
+CREATE TABLE fees (rate numeric REFERENCES rates ON UPDATE CASCADE);
+INSERT INTO rates VALUES (1.0), (2.0);
+INSERT INTO fees SELECT * FROM rates;
+UPDATE rates SET rate = round(rate, 2);
+SELECT * FROM fees;
 CREATE TABLE yards (site integer, id integer, PRIMARY KEY (site, id)) /*PLACEMENT*/;
 CREATE TABLE links (site integer, origin integer, target_site integer, target integer,
   PRIMARY KEY (site, origin, target_site, target),
