@@ -67,6 +67,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Runs a round, unless the results have arrived already.
   const OperationResults& wait_for(const Request& request);
 
+  bool has_queued_operations() const { return !queued_operations_.empty(); }
   void wait_for_queue();
 
   std::size_t get_submitted_count() const { return submitted_count_; }

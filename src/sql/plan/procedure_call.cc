@@ -72,7 +72,7 @@ class ProcedureRun {
     for (const Variable variable : procedure_.variables) execution_.values[variable] = Value();
     if (std::optional<Error> error = catch_error([&] { run_steps(procedure_.block.body); })) {
       // An error of an earlier statement, which has only been queued, takes precedence.
-      execution_.wait_for_queue();
+      if (!execution_.needs_rollback()) execution_.wait_for_queue();
       throw std::move(*error);
     }
     last_work_ = last_assignment_ != nullptr ? classify_work(last_assignment_->values)

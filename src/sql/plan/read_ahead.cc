@@ -40,6 +40,8 @@ class ReadAhead final : public UnaryOperator {
     std::vector<bool> is_complete(chunk.get_record_count());
     // A single row gains nothing.
     while (is_complete.size() > 1 && !probe_rows(execution, chunk, memo, is_complete)) {
+      // A probe also ends at a step that it must leave to the consumer, such as a routine's error.
+      if (!execution.has_queued_operations()) break;
       // Inside another probe, this interrupts that one too.
       execution.wait_for_queue();
     }
@@ -66,6 +68,8 @@ class ReadAhead final : public UnaryOperator {
       } catch (const ProbeInterruption&) {
         are_all_complete = false;
       } catch (const Error&) {
+        // An uncorrelated subquery runs its round at once, in which an earlier write may fail.
+        if (execution.needs_rollback()) throw;
         is_complete[index] = true;  // The consumer reports it, if it needs this row.
       }
       return true;
