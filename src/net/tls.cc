@@ -88,7 +88,11 @@ TlsSession::TlsSession(const TlsContext& context, TlsRole role)
   SSL* session = session_.get();
   CHECK(session != nullptr);
   SSL_set_bio(session, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  if (role != TlsRole::server) {
+  if (role == TlsRole::server) {
+    // libpq reads at least 8 KiB at once, and then waits for its socket. The rest of a larger
+    // record would stay in its TLS library, and an asynchronous client would wait forever.
+    SSL_set_max_send_fragment(session, 8192);
+  } else {
     SSL_set_min_proto_version(session, TLS1_3_VERSION);
     SSL_set_verify(session, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }

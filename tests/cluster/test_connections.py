@@ -1,6 +1,7 @@
 """TLS, connection limits, backpressure and the graceful stop."""
 import contextlib
 import os
+import select
 import signal
 import socket
 import struct
@@ -31,6 +32,23 @@ def test_client_verifies_the_server_certificate(cluster, host):
         assert connection.pgconn.ssl_in_use
         text = "x" * 3_000_000
         assert connection.execute("SELECT %s::text", [text]).fetchone() == (text,)
+
+
+def test_asynchronous_libpq_client_receives_the_end_of_a_large_result_over_tls(cluster):
+    for value_size in range(1000, 17000, 200):
+        with contextlib.closing(cluster.connect(sslmode="require")) as connection:
+            client = connection.pgconn
+            client.send_query(b"SELECT repeat('x', %d) FROM generate_series(1, 8)" % value_size)
+            row_counts = []
+            while True:
+                if client.is_busy():
+                    assert select.select([client.socket], [], [], 20)[0], f"{value_size=}"
+                    client.consume_input()
+                elif (result := client.get_result()) is not None:
+                    row_counts.append(result.ntuples)
+                else:
+                    break
+            assert row_counts == [8]
 
 
 def test_plain_text_is_refused_where_tls_is_required(create_cluster):
