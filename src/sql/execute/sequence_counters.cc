@@ -80,7 +80,8 @@ proto::OperationResult SequenceCounters::run_operation(const proto::Operation& o
     lease->second.next_position = end;
   } else if (end > state.position() && !can_write) {
     state.set_needs_refill(true);
-  } else if (end > state.position()) {
+  } else if (end > state.position() || (command.has_min_position() && !has_lease)) {
+    // A former leader may still have a lease below `min_position`, and may be elected again.
     const std::uint64_t spare_count =
         command.has_take_count() ? std::clamp(end / 16, min_refill_size, max_refill_size) : 0;
     view.put_row(command.key(),
