@@ -94,7 +94,7 @@ Value evaluate_connective(const Expression& connective, const EvaluationContext&
 Value evaluate_case(const Expression& expression, const EvaluationContext& context) {
   const std::vector<Expression>& arguments = expression.arguments;
   for (std::size_t index = 0; index + 1 < arguments.size(); index += 2) {
-    if (evaluate_condition(arguments[index], context)) {
+    if (evaluate_expression(arguments[index], context).is_true()) {
       return evaluate_expression(arguments[index + 1], context);
     }
   }
@@ -221,7 +221,12 @@ Value evaluate_expression(const Expression& expression, const EvaluationContext&
 }
 
 bool evaluate_condition(const Expression& condition, const EvaluationContext& context) {
-  return evaluate_expression(condition, context).is_true();
+  if (condition.kind != ExpressionKind::logical_and)
+    return evaluate_expression(condition, context).is_true();
+  // As in PostgreSQL, a conjunct that is NULL also keeps the later ones from failing.
+  return std::ranges::all_of(condition.arguments, [&](const Expression& conjunct) {
+    return evaluate_condition(conjunct, context);
+  });
 }
 
 void fold_constants(Expression& expression, const EvaluationContext& context) {

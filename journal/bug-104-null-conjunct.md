@@ -1,0 +1,13 @@
+# BUG-104: a NULL conjunct did not guard the next one
+
+**Found by** a generator of queries, during [the unreleased work](unreleased_work.md).
+
+**How it showed.** `WHERE kind = 'number' AND value::integer > 0` got 22P02 for a row whose `kind` was NULL.
+
+**Cause.** A site evaluated its filter as one `AND`, which continues after NULL. PostgreSQL rejects the row at the first conjunct that is not true.
+
+**Fix.** `evaluate_condition()` does the same. `CASE` keeps the three-valued evaluation, as in PostgreSQL.
+
+**Cost.** None.
+
+**Tests.** `tests/regression/test_null_conjuncts.py`.
