@@ -49,8 +49,10 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
   const auto& timeouts = round.request.timeouts_us();
   const double timeout_us =
       timeouts.empty() ? 0 : timeouts[std::min<std::size_t>(held_lock_count, timeouts.size() - 1)];
+  // A client's lock_timeout must not expire early.
+  const double min_factor = has_fixed_timeout(branch) ? 1 : 1 - timeout_jitter;
   const Duration timeout(static_cast<Duration::rep>(
-      timeout_us * context_.random.draw_uniform(1 - timeout_jitter, 1 + timeout_jitter)));
+      timeout_us * context_.random.draw_uniform(min_factor, 1 + timeout_jitter)));
   LockWait& wait = round.wait.emplace(
       LockWait{context_.now, std::min(timeout, round.deadline - context_.now), held_lock_count});
   const Duration notice_lead = get_notice_lead(branch);
