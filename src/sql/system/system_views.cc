@@ -178,10 +178,12 @@ constexpr auto views = std::to_array<SystemView>({
       k.conname AS constraint_name, current_database()::name AS unique_constraint_catalog,
       pn.nspname AS unique_constraint_schema, p.conname AS unique_constraint_name,
       CASE k.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END::varchar AS match_option,
-      CASE k.confupdtype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL' WHEN 'd' THEN 'SET
-        DEFAULT' WHEN 'r' THEN 'RESTRICT' ELSE 'NO ACTION' END::varchar AS update_rule,
-      CASE k.confdeltype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL' WHEN 'd' THEN 'SET
-        DEFAULT' WHEN 'r' THEN 'RESTRICT' ELSE 'NO ACTION' END::varchar AS delete_rule
+      CASE k.confupdtype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL'
+        WHEN 'd' THEN 'SET DEFAULT' WHEN 'r' THEN 'RESTRICT'
+        ELSE 'NO ACTION' END::varchar AS update_rule,
+      CASE k.confdeltype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL'
+        WHEN 'd' THEN 'SET DEFAULT' WHEN 'r' THEN 'RESTRICT'
+        ELSE 'NO ACTION' END::varchar AS delete_rule
     FROM pg_constraint k JOIN pg_namespace n ON n.oid = k.connamespace
     LEFT JOIN (pg_constraint p JOIN pg_namespace pn ON pn.oid = p.connamespace) ON p.conindid =
         k.conindid AND p.contype IN ('p', 'u')

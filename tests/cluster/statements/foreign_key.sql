@@ -156,3 +156,6 @@ INSERT INTO cards VALUES (2, 'c2');
 ALTER TABLE customers DROP CONSTRAINT customers_site_name_key;
 ALTER TABLE customers DROP COLUMN name CASCADE;
 INSERT INTO cards VALUES (2, 'c2');
+CREATE TABLE defaulted (id integer PRIMARY KEY, parent integer REFERENCES defaulted ON UPDATE SET DEFAULT ON DELETE SET DEFAULT);
+SELECT update_rule::text, delete_rule::text FROM information_schema.referential_constraints WHERE constraint_name = 'defaulted_parent_fkey';
+DROP TABLE defaulted;
