@@ -2,10 +2,11 @@
 
 #include <lz4.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
-#include "base/check.h"
+#include "base/error.h"
 
 namespace interlock::mirror {
 
@@ -23,11 +24,16 @@ std::uint32_t compress_bytes(std::string& bytes) {
 
 void decompress_bytes(std::string& bytes, std::uint32_t uncompressed_size) {
   if (uncompressed_size == 0) return;
-  const std::string block = std::exchange(bytes, std::string(uncompressed_size, '\0'));
-  CHECK(
-      std::cmp_equal(LZ4_decompress_safe(block.data(), bytes.data(), static_cast<int>(block.size()),
-                                         static_cast<int>(uncompressed_size)),
-                     uncompressed_size));
+  constexpr std::size_t max_compression_ratio = 255;
+  const std::string block = std::move(bytes);
+  bytes.assign(std::min<std::size_t>(uncompressed_size, max_compression_ratio * block.size()),
+               '\0');
+  const int size = LZ4_decompress_safe(block.data(), bytes.data(), static_cast<int>(block.size()),
+                                       static_cast<int>(bytes.size()));
+  if (std::cmp_not_equal(size, uncompressed_size)) {
+    throw_error(error_code::data_corrupted, "an LZ4 block does not have uncompressed_size={}",
+                uncompressed_size);
+  }
 }
 
 }  // namespace interlock::mirror

@@ -1,8 +1,12 @@
 #include "mirror/mirror_service.h"
 
+#include <absl/functional/function_ref.h>
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "base/random.h"
 #include "mirror/site_mirror.h"
 
@@ -29,14 +33,14 @@ class Service final : public MirrorService {
       for (SiteId site = 1; site <= options_.site_count; ++site) {
         if (site == options_.own_site) continue;
         if (key_spaces_.empty()) environment_.discard_store(site);
-        if (!release_discarded_store(site)) mirrors_[site]->configure_mirror(configuration);
+        use_mirror(site, [&](SiteMirror& mirror) { mirror.configure_mirror(configuration); });
       }
     });
   }
 
   void receive_message(NodeAddress source, proto::StreamMessage message) override {
-    if (source.site == options_.own_site || release_discarded_store(source.site)) return;
-    mirrors_.at(source.site)->receive_message(message);
+    if (source.site == options_.own_site) return;
+    use_mirror(source.site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
   }
 
  private:
@@ -46,10 +50,17 @@ class Service final : public MirrorService {
         std::make_unique<SiteMirror>(source, options_, views_, environment_, random_);
   }
 
-  bool release_discarded_store(SiteId source) {
-    if (!environment_.is_store_discarded(source)) return false;
-    reset_mirror(source);
-    return true;
+  // Skips `action` if the store is discarded, and discards it if `action` meets malformed data.
+  void use_mirror(SiteId source, absl::FunctionRef<void(SiteMirror&)> action) {
+    if (environment_.is_store_discarded(source)) return reset_mirror(source);
+    try {
+      action(*mirrors_.at(source));
+    } catch (const Error& error) {
+      environment_.log_event(
+          fmt::format("rebuilding the mirror of site {}: {}", source, error.message));
+      environment_.discard_store(source);
+      reset_mirror(source);
+    }
   }
 
   const MirrorOptions options_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "base/error.h"
 #include "kv/write_batch.h"
 
@@ -106,7 +105,10 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
   }
   // The page covers only the first of the requested key spaces.
   kv::KeySpaceSet& covered = request.key_spaces;
-  CHECK(reply.later_begin_count() < covered.size());
+  if (reply.later_begin_count() >= covered.size()) {
+    throw_error(error_code::data_corrupted, "a page has later_begin_count={} for {} key spaces",
+                reply.later_begin_count(), covered.size());
+  }
   covered.erase(std::next(covered.begin(), reply.later_begin_count() + 1), covered.end());
   std::string corrections;
   append_writes(request.concurrent_writes, covered, corrections);

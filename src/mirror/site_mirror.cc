@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/error.h"
 #include "base/serialization.h"
 #include "mirror/compression.h"
 
@@ -16,6 +17,11 @@ namespace {
 constexpr std::uint32_t state_format_version = 2;
 // Copied rows count less toward a checkpoint, because the source keeps them for ever.
 constexpr std::uint64_t copied_bytes_divisor = 8;
+
+void decode_message(std::string_view encoded, google::protobuf::MessageLite& message) {
+  if (!parse_message(encoded, message))
+    throw_error(error_code::data_corrupted, "an encoded {} is malformed", message.GetTypeName());
+}
 
 }  // namespace
 
@@ -73,7 +79,7 @@ bool SiteMirror::restore_checkpoint() {
     copier_->restore_state(state);
     for (const std::string& encoded : state.prepares()) {
       proto::PrepareRecord prepare;
-      CHECK(parse_message(encoded, prepare));
+      decode_message(encoded, prepare);
       add_prepare(prepare);
     }
     versions_->finish_entry(0, {}, environment_.get_time());
@@ -122,7 +128,7 @@ void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
 
   google::protobuf::Arena arena;
   auto& entry = *google::protobuf::Arena::CreateMessage<proto::EntryPayload>(&arena);
-  CHECK(parse_message(batch.entry(), entry));
+  decode_message(batch.entry(), entry);
   if (batch.kind() != proto::ChangeBatch::CHANGES) {
     for (const proto::Record& record : entry.records())
       listed_prepares_.push_back(record.prepare());
@@ -189,6 +195,10 @@ void SiteMirror::apply_record(proto::Record& record, LogicalTime max_timestamp) 
 }
 
 void SiteMirror::add_prepare(proto::PrepareRecord& prepare) {
+  if (versions_->get_prepares().contains(TransactionId{prepare.transaction_id()})) {
+    throw_error(error_code::data_corrupted, "transaction_id={} is prepared twice",
+                prepare.transaction_id());
+  }
   versions_->add_prepare(
       TransactionId{prepare.transaction_id()}, prepare.vote_time(),
       {std::move(*prepare.mutable_writes()), std::move(*prepare.mutable_locks())});

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/backup/manifest_fields.h"
 #include "cli/common/log_follower.h"
 #include "storage/io/checksummed_message.h"
 
@@ -43,7 +44,8 @@ std::optional<Manifest> read_archive_manifest(const fs::path& directory) {
                   "\"{}\" has format_version={}, but this build reads only {}", path.native(),
                   manifest.at("format_version").dump(), archive_format_version);
     }
-    return Manifest{manifest.at("reader_id"), manifest.at("site_count")};
+    return Manifest{get_integer_field<std::uint32_t>(manifest, "reader_id", path),
+                    get_integer_field<std::uint32_t>(manifest, "site_count", path)};
   } catch (const nlohmann::json::exception& error) {
     throw_error(error_code::data_corrupted, "\"{}\" is malformed: {}", path.native(), error.what());
   }

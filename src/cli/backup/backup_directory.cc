@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "cli/backup/manifest_fields.h"
 #include "storage/io/checksummed_message.h"
 
 namespace interlock::cli {
@@ -44,7 +45,8 @@ std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& director
     }
     std::vector<SiteFileSummary> sites;
     for (const auto& site : manifest.at("sites")) {
-      sites.push_back({site.at("byte_count"), site.at("crc32")});
+      sites.push_back({get_integer_field<std::uint64_t>(site, "byte_count", path),
+                       get_integer_field<std::uint32_t>(site, "crc32", path)});
     }
     return sites;
   } catch (const nlohmann::json::exception& error) {

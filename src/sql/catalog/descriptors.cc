@@ -194,6 +194,26 @@ Index decode_index(const proto::Index& encoded) {
   return index;
 }
 
+// Throws Error if a key or a trigger of `table` names a column that it lacks.
+void check_column_positions(const Table& table) {
+  const auto check_list = [&](std::span<const std::uint32_t> positions,
+                              std::size_t expression_count = 0) {
+    for (const std::uint32_t position : positions) {
+      if (position >= table.columns.size() &&
+          position - first_expression_column >= expression_count)
+        throw_malformed_encoding();
+    }
+  };
+  for (const Index& index : table.indexes) {
+    if (index.columns.empty()) throw_malformed_encoding();
+    check_list(index.columns, index.expressions.size());
+  }
+  check_list(table.get_primary_key().columns);
+  check_list(table.referenced_columns);
+  for (const ForeignKey& key : table.foreign_keys) check_list(key.columns);
+  for (const Trigger& trigger : table.triggers) check_list(trigger.columns);
+}
+
 }  // namespace
 
 std::optional<std::uint32_t> Table::find_column(std::string_view column_name) const {
@@ -339,8 +359,9 @@ Table decode_table(std::string_view row) {
               .original_key_space = KeySpace{encoded.original_key_space()}};
   for (const auto& column : encoded.columns()) table.columns.push_back(decode_column(column));
   for (const auto& index : encoded.indexes()) table.indexes.push_back(decode_index(index));
+  if (table.indexes.empty()) throw_malformed_encoding();
   // A descriptor may lack is_primary on the index that holds the rows.
-  if (!table.indexes.empty()) table.indexes[0].is_primary = table.indexes[0].is_constraint;
+  table.indexes[0].is_primary = table.indexes[0].is_constraint;
   for (const auto& check : encoded.checks()) table.checks.push_back(decode_check(check));
   for (const auto& key : encoded.foreign_keys())
     table.foreign_keys.push_back(decode_foreign_key(key));
@@ -348,6 +369,7 @@ Table decode_table(std::string_view row) {
   table.referenced_columns = decode_list(encoded.referenced_columns());
   table.indexed_table_name = encoded.indexed_table_name();
   for (const auto& trigger : encoded.triggers()) table.triggers.push_back(decode_trigger(trigger));
+  check_column_positions(table);
   return table;
 }
 

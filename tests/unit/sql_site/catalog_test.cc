@@ -35,6 +35,14 @@ TEST_F(CatalogTest, AppliedChangeEqualsReloadedCatalog) {
   }
 }
 
+TEST_F(CatalogTest, RefusesTableWhoseKeyNamesAMissingColumn) {
+  const auto decode_copy = [&] { decode_table(encode_table(table)); };
+  table.indexes.front().columns.back() = table.columns.size();
+  EXPECT_EQ(get_error_code(decode_copy), error_code::data_corrupted);
+  table.indexes.clear();
+  EXPECT_EQ(get_error_code(decode_copy), error_code::data_corrupted);
+}
+
 TEST_F(CatalogTest, ChangeOfAnOlderVersionFails) {
   EXPECT_EQ(
       get_error_code([&] { run_operation(make_catalog_change_operation(0, {.version = 5})); }),
