@@ -38,13 +38,14 @@ struct EventLoop::State {
   void wait_for_event(TimePoint deadline) {
     const TimePoint now = read_clock();
     if (deadline <= now) return;
+    deadline = std::min(deadline, now + max_wait);  // TimePoint::max() overflows in nanoseconds.
     const bool is_timer_earlier =
         precise_timer.expiry() > now && precise_timer.expiry() <= deadline;
     if (deadline < now + max_precise_wait && !is_timer_earlier) {
       precise_timer.expires_at(deadline);
       precise_timer.async_wait([](const boost::system::error_code&) {});
     }
-    context.run_one_until(std::min(deadline, now + max_wait));
+    context.run_one_until(deadline);
   }
 };
 
