@@ -107,6 +107,10 @@ void BindContext::set_position(Error& error, int location) const {
 
 const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& relation) const {
   if (is_set(relation.catalogname)) return nullptr;
+  // A system view that an upgrade adds does not hide a relation that stored text uses.
+  if (stored_bindings != nullptr &&
+      stored_bindings->relations.contains(get_binding_key(relation, get_search_path())))
+    return nullptr;
   return system_objects.find_table(relation.schemaname, relation.relname);
 }
 

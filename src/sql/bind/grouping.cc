@@ -242,7 +242,13 @@ bool Aggregation::is_used_by(const Expression& expression) const {
 GroupingSets expand_grouping_sets(NodeList items, bool is_distinct, KeyBinder bind_key) {
   if (items.empty()) return {};
   GroupingSets sets(1);
-  for (const Node* item : items) sets = multiply_sets(sets, expand_item(*item, bind_key));
+  GroupingSets common_keys(1);  // They join last, so that each set is copied once for all of them.
+  for (const Node* item : items) {
+    const GroupingSets item_sets = expand_item(*item, bind_key);
+    GroupingSets& product = item_sets.size() == 1 ? common_keys : sets;
+    product = multiply_sets(product, item_sets);
+  }
+  sets = multiply_sets(sets, common_keys);
   if (is_distinct) {
     std::ranges::sort(sets);
     sets.erase(std::unique(sets.begin(), sets.end()), sets.end());

@@ -5,22 +5,33 @@
 #include "sql/bind/object_literals.h"
 #include "sql/bind/query_binder.h"
 #include "sql/catalog/keys.h"
+#include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 
 namespace interlock::sql {
 namespace {
 
-// Selects the outputs of `query` that are the columns of `view`. Release 0.3.0 did not record the
-// columns of a routine's rows, so they may have changed since the view was defined.
+// Selects the outputs of `query` that are the columns of `view`. They may have changed since its
+// definition: an upgrade adds columns to system tables, and release 0.3.0 did not record those of
+// a routine's rows.
 void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& query) {
   std::vector<Expression> outputs;
+  std::vector<std::string> names;
   for (const ViewColumn& column : view.columns) {
     std::size_t index = outputs.size();
     bool is_found = query.outputs.size() == view.columns.size();
-    if (index >= alias_count && !view.bindings.routines.empty() &&
-        !(is_found && query.names[index] == column.name)) {
-      index = std::ranges::find(query.names, column.name) - query.names.begin();
-      is_found = std::ranges::count(query.names, column.name) == 1;
+    if (index >= alias_count && !(is_found && query.names[index] == column.name)) {
+      if (std::ranges::count(query.names, column.name) == 1) {
+        index = std::ranges::find(query.names, column.name) - query.names.begin();
+        is_found = true;
+      } else if (!view.bindings.routines.empty()) {
+        is_found = false;
+      } else if (!is_found) {
+        // A system table has lost the column. Without a name, no query can refer to it.
+        outputs.push_back(make_constant({}, column.type));
+        names.emplace_back();
+        continue;
+      }
     }
     if (!is_found) {
       Error error(error_code::undefined_column,
@@ -30,10 +41,10 @@ void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& 
       throw std::move(error);
     }
     outputs.push_back(query.outputs[index]);
+    names.push_back(column.name);
   }
   query.outputs = std::move(outputs);
-  query.names.resize(view.columns.size());
-  std::ranges::transform(view.columns, query.names.begin(), &ViewColumn::name);
+  query.names = std::move(names);
 }
 
 }  // namespace

@@ -31,9 +31,24 @@ bool needs_version_3(const BuiltinFunction& function) {
          name == record_text_function_name;
 }
 
-// Throws Error if a CHECK or DEFAULT would keep a node of cluster version 2 from loading `catalog`.
-void check_version_2_functions(const Catalog& catalog) {
+// Throws Error if a node of cluster version 2 cannot decode `type`.
+void check_version_2_type(Type type) {
+  const Type element = type.is_array() ? type.get_element() : type;
+  refuse_if(
+      element.is_object_reference() || type.is_vector() || type.id == TypeId::numbered_element,
+      fmt::format("type {} in a definition before every node is upgraded", format_type(type)));
+}
+
+// Throws Error if a row that `change` writes would keep a node of cluster version 2 from loading
+// the catalog.
+void check_version_2_rows(const CatalogChange& change) {
+  const Catalog catalog = Catalog().apply_change(change);
+  for (const auto& [name, view] : catalog.get_views())
+    std::ranges::for_each(view->columns, check_version_2_type, &ViewColumn::type);
+  for (const auto& [name, routine] : catalog.get_routines())
+    std::ranges::for_each(routine->parameters, check_version_2_type, &RoutineParameter::type);
   const auto check_node = [](const Expression& node) {
+    check_version_2_type(node.type);
     if (node.function == nullptr) return;
     refuse_if(needs_version_3(*node.function),
               fmt::format("{} in a table's definition before every node is upgraded",
@@ -42,6 +57,7 @@ void check_version_2_functions(const Catalog& catalog) {
   for (const auto& [name, table] : catalog.get_tables()) {
     for (const CheckConstraint& check : table->checks) visit_nodes(check.condition, check_node);
     for (const Column& column : table->columns) {
+      check_version_2_type(column.type);
       if (column.default_value) visit_nodes(*column.default_value, check_node);
     }
   }
@@ -183,7 +199,7 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   catalog_->check_size(change);
   change.version = catalog_->make_next_version(draw_id());
   if (session_.get_cluster_version() < ClusterVersion::v3) {
-    check_version_2_functions(catalog_->apply_change(change));
+    check_version_2_rows(change);
   }
   add_history_row(*catalog_, session_.get_cluster_version(), change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;

@@ -64,7 +64,9 @@ class RecordingContext final : public StatementContext, public SystemObjects {
 
   SiteId get_home_site() const override { return 1; }
   SiteId get_site_count() const override { return 3; }
-  ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
+  ClusterVersion get_cluster_version() const override { return cluster_version_; }
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
+  const Catalog& get_catalog() const { return *catalog_; }
   Task<> sleep_for(Duration) override { co_return; }
   DeferredChecks& get_deferred_checks() override { return deferred_checks_; }
   Environment& get_environment() override { return environment_; }
@@ -89,6 +91,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   }
 
  private:
+  ClusterVersion cluster_version_ = latest_cluster_version;
   DeferredChecks deferred_checks_;
   struct Suspension : std::suspend_always {
     void await_suspend(std::coroutine_handle<> handle) const { suspended = handle; }
