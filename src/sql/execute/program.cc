@@ -170,7 +170,15 @@ bool Program::declare_reservation(const Arguments& arguments, Environment& envir
   }
   const ReservationRule& rule = update_plan_->reserving->rule;
   const auto reservation = rule.compute_reservation({{}, arguments.parameters, environment});
-  if (!reservation || !rule.encode_reservation(*reservation, *operation.mutable_reservation())) {
+  // A site applies a declared reservation without the table's descriptor, so only the program can
+  // check that a numeric counter has the scale of the delta. Each counter has a bound.
+  const auto has_numeric_term = [&](const kv::CounterBound& bound) {
+    return std::ranges::any_of(bound.expression, [&](const kv::LinearTerm& term) {
+      return table_->columns[term.column].type.id == TypeId::numeric;
+    });
+  };
+  if (!reservation || std::ranges::any_of(reservation->bounds, has_numeric_term) ||
+      !rule.encode_reservation(*reservation, *operation.mutable_reservation())) {
     operation.clear_reservation();
     return false;
   }

@@ -141,8 +141,8 @@ void TableWriter::write_columns(std::string_view key, std::string_view encoded_r
 std::optional<bool> TableWriter::reserve_row(std::string_view key, std::string_view encoded_row,
                                              std::span<const Value> row) {
   const ReservingUpdate& update = *run_.update_plan->reserving;
-  // A delta is in units of the stored value's last digit.
-  for (const auto& [column, value] : run_.definition.assignments) {
+  // Deltas and bounds are in units of the stored value's last digit.
+  for (std::size_t column = 0; column < run_.table.columns.size(); ++column) {
     if (!has_declared_scale(row[column], run_.table.columns[column].type)) return std::nullopt;
   }
   const EvaluationContext context = run_.make_context(row);

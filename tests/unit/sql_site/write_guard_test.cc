@@ -68,6 +68,22 @@ TEST_F(WriteGuardTest, DamagedRowCanBeUpdatedAndDeleted) {
   EXPECT_EQ(try_modify(2, {}), "none");
 }
 
+TEST_F(WriteGuardTest, AddsToCounterThatIsStoredWithAnotherScale) {
+  set_type(TypeId::numeric);
+  ASSERT_EQ(try_insert(Value(1), Value(Numeric(5))), "none");
+  set_type(TypeId::numeric, {10, 2});
+  const std::vector<KeySpan> spans = {make_point(1)};
+  const proto::Operation operation = build_operation(
+      {.kind = ProgramKind::update,
+       .assignments = {make_assignment(1, make_call("+", get_column(1), make_integer(1)))}},
+      {.spans = spans, .allows_reservation = true});
+  EXPECT_FALSE(operation.has_reservation());
+  executor->execute_operation(operation, view);
+  std::vector<Row> rows;
+  decode_result_rows(run_program({.outputs = {get_column(1)}}, {.spans = spans}), rows);
+  EXPECT_EQ(rows.at(0).at(0).get_numeric().to_string(), "6.00");
+}
+
 TEST_F(WriteGuardTest, RefusesRowsOfOtherSites) {
   executor = create_operation_executor(kv::get_unlimited_resources(), 2);
   table.fixed_site = 0;
