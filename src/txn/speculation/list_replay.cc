@@ -41,9 +41,8 @@ ListReplay::Verdict ListReplay::replay_operation(const ListedOperation& listed, 
   if (listed.is_replayable && !uses_unknown_table(operation)) {
     // The outcome need only be true at the timestamp. But a later operation that reads the writes
     // must not miss a pending change to their inputs, so those count as unknown if one matters.
-    const bool is_last_sent = next_index_ == source.sent_count;
-    const RunOptions at_timestamp{false, listed.has_run_at_site, is_last_sent};
-    const RunOptions with_later_changes{true, listed.has_run_at_site, is_last_sent};
+    const RunOptions at_timestamp{false, listed.has_run_at_site, listed.exact_locks.get()};
+    const RunOptions with_later_changes{true, listed.has_run_at_site, listed.exact_locks.get()};
     run = run_locally(operation, source, listed.may_write ? with_later_changes : at_timestamp,
                       writes_, context);
     if (listed.may_write && run.refusal == RoundTripCause::pending_change) {

@@ -28,6 +28,7 @@ struct ListedOperation {
   bool has_run_at_site = false;
   bool is_replayable = true;
   bool depends_on_rows = true;  // False for a blind write, and for a canceled operation.
+  std::unique_ptr<const proto::LockReport> exact_locks;  // See RunOptions.
 };
 
 // The keys of operations' version checks, which stand for the tables that they use.

@@ -52,7 +52,8 @@ class LocalView final : public kv::TransactionView {
     Outcome outcome = run_combination();
     if (!refusal_ && !choices_.empty()) compare_other_combinations(outcome, mark);
     // Equal results do not show that the claims took the same rows as at the site.
-    if (!refusal_ && has_claimed_rows_ && !options_.has_exact_locks && writes_.get_mark() != mark) {
+    if (!refusal_ && has_claimed_rows_ && options_.exact_locks == nullptr &&
+        writes_.get_mark() != mark) {
       refusal_ = Refusal::lock_dependent;
     }
     if (refusal_ || !outcome.error_code.empty()) writes_.undo_changes(mark);
@@ -118,7 +119,9 @@ class LocalView final : public kv::TransactionView {
       return kv::have_common_key(key, {}, lock.key(), lock.end_key()) &&
              get_access(lock).covers(access);
     };
-    return std::ranges::any_of(source_.locks->locks(), is_claim) && read_row(key, access, row);
+    const proto::LockReport& report =
+        options_.exact_locks != nullptr ? *options_.exact_locks : *source_.locks;
+    return std::ranges::any_of(report.locks(), is_claim) && read_row(key, access, row);
   }
   void refuse_waits() override {
     if (!options_.has_run_at_site || source_.locks->locks().empty()) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <optional>
 #include <string>
 
@@ -22,7 +21,6 @@ struct RowSource {
   const kv::KeySpaceSet* mirrored_key_spaces = nullptr;
   bool is_home_site = false;  // The snapshot has the other key spaces too.
   const proto::LockReport* locks = nullptr;
-  std::size_t sent_count = 0;  // The number of listed operations that `locks` reflects.
 };
 
 // What the runs for one round share.
@@ -36,8 +34,8 @@ struct RunOptions {
   bool includes_later_changes = true;
   // The operation has run at its site, so SKIP LOCKED finds just the rows that are locked there.
   bool has_run_at_site = false;
-  // No later operation has run there, so the site's report has no lock that this one did not hold.
-  bool has_exact_locks = false;
+  // If set, the transaction's locks just after that run, without those of any later operation.
+  const proto::LockReport* exact_locks = nullptr;
 };
 
 // What a client sees of an operation.

@@ -17,7 +17,8 @@ std::size_t estimate_bytes(const ListedOperation& listed) {
   constexpr std::size_t bytes_per_lock = 128;
   const proto::Operation& operation = *listed.operation;
   return fixed_bytes + operation.program().size() + operation.arguments().size() +
-         bytes_per_lock * operation.locks_size() + listed.outcome.result.ByteSizeLong();
+         bytes_per_lock * operation.locks_size() + listed.outcome.result.ByteSizeLong() +
+         (listed.exact_locks ? listed.exact_locks->ByteSizeLong() : 0);
 }
 
 // These errors say nothing about the rows.
@@ -111,6 +112,10 @@ void OperationList::append_sent_part(proto::Part& part, const proto::PartResult&
   prototype.lock_timestamp = report_timestamp_;
   prototype.has_run_at_site = true;
   append_part(part, result, prototype);
+  if (has_unsent_operations() && prototype.may_write && !report_.locks().empty()) {
+    operations_.back().exact_locks = std::make_unique<proto::LockReport>(report_);
+    byte_count_ += report_.ByteSizeLong();
+  }
   sent_count_ = operations_.size();
   report_replay_.emplace(sent_count_, TableSet());
 }
@@ -169,7 +174,6 @@ OperationList::Replayed OperationList::replay_on_snapshot(const Candidate& candi
                                                           RowSource snapshot, RunContext& context) {
   CHECK(snapshot.snapshot->get_read_point().timestamp == candidate.timestamp);
   snapshot.locks = &report_;
-  snapshot.sent_count = sent_count_;
   if (!snapshot_replay_ || replay_timestamp_ != candidate.timestamp) {
     snapshot_replay_.emplace(0, dropped_written_tables_);
   }
