@@ -137,6 +137,11 @@ class OperationExecutor {
     return {};
   }
 
+  // True if `rows` may be served after the forced recovery of `term`.
+  virtual bool is_recovery_repaired(std::uint64_t /*term*/, const RowReader& /*rows*/) const {
+    return true;
+  }
+
   // Returns a value that changes whenever list_mirrored_tables() may. It reads one row.
   virtual std::string read_catalog_version(const RowReader& /*rows*/) const { return {}; }
   virtual std::vector<MirroredTable> list_mirrored_tables(const RowReader& /*rows*/) const {

@@ -28,6 +28,7 @@ TimePoint LocalGateway::flush_requests() {
 }
 
 void LocalGateway::send_request(proto::GatewayRequest request) {
+  request.set_is_maintenance(is_maintenance_);
   requests_.push_message(std::move(request));
 }
 

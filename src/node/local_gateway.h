@@ -18,6 +18,7 @@ class LocalGateway final : private txn::GatewayEnvironment {
   kv::TransactionService& get_service() { return *gateway_; }
   std::uint32_t get_index() const { return index_; }
 
+  void mark_as_maintenance() { is_maintenance_ = true; }
   void set_isolated(bool is_isolated) { gateway_->set_isolated(is_isolated); }
   void run_timers(TimePoint now);
   // Hands the turn's requests to the replica thread, and returns the next deadline.
@@ -32,6 +33,7 @@ class LocalGateway final : private txn::GatewayEnvironment {
   net::EventLoop& loop_;
   ReplicaThread& replica_;
   const std::uint32_t index_;
+  bool is_maintenance_ = false;
   MessageChannel<proto::GatewayRequest> requests_;
   std::unique_ptr<txn::Gateway> gateway_;
 };

@@ -14,7 +14,9 @@ class MaintenanceService {
  public:
   // Only before `replica` starts.
   MaintenanceService(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options)
-      : loop_(loop), replica_(replica), gateway_(loop, replica, options) {}
+      : loop_(loop), replica_(replica), gateway_(loop, replica, options) {
+    gateway_.mark_as_maintenance();
+  }
 
   // Call it at the end of every turn. Returns the next deadline.
   TimePoint finish_turn(TimePoint now);

@@ -28,6 +28,8 @@ namespace {
 constexpr Duration drain_timeout = 500ms;     // Running transactions are aborted.
 constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
 constexpr Duration handover_timeout = 3s;
+// After a forced recovery, requests wait this long for the repair. Later ones are refused.
+constexpr Duration repair_timeout = 5s;
 constexpr Duration garbage_collection_interval = 500ms;
 constexpr Duration stop_record_timeout = 750ms;  // From the end of the other steps.
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
@@ -218,6 +220,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
+    unrepaired_term_ = raft_log_->get_status().forced_recovery_term;
+    repair_deadline_ = environment_.get_time() + repair_timeout;
     state_.get_versions().start_history(environment_.get_time());
     mirror_controller_.publish_own_view(state_.get_versions());
     const LeaderResources resources{options_,
@@ -286,17 +290,32 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
   }
 
+  // After a forced recovery the catalog and the sequences may be outdated, and their repair could
+  // discard what clients write meanwhile. Other sites' operations name the current table versions.
+  bool awaits_repair(const proto::GatewayRequest& request) {
+    if (unrepaired_term_ != 0 &&
+        executor_.is_recovery_repaired(unrepaired_term_.get_value(), row_store_))
+      unrepaired_term_ = 0;
+    return unrepaired_term_ != 0 && !request.is_maintenance() && !request.has_call();
+  }
+
   void receive_request_as_leader(proto::GatewayRequest request) {
-    if (lineage_guard_.is_awaiting_acceptance(environment_.get_time())) {
+    const bool is_unrepaired = awaits_repair(request);
+    if (lineage_guard_.is_awaiting_acceptance(environment_.get_time()) ||
+        (is_unrepaired && environment_.get_time() < repair_deadline_)) {
       return early_requests_.push_back(std::move(request));
     }
-    if (lineage_guard_.is_site_refused() && request.has_position_request_number()) return;
-    if (!lineage_guard_.is_site_refused() ||
+    const bool is_refused = lineage_guard_.is_site_refused() || is_unrepaired;
+    if (is_refused && request.has_position_request_number()) return;
+    if (!is_refused ||
         (request.round().round_number() != 1 && request.snapshot().reads().empty())) {
       return leader_->receive_gateway_request(std::move(request));
     }
-    const proto::Error error =
-        kv::encode_error(Error(error_code::serialization_failure, lineage_guard_.get_problem()));
+    const proto::Error error = kv::encode_error(Error(
+        error_code::serialization_failure,
+        lineage_guard_.is_site_refused()
+            ? lineage_guard_.get_problem()
+            : "after its forced recovery, the site must compare its catalog with the other sites"));
     proto::GatewayReply reply;
     for (const proto::SnapshotRead& read : request.snapshot().reads()) {
       reply.mutable_snapshot()->set_read_id(read.read_id());
@@ -480,6 +499,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   NodeMonitor node_monitor_;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;
+  Term unrepaired_term_ = 0;  // See awaits_repair().
+  TimePoint repair_deadline_;
   std::vector<proto::GatewayRequest> early_requests_;  // From the election until it serves.
   absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
 

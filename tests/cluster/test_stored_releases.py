@@ -57,6 +57,16 @@ def test_data_directories_open(create_cluster, fixture):
     check_contents(open_data_directories(create_cluster, fixture), fixture)
 
 
+def test_implicit_sequence_keeps_its_layout_when_its_table_is_partitioned(create_cluster):
+    cluster = open_data_directories(create_cluster, FIXTURES[0])
+    check_contents(cluster, FIXTURES[0])
+    cluster.execute("ALTER TABLE events ADD site integer DEFAULT 1, SET (site_column = 'site')")
+    for site in cluster.sites:
+        with cluster.connect(site=site) as connection:
+            connection.execute("INSERT INTO events (name) SELECT 'x' FROM generate_series(1, 10)")
+    assert cluster.execute("SELECT count(*) - count(DISTINCT id) FROM events") == [(0,)]
+
+
 @for_each_release
 def test_backup_restores(create_cluster, fixture):
     cluster = create_cluster(site_count=2, start=False)

@@ -85,6 +85,7 @@ void CatalogChange::drop_user(std::string_view name) { writes[make_user_key(name
 
 Catalog::Catalog(std::span<const KeyValue> rows) {
   for (const KeyValue& row : rows) add_row(row.key, row.value);
+  sequences_.name_implicit_sequences();
 }
 
 Catalog Catalog::apply_change(const CatalogChange& change) const {
@@ -95,6 +96,7 @@ Catalog Catalog::apply_change(const CatalogChange& change) const {
   for (const auto& [key, row] : change.writes) {
     if (row) result.add_row(key, *row);
   }
+  result.sequences_.name_implicit_sequences();
   return result;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -151,6 +152,18 @@ struct Trigger {
   std::vector<std::string> arguments;
 };
 
+// What a rewrite did to each row, so that a site which has lost it can repeat it.
+struct TableRewrite {
+  KeySpace source{};               // Of the rows before it.
+  std::uint32_t column_count = 0;  // After it.
+  // By column: its value in a row that lacks it, unless that is NULL. nullopt stands for a default
+  // that only a gateway can compute.
+  std::map<std::uint32_t, std::optional<Expression>> initial_values;
+  std::map<std::uint32_t, Expression> conversions;  // By column, over the columns before it.
+  std::string time_zone;
+  std::int64_t timestamp = 0;
+};
+
 // Columns are only ever appended, so their positions are stable.
 struct Table {
   // Skips hidden columns.
@@ -185,6 +198,8 @@ struct Table {
   // The primary key's key space before the first rewrite since the table was created or truncated,
   // or 0 without such a rewrite.
   KeySpace original_key_space{};
+  std::vector<TableRewrite>
+      rewrites;  // The latest ones, oldest first. None before cluster version 4.
   std::vector<ForeignKey> foreign_keys;
   // The foreign keys whose parent this table is, and the union of their parent_columns, both
   // sorted. So adding one changes this table's version, and no plan can overlook it.

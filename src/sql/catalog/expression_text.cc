@@ -353,6 +353,13 @@ std::string format_expression(const Catalog& catalog, const Expression& expressi
                            is_pretty);
 }
 
+const Expression& skip_assignment_cast(const Expression& value) {
+  return value.kind == ExpressionKind::cast &&
+                 static_cast<CastContext>(value.index) != CastContext::explicit_cast
+             ? value.arguments[0]
+             : value;
+}
+
 std::string format_default(const Catalog& catalog, const Table& table, const Column& column,
                            bool is_pretty) {
   if (const auto sequence = catalog.get_sequences().find_by_id(column.sequence_id)) {
@@ -367,10 +374,7 @@ std::string format_default(const Catalog& catalog, const Table& table, const Col
   if (stored->kind == ExpressionKind::constant)
     return format_expression(catalog, make_constant(stored->value, stored->type.id), text, table,
                              is_pretty);
-  const bool is_cast = stored->kind == ExpressionKind::cast &&
-                       static_cast<CastContext>(stored->index) != CastContext::explicit_cast;
-  return format_expression(catalog, is_cast ? stored->arguments[0] : *stored, text, table,
-                           is_pretty);
+  return format_expression(catalog, skip_assignment_cast(*stored), text, table, is_pretty);
 }
 
 }  // namespace interlock::sql

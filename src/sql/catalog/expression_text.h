@@ -25,6 +25,9 @@ std::string format_expression(const Catalog& catalog, const Expression& expressi
 std::string format_expression(const Catalog& catalog, const Expression& expression,
                               std::string_view source_text, const Table& table, bool is_pretty);
 
+// Returns the value of a column without its implied conversion to the column's type.
+const Expression& skip_assignment_cast(const Expression& value);
+
 // Returns the default of a column or domain, or the expression of a generated column of `table`.
 std::string format_default(const Catalog& catalog, const Table& table, const Column& column,
                            bool is_pretty);

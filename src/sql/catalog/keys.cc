@@ -10,6 +10,7 @@ constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
 constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
 constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
 constexpr KeySpace backfill_marker_key_space{0x0100'0000'0000'0011};
+constexpr KeySpace recovery_key_space{0x0100'0000'0000'0012};
 constexpr KeySpace advisory_lock_key_space{0x0100'0000'0000'0040};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
 
@@ -138,6 +139,8 @@ std::string make_job_progress_key(KeySpace index) { return get_job_range(index).
 kv::KeyRange get_backfill_marker_range(KeySpace index) {
   return make_prefix_range(make_key_prefix(backfill_marker_key_space) + make_key_prefix(index));
 }
+
+std::string make_recovery_key() { return make_key_prefix(recovery_key_space); }
 
 KeySpace get_job_key_space(std::string_view key) {
   return KeySpace{load_big_endian(key.substr(kv::key_space_size, kv::key_space_size))};

@@ -67,6 +67,9 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id);
 // The holders of an advisory lock. It is outside the catalog range.
 std::string make_advisory_lock_key(std::string_view name);
 
+// Its row has the term of the last forced recovery that the site has repaired.
+std::string make_recovery_key();
+
 // The rows of the jobs that build indexes (sql/ddl/index_build.h). They are outside the catalog
 // range, and each job's are at one site.
 kv::KeyRange get_job_range();

@@ -229,6 +229,23 @@ void SequenceSet::add_implicit_sequences(const Table& table) {
                       .defining_row = encode_version(table.version)};
     sequence.origin.set_value(1);
     sequence.origin.set_first_site(std::max<std::uint32_t>(table.fixed_site, 1));
+    implicit_sequences_[sequence.id] = std::make_shared<const Sequence>(sequence);
+  }
+}
+
+void SequenceSet::name_implicit_sequences() {
+  if (implicit_sequences_.empty()) return;
+  absl::erase_if(by_name_,
+                 [&](const auto& entry) { return implicit_sequences_.contains(entry.second->id); });
+  std::vector<Pointer> duplicates;
+  for (const auto& [id, sequence] : implicit_sequences_) {
+    by_id_[id] = sequence;
+    if (!by_name_.try_emplace(sequence->name, sequence).second) duplicates.push_back(sequence);
+  }
+  for (const Pointer& duplicate : duplicates) {
+    Sequence sequence = *duplicate;
+    for (int number = 1; by_name_.contains(sequence.name); ++number)
+      sequence.name = fmt::format("{}{}", duplicate->name, number);
     add_sequence(std::move(sequence));
   }
 }
@@ -243,6 +260,7 @@ void SequenceSet::remove_row(std::string_view key) {
   const auto is_defined = [key](const auto& entry) { return entry.second->defining_key == key; };
   absl::erase_if(by_id_, is_defined);
   absl::erase_if(by_name_, is_defined);
+  absl::erase_if(implicit_sequences_, is_defined);
 }
 
 }  // namespace interlock::sql

@@ -80,6 +80,9 @@ class SequenceSet {
 
   void add_row(std::string_view row);  // Throws Error.
   void add_implicit_sequences(const Table& table);
+  // Makes the implicit sequences visible, each under a name that depends only on the catalog's rows
+  // and is unique. Call it after the last change.
+  void name_implicit_sequences();
   // Removes the sequences that the catalog row at `key` defines.
   void remove_row(std::string_view key);
 
@@ -88,6 +91,8 @@ class SequenceSet {
 
   absl::btree_map<std::uint64_t, Pointer> by_id_;
   absl::btree_map<std::string, Pointer> by_name_;
+  absl::btree_map<std::uint64_t, Pointer>
+      implicit_sequences_;  // By id, with their preferred names.
 };
 
 // Returns `sequence`, with the cluster's `site_count` if it is implicit.

@@ -149,6 +149,7 @@ Task<> alter_table(SchemaContext& context) {
       if (--type_change_count == 0) editor.finish_type_changes();
     }
   }
+  store_implicit_sequences(context, editor.get_table());
   TableEdit edit = editor.take_edit();
   const bool adds_only_index =
       node.n_cmds == 1 && edit.added_indexes.size() == 1 && !edit.needs_rewrite &&

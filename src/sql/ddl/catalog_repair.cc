@@ -3,12 +3,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "base/big_endian.h"
+#include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/backfill.h"
+#include "sql/ddl/row_repair.h"
+#include "sql/ddl/sequence_recovery.h"
+#include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
@@ -16,6 +22,7 @@ namespace {
 
 // Long enough for a schema change that is being committed to reach every site.
 constexpr Duration confirmation_delay = 500ms;
+constexpr std::uint32_t max_row_repair_attempt_count = 5;
 
 struct SiteCatalog {
   std::vector<KeyValue> rows;
@@ -45,7 +52,9 @@ const SiteCatalog& choose_newest(const std::vector<SiteCatalog>& sites) {
 }
 
 // Returns the change from the catalog of `site` to that of `newest`.
-CatalogChange compute_difference(const SiteCatalog& site, const SiteCatalog& newest) {
+// It keeps the key spaces of `repaired`.
+CatalogChange compute_difference(const SiteCatalog& site, const SiteCatalog& newest,
+                                 const Catalog& repaired) {
   CatalogChange change;
   for (const KeyValue& row : site.rows) change.writes[row.key] = std::nullopt;
   for (const KeyValue& row : newest.rows) change.writes[row.key] = row.value;
@@ -55,7 +64,7 @@ CatalogChange compute_difference(const SiteCatalog& site, const SiteCatalog& new
   change.writes.erase(make_catalog_version_key());
 
   std::set<KeySpace> key_spaces;
-  for (const auto& [name, table] : newest.catalog.get_tables()) {
+  for (const auto& [name, table] : repaired.get_tables()) {
     for (const Index& index : table->indexes) key_spaces.insert(index.key_space);
   }
   for (const auto& [name, table] : site.catalog.get_tables()) {
@@ -96,12 +105,77 @@ CatalogChange restart_index_builds(const std::vector<SiteCatalog>& sites, const 
   return change;
 }
 
+// What a lost schema change did to the rows of one table at one site.
+struct RowRepair {
+  std::shared_ptr<const Table> table;
+  SiteId site = 0;
+  std::optional<Table> recovered;     // The site's rows from before a rewrite.
+  const Index* global_key = nullptr;  // Set if its entries are missing, at any site.
+
+  RepairFailures::key_type get_failure_key() const {
+    return {global_key != nullptr ? get_entry_table_id(*global_key) : table->id, site};
+  }
+};
+
+std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
+                                        const Catalog& newest, Environment& environment) {
+  std::vector<RowRepair> repairs;
+  for (const auto& [name, table] : newest.get_tables()) {
+    for (SiteId site = 1; site <= sites.size(); ++site) {
+      const std::shared_ptr<const Table> stale =
+          sites[site - 1].catalog.find_table_by_id(table->id);
+      if (stale != nullptr &&
+          stale->get_primary_key().key_space == table->get_primary_key().key_space)
+        continue;
+      if (table->is_replicated) {
+        repairs.push_back({table, site});
+      } else if (stale != nullptr &&
+                 stale->get_original_key_space() == table->get_original_key_space() &&
+                 (table->fixed_site == 0 || table->fixed_site == site)) {
+        repairs.push_back({table, site, make_recovered_table(newest, *stale, site, environment)});
+      }
+    }
+    for (const Index& index : table->indexes) {
+      const auto lacks_entries = [&](const SiteCatalog& site) {
+        return get_entry_table(site.catalog, index) == nullptr;
+      };
+      if (index.is_global() && std::ranges::any_of(sites, lacks_entries))
+        repairs.push_back({.table = table, .global_key = &index});
+    }
+  }
+  return repairs;
+}
+
+// `catalog` has the recovered tables. `current_site` has lost no schema change.
+Task<> run_row_repair(JobTransaction& transaction, const Catalog& catalog, const RowRepair& repair,
+                      SiteId current_site) {
+  const Table& table = *catalog.find_table(repair.table->name);
+  if (repair.recovered) return repeat_rewrites(transaction, catalog, *repair.recovered, table);
+  if (repair.global_key != nullptr)
+    return refill_entry_table(transaction, catalog, table, *repair.global_key);
+  return copy_replica(transaction, table, current_site, repair.site);
+}
+
+std::string describe_failure(const RowRepair& repair, const RepairFailure& failure) {
+  if (repair.recovered) {
+    return fmt::format(
+        R"(could not convert the rows of table "{}" at site {} ({}). They are in table "{}")",
+        repair.table->name, repair.site, failure.message, repair.recovered->name);
+  }
+  if (repair.global_key != nullptr)
+    return fmt::format(R"(could not rebuild the global key "{}" ({}). Drop it and create it again)",
+                       repair.global_key->name, failure.message);
+  return fmt::format(R"(could not copy the replicated table "{}" to site {} ({}))",
+                     repair.table->name, repair.site, failure.message);
+}
+
 }  // namespace
 
-Task<std::string> repair_catalogs(JobContext& context) {
-  if (co_await have_equal_versions(context)) co_return std::string();
+Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFailures& failures) {
+  std::vector<std::string> messages;
+  if (co_await have_equal_versions(context)) co_return messages;
   co_await context.sleep_for(confirmation_delay);
-  if (co_await have_equal_versions(context)) co_return std::string();
+  if (co_await have_equal_versions(context)) co_return messages;
 
   SiteOperations reads;
   for (SiteId site = 1; site <= context.get_site_count(); ++site) {
@@ -114,23 +188,110 @@ Task<std::string> repair_catalogs(JobContext& context) {
   }
   const SiteCatalog& newest = choose_newest(sites);
   Environment& environment = context.get_environment();
-  const CatalogChange rebuild = restart_index_builds(sites, newest.catalog, environment);
-  const std::uint64_t version = newest.catalog.make_next_version(environment.draw_random_bits());
+  CatalogChange rebuild = restart_index_builds(sites, newest.catalog, environment);
+  const Catalog final_catalog = newest.catalog.apply_change(rebuild);
+  const std::vector<RowRepair> repairs = list_row_repairs(sites, final_catalog, environment);
+  CatalogChange completion;
+  for (const RowRepair& repair : repairs) {
+    if (!repair.recovered) continue;
+    Table target = suspend_unvalidated_checks(*repair.table);
+    target.version = environment.draw_random_bits();
+    rebuild.put_table(target);
+    rebuild.put_table(*repair.recovered);
+    completion.put_table(*repair.table);
+  }
+  rebuild.version = newest.catalog.make_next_version(environment.draw_random_bits());
+  const Catalog repaired = newest.catalog.apply_change(rebuild);
 
   SiteOperations changes;
   std::vector<SiteId> stale_sites;
   for (SiteId site = 1; site <= context.get_site_count(); ++site) {
     const Catalog& catalog = sites[site - 1].catalog;
     if (catalog.get_version() != newest.catalog.get_version()) stale_sites.push_back(site);
-    CatalogChange change = compute_difference(sites[site - 1], newest);
+    CatalogChange change = compute_difference(sites[site - 1], newest, repaired);
     for (const auto& [key, row] : rebuild.writes) change.writes[key] = row;
-    change.version = version;
+    change.version = rebuild.version;
     changes.push_back({site, make_catalog_change_operation(catalog.get_version(), change)});
   }
-  if (stale_sites.empty()) co_return std::string();
-  co_await context.run_transaction(std::move(changes));
-  co_return fmt::format("repaired the catalog of site {}, which had lost a schema change",
-                        fmt::join(stale_sites, ", "));
+  if (stale_sites.empty()) co_return messages;
+  messages.push_back(fmt::format("repaired the catalog of site {}, which had lost a schema change",
+                                 fmt::join(stale_sites, ", ")));
+  const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+  co_await transaction->run_operations(std::move(changes), Continuation::more_rounds);
+  std::vector<const Table*> converted_tables;
+  for (const RowRepair& repair : repairs) {
+    RepairFailure& failure = failures[repair.get_failure_key()];
+    if (failure.count >= max_row_repair_attempt_count) {
+      messages.push_back(describe_failure(repair, failure));
+      continue;
+    }
+    try {
+      co_await run_row_repair(*transaction, repaired, repair,
+                              static_cast<SiteId>(&newest - sites.data() + 1));
+    } catch (const Error& error) {
+      failure = {is_transient_failure(error) ? failure.count + 1 : max_row_repair_attempt_count,
+                 error.message};
+      throw;
+    }
+    if (repair.recovered) converted_tables.push_back(&*repair.recovered);
+  }
+  for (const Table* table : converted_tables) completion.drop_table(*table);
+  completion.version = rebuild.version;
+  SiteOperations completions;
+  for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+    // Another site may have to keep its rows of the same key space.
+    completion.dropped_ranges.clear();
+    for (const Table* table : converted_tables) {
+      if (table->fixed_site == site) completion.drop_key_space(table->get_primary_key().key_space);
+    }
+    completions.push_back({site, make_catalog_change_operation(rebuild.version, completion)});
+  }
+  co_await transaction->run_operations(std::move(completions), Continuation::more_rounds);
+  co_await transaction->commit_writes();
+  co_return messages;
+}
+
+Task<bool> try_finish_recovery(RepairContext& context, std::uint64_t recovery_term) {
+  const SiteId home_site = context.get_home_site();
+  const KeyValue record{make_recovery_key(), encode_version(recovery_term)};
+  SiteOperations read;
+  read.push_back({home_site, make_get_operation(record.key)});
+  const OperationResults recorded = co_await context.run_transaction(std::move(read));
+  if (std::ranges::count(decode_scanned_rows(recorded.front()), record.value, &KeyValue::value) !=
+      0)
+    co_return true;
+
+  // Every site has prepared each committed change, so any other one can tell. The check waits for a
+  // change that is in doubt. A catalog without a version has no table that could lose rows.
+  const Catalog catalog = co_await context.read_home_catalog();
+  SiteId witness = home_site;
+  if (context.get_site_count() > 1 && catalog.get_version() != 0) {
+    std::vector<SiteOperations> checks;
+    for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+      checks.emplace_back().push_back(
+          {site, make_check_operation(make_catalog_version_key(),
+                                      encode_version(catalog.get_version()))});
+    }
+    const RoundResults results = co_await context.run_transactions(std::move(checks));
+    for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+      const Result<OperationResults>& result = results[site - 1];
+      if (!result.has_value() && result.error().code == error_code::stale_catalog) co_return false;
+      if (result.has_value() && site != home_site) witness = site;
+    }
+    if (witness == home_site) co_return false;
+  }
+
+  std::vector<Sequence> sequences;
+  for (const auto& [id, sequence] : catalog.get_sequences().get_all())
+    sequences.push_back(resolve_site_count(*sequence, context.get_site_count()));
+  const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+  Task<> skip = skip_lost_values(*transaction, std::move(sequences), home_site, witness);
+  co_await skip;
+  Task<proto::OperationResult> recording =
+      transaction->run_operation(home_site, make_put_operation({record}));
+  co_await recording;
+  co_await transaction->commit_writes();
+  co_return true;
 }
 
 }  // namespace interlock::sql

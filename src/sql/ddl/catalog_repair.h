@@ -1,17 +1,42 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
+#include <memory>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "sql/ddl/job_context.h"
 
+// What a site does after a forced recovery. The tasks throw Error.
 namespace interlock::sql {
 
-// Makes the catalogs of all sites equal to the newest one. Every schema change is one transaction
-// at all sites, so they differ only after a forced recovery has lost one. No later change can
-// commit then, so each catalog is an ancestor of the newest.
+class RepairContext : public JobContext {
+ public:
+  virtual std::unique_ptr<JobTransaction> begin_transaction() = 0;
+};
+
+// How often the repair of a table's rows has failed, and why. It outlives an attempt, so that one
+// table cannot keep the site from serving.
+struct RepairFailure {
+  std::uint32_t count = 0;
+  std::string message;
+};
+using RepairFailures =
+    std::map<std::pair<std::uint64_t, SiteId>, RepairFailure>;  // By table id and site.
+
+// Gives every site the newest catalog, and repeats what the lost changes did to rows, in one
+// transaction. A schema change commits at all sites, so they differ only after a forced recovery
+// has lost one. No later change can commit then, so each catalog is an ancestor of the newest.
 //
-// An index whose entries a site may lack goes back to the state `building`, without a job.
-// Returns what was repaired, or an empty string. Needs every site. Throws Error.
-Task<std::string> repair_catalogs(JobContext& context);
+// An index whose entries a site may lack goes back to the state `building`, without a job. Needs
+// every site. Returns messages for the log.
+Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFailures& failures);
+
+// Advances the home site's sequences and records `recovery_term`, after which the site serves its
+// clients. Returns false, and does neither, unless another site confirms that its catalog is
+// current.
+Task<bool> try_finish_recovery(RepairContext& context, std::uint64_t recovery_term);
 
 }  // namespace interlock::sql

@@ -54,14 +54,6 @@ bool has_same_result(const Expression& old_root, const Expression& new_root) {
       });
 }
 
-// Returns a default or a generation expression without its conversion to the column's type.
-Expression remove_assignment_cast(Expression value) {
-  if (value.kind != ExpressionKind::cast ||
-      static_cast<CastContext>(value.index) == CastContext::explicit_cast)
-    return value;
-  return std::move(value.arguments[0]);
-}
-
 void check_no_dependents(const Catalog& catalog, const Table& table, std::uint32_t position) {
   const auto check_unused = [&](bool is_used, std::string_view kind) {
     if (is_used)
@@ -98,10 +90,9 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
   const Node* conversion = definition.raw_default;
   const Expression value =
       conversion != nullptr ? bind_row_expression(original_, *conversion, "USING") : old_value;
-  refuse_if(!edit_.conversions
-                 .try_emplace(position, conversion != nullptr ? deparse_expression(*conversion)
-                                                              : quote_identifier(column.name))
-                 .second,
+  const std::string text =
+      conversion != nullptr ? deparse_expression(*conversion) : quote_identifier(column.name);
+  refuse_if(!edit_.conversions.insert({position, {value, text}}).second,
             "changing the type of a column twice in a statement");
 
   const auto uses_column = [&](const Expression& expression) {
@@ -124,7 +115,7 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
             "a type other than an integer for a column with a sequence");
   if (std::optional<Expression>& stored =
           column.generated_value ? column.generated_value : column.default_value) {
-    Expression source = remove_assignment_cast(std::move(*stored));
+    Expression source = skip_assignment_cast(*stored);
     // The binder has folded the conversion of a number, which may have rounded it.
     if (source.kind == ExpressionKind::constant && !column.default_text.empty()) {
       const ParsedStatement parsed = parse_stored_text(column.default_text);

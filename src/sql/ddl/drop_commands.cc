@@ -116,6 +116,7 @@ Task<> truncate_tables(SchemaContext& context) {
   for (const std::shared_ptr<const Table>& original : tables) {
     Table table = *original;
     table.original_key_space = {};
+    table.rewrites.clear();
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
       change.drop_key_space(index.key_space);

@@ -63,14 +63,14 @@ void update_entry_tables(SchemaContext& context, CatalogChange& change) {
   }
 }
 
-Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index& index) {
+EntryQuery make_entry_query(const Catalog& catalog, const Table& table, const Index& index) {
   // Only this query can name the entry table.
-  Table entries = *get_entry_table(context.get_catalog(), index);
+  Table entries = *get_entry_table(catalog, index);
   entries.name = fmt::format("pg_global_key_{:x}", entries.id);
   CatalogChange renaming;
   renaming.put_table(entries);
   const auto format_stored = [&](const StoredExpression& stored) {
-    return format_expression(context.get_catalog(), stored.value, stored.text, table, false);
+    return format_expression(catalog, stored.value, stored.text, table, false);
   };
   std::vector<std::string> values;
   values.reserve(index.columns.size());
@@ -79,17 +79,21 @@ Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index&
                          ? quote_identifier(table.columns[column].name)
                          : format_stored(index.expressions[column - first_expression_column]));
   }
-  Task<StatementResult> insert = context.run_query(
-      fmt::format("INSERT INTO public.{0} SELECT {1}({2}, {3}), {3}, {4} FROM {5} AS {6} WHERE "
-                  "CASE WHEN {7} THEN num_nulls({3}) = 0 END",
-                  entries.name, key_site_function_name, index.global_site_count,
-                  fmt::join(values, ", "),
-                  quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
-                  context.get_catalog().format_qualified_name(table.name),
-                  quote_identifier(context.get_catalog().split_name(table.name).name),
-                  index.predicate ? format_stored(*index.predicate) : "true"),
-      {entries.name, table.name},
-      std::make_shared<const Catalog>(context.get_catalog().apply_change(renaming)));
+  return {fmt::format("INSERT INTO public.{0} SELECT {1}({2}, {3}), {3}, {4} FROM {5} AS {6} WHERE "
+                      "CASE WHEN {7} THEN num_nulls({3}) = 0 END",
+                      entries.name, key_site_function_name, index.global_site_count,
+                      fmt::join(values, ", "),
+                      quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
+                      catalog.format_qualified_name(table.name),
+                      quote_identifier(catalog.split_name(table.name).name),
+                      index.predicate ? format_stored(*index.predicate) : "true"),
+          entries.name, std::make_shared<const Catalog>(catalog.apply_change(renaming))};
+}
+
+Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index& index) {
+  const EntryQuery query = make_entry_query(context.get_catalog(), table, index);
+  Task<StatementResult> insert =
+      context.run_query(query.text, {query.entry_table_name, table.name}, query.catalog);
   co_await insert;
 }
 

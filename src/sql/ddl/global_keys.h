@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+#include <string>
+
 #include "sql/ddl/schema_context.h"
 
 namespace interlock::sql {
@@ -11,5 +14,13 @@ void update_entry_tables(SchemaContext& context, CatalogChange& change);
 
 // Inserts the entries of the existing rows. Throws Error.
 Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index& index);
+
+// The INSERT that fill_entry_table() runs, and a catalog in which it can name the entry table.
+struct EntryQuery {
+  std::string text;
+  std::string entry_table_name;
+  std::shared_ptr<const Catalog> catalog;
+};
+EntryQuery make_entry_query(const Catalog& catalog, const Table& table, const Index& index);
 
 }  // namespace interlock::sql

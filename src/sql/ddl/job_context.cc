@@ -6,6 +6,15 @@
 
 namespace interlock::sql {
 
+Task<proto::OperationResult> JobTransaction::run_operation(SiteId site,
+                                                           proto::Operation operation) {
+  SiteOperations operations;
+  operations.push_back({site, std::move(operation)});
+  OperationResults results =
+      co_await run_operations(std::move(operations), Continuation::more_rounds);
+  co_return std::move(results.front());
+}
+
 Task<OperationResults> JobContext::run_transaction(SiteOperations operations) {
   std::vector<SiteOperations> rounds;
   rounds.push_back(std::move(operations));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,16 @@
 namespace interlock::sql {
 
 using RoundResults = std::vector<Result<OperationResults>>;  // One for each transaction.
+
+// A transaction of several rounds. Destroying it aborts it. Its tasks throw Error.
+class JobTransaction : public StatementContext {
+ public:
+  // Runs the write `text`, without privilege checks. It cannot call a session function.
+  virtual Task<> run_query(std::string text, std::shared_ptr<const Catalog> catalog) = 0;
+  virtual Task<> commit_writes() = 0;
+
+  Task<proto::OperationResult> run_operation(SiteId site, proto::Operation operation);
+};
 
 // What schema work of many transactions needs, from a client's session or from the background.
 class JobContext {

@@ -296,6 +296,18 @@ void store_owned_sequences(SchemaContext& context, Table& table, bool should_res
   }
 }
 
+void store_implicit_sequences(SchemaContext& context, Table& table) {
+  if (context.get_catalog().find_table_by_id(table.id)->fixed_site == table.fixed_site) return;
+  for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
+    Column& column = table.columns[position];
+    if (column.identity == Identity::none || column.sequence_id != 0) continue;
+    column.sequence_id = get_sequence_id(table, position);
+    context.put_sequence(
+        resolve_site_count(*context.get_catalog().get_sequences().find_by_id(column.sequence_id),
+                           context.get_session().get_site_count()));
+  }
+}
+
 Task<> change_identity_type(SchemaContext& context, Table& table,
                             const PgQuery__AlterTableCmd& command) {
   const Column& column = table.columns[resolve_column(table, command.name)];

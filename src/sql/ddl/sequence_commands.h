@@ -39,4 +39,8 @@ Task<> alter_identity(SchemaContext& context, Table& table, const PgQuery__Alter
 // cascades, if another column's default uses a dropped sequence.
 void update_sequences(SchemaContext& context, CatalogChange& change);
 
+// An implicit sequence takes its layout from its table's placement. If `table` has a new placement,
+// this stores its sequences with the old layout.
+void store_implicit_sequences(SchemaContext& context, Table& table);
+
 }  // namespace interlock::sql

@@ -25,7 +25,7 @@ struct TableEdit {
   std::vector<std::uint64_t> unvalidated_key_ids;  // Foreign keys that the rows must satisfy.
   // Every row is copied to new key spaces, which also validates and indexes it.
   bool needs_rewrite = false;
-  std::map<std::uint32_t, std::string> conversions;  // By column: the SQL of its new value.
+  std::map<std::uint32_t, StoredExpression> conversions;  // By column: its new value.
   // By position: each added column with the default that existing rows get, which a later action of
   // the statement may have replaced in `table`.
   std::map<std::uint32_t, Column> added_columns;

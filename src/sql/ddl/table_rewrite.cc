@@ -20,36 +20,17 @@
 namespace interlock::sql {
 namespace {
 
-// Returns a table of another name and id that has the rows of `original` at `site`, and no
-// constraint.
-Table make_source_table(SchemaContext& context, const Table& original, SiteId site) {
-  Table source{.id = context.draw_id(),
-               .version = context.draw_id(),
-               .fixed_site = site,
-               .is_replicated = original.is_replicated};
-  source.name = context.get_catalog().make_sibling_name(original.name,
-                                                        fmt::format("pg_rewrite_{:x}", source.id));
-  for (const Column& column : original.columns) {
-    source.columns.push_back({.name = column.name,
-                              .type = column.type,
-                              .is_hidden = column.is_hidden,
-                              .missing_value = column.missing_value});
-  }
-  const Index& key = original.get_primary_key();
-  source.indexes.push_back({.name = source.name + "_key",
-                            .key_space = key.key_space,
-                            .columns = key.columns,
-                            .is_unique = true});
-  return source;
-}
+constexpr std::size_t max_recorded_rewrite_count = 8;
 
 // A scan of a partitioned table skips a row that is not at the site which it names. Release 0.3.0
 // could store such rows, and a rewrite must not discard them, so it reads each site as a table.
 std::vector<Table> make_source_tables(SchemaContext& context, const Table& original) {
-  if (original.fixed_site != 0) return {make_source_table(context, original, original.fixed_site)};
   std::vector<Table> sources;
-  for (SiteId site = 1; site <= context.get_session().get_site_count(); ++site)
-    sources.push_back(make_source_table(context, original, site));
+  for (SiteId site = 1; site <= context.get_session().get_site_count(); ++site) {
+    if (original.fixed_site != 0 && original.fixed_site != site) continue;
+    sources.push_back(make_source_table(context.get_catalog(), original, site, "pg_rewrite",
+                                        context.get_session().get_environment()));
+  }
   return sources;
 }
 
@@ -61,7 +42,7 @@ std::string format_copy(const Catalog& catalog, const TableEdit& edit,
     const Column& column = edit.table.columns[position];
     if (column.is_hidden || column.generated_value) continue;
     names.push_back(quote_identifier(column.name));
-    values.push_back(edit.conversions.contains(position) ? edit.conversions.at(position)
+    values.push_back(edit.conversions.contains(position) ? edit.conversions.at(position).text
                                                          : names.back());
   }
   std::vector<std::string> scans;
@@ -90,12 +71,25 @@ std::shared_ptr<const Catalog> make_copy_catalog(const Catalog& catalog, const T
   return std::make_shared<const Catalog>(catalog.apply_change(change));
 }
 
-// Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
-Table suspend_unvalidated_checks(Table table) {
-  for (CheckConstraint& check : table.checks) {
-    if (check.is_not_valid) check.condition = make_constant(Value(true), TypeId::boolean);
+TableRewrite describe_rewrite(const TableEdit& edit, const Table& original,
+                              const Environment& environment) {
+  TableRewrite rewrite{.source = original.get_primary_key().key_space,
+                       .column_count = static_cast<std::uint32_t>(edit.table.columns.size()),
+                       .time_zone = environment.time_zone.name(),
+                       .timestamp = environment.transaction_timestamp};
+  for (std::uint32_t position = 0; position < original.columns.size(); ++position) {
+    const Column& column = original.columns[position];
+    if (!column.missing_value.is_null())
+      rewrite.initial_values[position] = make_constant(column.missing_value, column.type);
   }
-  return table;
+  for (const auto& [position, column] : edit.added_columns) {
+    if (column.default_value || !column.default_text.empty() || column.identity != Identity::none)
+      rewrite.initial_values[position] = column.default_value;
+  }
+  for (const auto& [position, conversion] : edit.conversions)
+    rewrite.conversions[position] =
+        make_cast(conversion.value, edit.table.columns[position].type, CastContext::assignment);
+  return rewrite;
 }
 
 bool has_converted_column(const TableEdit& edit, const Table& child, const ForeignKey& key) {
@@ -106,11 +100,45 @@ bool has_converted_column(const TableEdit& edit, const Table& child, const Forei
 
 }  // namespace
 
+Table make_source_table(const Catalog& catalog, const Table& original, SiteId site,
+                        std::string_view prefix, Environment& environment) {
+  Table source{.id = environment.draw_random_bits(),
+               .version = environment.draw_random_bits(),
+               .fixed_site = site,
+               .is_replicated = original.is_replicated};
+  source.name = catalog.make_sibling_name(original.name, fmt::format("{}_{:x}", prefix, source.id));
+  for (const Column& column : original.columns) {
+    source.columns.push_back({.name = column.name,
+                              .type = column.type,
+                              .is_hidden = column.is_hidden,
+                              .missing_value = column.missing_value});
+  }
+  const Index& key = original.get_primary_key();
+  source.indexes.push_back({.name = source.name + "_key",
+                            .key_space = key.key_space,
+                            .columns = key.columns,
+                            .is_unique = true});
+  return source;
+}
+
+Table suspend_unvalidated_checks(Table table) {
+  for (CheckConstraint& check : table.checks) {
+    if (check.is_not_valid) check.condition = make_constant(Value(true), TypeId::boolean);
+  }
+  return table;
+}
+
 Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
   context.require_version_3("rewriting a table");
   Table& table = edit.table;
   const std::shared_ptr<const Table> original = context.get_catalog().find_table_by_id(table.id);
   table.original_key_space = original->get_original_key_space();
+  if (context.get_session().get_cluster_version() >= ClusterVersion::v4) {
+    if (table.rewrites.size() == max_recorded_rewrite_count)
+      table.rewrites.erase(table.rewrites.begin());
+    table.rewrites.push_back(
+        describe_rewrite(edit, *original, context.get_session().get_environment()));
+  }
   const std::vector<Table> sources = make_source_tables(context, *original);
   CatalogChange change;
   for (const Index& index : std::span(original->indexes).subspan(1))

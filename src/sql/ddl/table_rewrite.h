@@ -8,4 +8,12 @@ namespace interlock::sql {
 // transaction. Throws Error.
 Task<> rewrite_table(SchemaContext& context, TableEdit edit);
 
+// Returns a table without constraints that has the rows of `original` at `site`. It has a new id,
+// and a name that starts with `prefix`.
+Table make_source_table(const Catalog& catalog, const Table& original, SiteId site,
+                        std::string_view prefix, Environment& environment);
+
+// Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
+Table suspend_unvalidated_checks(Table table);
+
 }  // namespace interlock::sql

@@ -119,6 +119,11 @@ class Executor final : public kv::OperationExecutor {
     return list_additive_table_keys(writes, rows);
   }
 
+  bool is_recovery_repaired(std::uint64_t term, const kv::RowReader& rows) const override {
+    std::string row;
+    return rows.read_row(make_recovery_key(), row) && load_big_endian(row) == term;
+  }
+
   std::string read_catalog_version(const kv::RowReader& rows) const override {
     std::string version;
     return rows.read_row(make_catalog_version_key(), version) ? version : std::string();

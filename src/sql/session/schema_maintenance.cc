@@ -13,6 +13,7 @@
 #include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/index_build.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/session/background_transaction.h"
 #include "sql/session/merged_round.h"
 
 namespace interlock::sql {
@@ -27,10 +28,13 @@ constexpr SiteId adopting_site = 1;
 
 }  // namespace
 
-SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions, std::uint64_t seed,
-                                     std::function<TimePoint()> get_time,
+SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
+                                     kv::QueryResources& resources, std::uint64_t recovery_term,
+                                     std::uint64_t seed, std::function<TimePoint()> get_time,
                                      std::function<void(std::string_view)> log_event)
     : transactions_(transactions),
+      resources_(resources),
+      recovery_term_(recovery_term),
       get_time_(std::move(get_time)),
       log_event_(std::move(log_event)),
       environment_{.random_state = {seed, ~seed}},
@@ -58,13 +62,18 @@ void SchemaMaintenance::observe_jobs(const std::vector<KeyValue>& rows) {
 }
 
 Task<> SchemaMaintenance::inspect_schema() {
+  RepairFailures failures;
+  bool is_recovered = recovery_term_ == 0;
   for (Duration backoff = min_inspection_backoff;;
        backoff = std::min(2 * backoff, max_inspection_backoff)) {
     try {
-      const std::string repair = co_await repair_catalogs(*this);
-      if (!repair.empty()) log_event_(repair);
+      // The first call needs only one other site, and a repair needs all.
+      if (!is_recovered) is_recovered = co_await try_finish_recovery(*this, recovery_term_);
+      const std::vector<std::string> messages = co_await repair_catalogs(*this, failures);
+      std::ranges::for_each(messages, log_event_);
+      if (!is_recovered) is_recovered = co_await try_finish_recovery(*this, recovery_term_);
       co_await create_missing_jobs();
-      co_return;
+      if (is_recovered) co_return;
     } catch (const Error& error) {
       if (!is_transient_failure(error)) {
         log_event_(fmt::format("could not inspect the schema: {}", error.message));
@@ -147,6 +156,10 @@ Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperation
                                          : std::move(result.error()));
   }
   co_return results;
+}
+
+std::unique_ptr<JobTransaction> SchemaMaintenance::begin_transaction() {
+  return begin_background_transaction(transactions_, resources_, environment_);
 }
 
 Task<> SchemaMaintenance::sleep_for(Duration duration) {

@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "kv/transaction_service.h"
+#include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/job_context.h"
 #include "sql/session/timer_queue.h"
 
@@ -19,12 +21,14 @@ namespace interlock::sql {
 //  - It gives a job to each unfinished index that has none.
 //  - It takes over the site's index jobs whose owners are silent, and drives them to their end.
 // Not thread-safe. Performs no I/O.
-class SchemaMaintenance final : private JobContext {
+class SchemaMaintenance final : private RepairContext {
  public:
   static constexpr Duration poll_interval = 500ms;
 
-  // `transactions` must outlive this object.
-  SchemaMaintenance(kv::TransactionService& transactions, std::uint64_t seed,
+  // `transactions` and `resources` must outlive this object. `recovery_term` is that of the site's
+  // last forced recovery, or 0.
+  SchemaMaintenance(kv::TransactionService& transactions, kv::QueryResources& resources,
+                    std::uint64_t recovery_term, std::uint64_t seed,
                     std::function<TimePoint()> get_time,
                     std::function<void(std::string_view)> log_event);
 
@@ -50,12 +54,15 @@ class SchemaMaintenance final : private JobContext {
   Environment& get_environment() override { return environment_; }
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;
+  std::unique_ptr<JobTransaction> begin_transaction() override;
 
   Task<> inspect_schema();
   Task<> create_missing_jobs();
   Task<> take_over_job(KeySpace key_space, std::string progress_row);
 
   kv::TransactionService& transactions_;
+  kv::QueryResources& resources_;
+  const std::uint64_t recovery_term_;
   const std::function<TimePoint()> get_time_;
   const std::function<void(std::string_view)> log_event_;
   Environment environment_;

@@ -43,6 +43,29 @@ TEST_F(CatalogTest, RefusesTableWhoseKeyNamesAMissingColumn) {
   EXPECT_EQ(get_error_code(decode_copy), error_code::data_corrupted);
 }
 
+TEST_F(CatalogTest, ImplicitSequencesHaveUniqueNames) {
+  const auto make_table = [](std::uint64_t id, const char* name, const char* column_name) {
+    return Table{.id = id,
+                 .name = name,
+                 .columns = {{.name = column_name,
+                              .type = TypeId::integer,
+                              .identity = Identity::by_default}},
+                 .indexes = {{.columns = {0}}}};
+  };
+  CatalogChange first;
+  first.put_table(make_table(200, "booking", "item_id"));
+  CatalogChange second;
+  second.put_table(make_table(100, "booking_item", "id"));
+
+  for (const Catalog& catalog : {Catalog().apply_change(first).apply_change(second),
+                                 Catalog().apply_change(second).apply_change(first)}) {
+    const SequenceSet& sequences = catalog.get_sequences();
+    ASSERT_NE(sequences.find_by_name("booking_item_id_seq1"), nullptr);
+    EXPECT_EQ(sequences.find_by_name("booking_item_id_seq")->owner_table_id, 100);
+    EXPECT_EQ(sequences.find_by_name("booking_item_id_seq1")->owner_table_id, 200);
+  }
+}
+
 TEST_F(CatalogTest, ChangeOfAnOlderVersionFails) {
   EXPECT_EQ(
       get_error_code([&] { run_operation(make_catalog_change_operation(0, {.version = 5})); }),

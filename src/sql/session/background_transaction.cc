@@ -1,0 +1,146 @@
+#include "sql/session/background_transaction.h"
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/future.h"
+#include "sql/ddl/sequence_recovery.h"
+#include "sql/execute/sequence_counters.h"
+#include "sql/parse/nodes.h"
+#include "sql/plan/deferred_checks.h"
+#include "sql/session/merged_round.h"
+#include "sql/session/system_catalog.h"
+
+namespace interlock::sql {
+namespace {
+
+[[noreturn]] void throw_session_required() {
+  throw_unsupported("a statement that needs a client's session");
+}
+
+class BackgroundTransaction final : public JobTransaction {
+ public:
+  BackgroundTransaction(kv::TransactionService& transactions, kv::QueryResources& resources,
+                        Environment& environment)
+      : transactions_(transactions),
+        resources_(resources),
+        environment_(environment),
+        transaction_(transactions.begin_transaction(/*session_id=*/0)) {}
+
+  Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
+    MergedRound merged;
+    const MergedRound::Range range = merged.add_operations(std::move(operations));
+    Task<proto::RoundResult> round = run_round(merged.take_round());
+    proto::RoundResult result = co_await round;
+    Result<OperationResults> results = merged.take_results(range, result);
+    if (!results.has_value()) throw results.error();
+    co_return std::move(*results);
+  }
+
+  Task<> run_query(std::string text, std::shared_ptr<const Catalog> catalog) override {
+    catalog_ = std::move(catalog);
+    PrepareEnvironment environment = make_prepare_environment(catalog_);
+    environment.is_nested = true;
+    const std::shared_ptr<const Statement> statement =
+        prepare_statement(parse_query(text).front(), environment, {});
+    Task<StatementResult> execution = statement->execute(*this, {});
+    co_await execution;
+  }
+
+  Task<> commit_writes() override {
+    proto::Round round;
+    round.set_commit(true);
+    Task<proto::RoundResult> commit = run_round(std::move(round));
+    co_await commit;
+  }
+
+  // The counter is locked until the transaction ends. It may be one that a forced recovery has
+  // reset.
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
+                                                           std::size_t count) override {
+    const Sequence sequence = resolve_site_count(
+        *catalog_->get_sequences().find_by_id(get_sequence_id(table, column)), get_site_count());
+    const SiteId site = sequence.get_counter_site(get_home_site());
+    if (advanced_sequence_ids_.insert(sequence.id).second) {
+      Task<> skip = skip_lost_values(*this, {sequence}, site, site);
+      co_await skip;
+    }
+    proto::CounterCommand command;
+    command.set_key(sequence.counter_key);
+    command.set_refill_token(environment_.draw_random_bits() | 1);
+    command.set_take_count(count);
+    Task<proto::OperationResult> take = run_operation(site, make_counter_operation(command));
+    const proto::OperationResult result = co_await take;
+    const proto::CounterState counter = decode_counter_state(result);
+    std::vector<std::int64_t> values(count);
+    for (std::size_t index = 0; index < count; ++index)
+      values[index] = sequence.get_value(site, counter, counter.position() + index);
+    co_return values;
+  }
+
+  Task<> run_on_worker(std::function<void()> slice) override {
+    slice();
+    co_return;
+  }
+
+  SiteId get_home_site() const override { return transactions_.get_home_site(); }
+  SiteId get_site_count() const override { return transactions_.get_site_count(); }
+  ClusterVersion get_cluster_version() const override {
+    return transactions_.get_cluster_version();
+  }
+  Environment& get_environment() override { return environment_; }
+  DeferredChecks& get_deferred_checks() override { return deferred_checks_; }
+  kv::QueryResources& get_query_resources() override { return resources_; }
+  bool is_whole_transaction() const override { return false; }
+  bool can_recover_from(const Error&) const override { return false; }
+  void add_notice(std::string) override {}
+  void add_warning(std::string) override {}
+
+  Task<std::uint64_t> add_savepoint() override { throw_session_required(); }
+  Task<> end_savepoint(std::uint64_t, bool) override { throw_session_required(); }
+  Task<> send_rows(RowPage) override { throw_session_required(); }
+  Task<Value> call_session_function(const SessionFunction&, Row) override {
+    throw_session_required();
+  }
+  Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {
+    throw_session_required();
+  }
+  void set_transaction_catalog(std::shared_ptr<const Catalog>) override {
+    throw_session_required();
+  }
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations>) override {
+    throw_session_required();
+  }
+  Task<> sleep_for(Duration) override { throw_session_required(); }
+
+ private:
+  kv::TransactionService& transactions_;
+  kv::QueryResources& resources_;
+  Environment& environment_;
+  const std::unique_ptr<kv::Transaction> transaction_;
+  std::shared_ptr<const Catalog> catalog_;  // Of the running query.
+  DeferredChecks deferred_checks_;
+  std::set<std::uint64_t> advanced_sequence_ids_;
+
+  Task<proto::RoundResult> run_round(proto::Round round) {
+    const Future<Result<proto::RoundResult>> finished;
+    transaction_->run_round(std::move(round), finished.get_resolver());
+    Result<proto::RoundResult> result = co_await finished;
+    if (!result.has_value()) throw result.error();
+    co_return std::move(*result);
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<JobTransaction> begin_background_transaction(kv::TransactionService& transactions,
+                                                             kv::QueryResources& resources,
+                                                             Environment& environment) {
+  return std::make_unique<BackgroundTransaction>(transactions, resources, environment);
+}
+
+}  // namespace interlock::sql
