@@ -14,7 +14,8 @@ A pin that follows an unflushed range erasure used to fail with 40001 once that 
 Copies under load meet this more often without the write filter (BUG-20), so such a pin stays readable.
 
 **Cost.** Every node copies its mirrors once after the upgrade, and reads go to the rows' site meanwhile. Pages are flushed together with other
-writes, so a copy under load causes more compaction.
+writes, so a copy under load causes more compaction. A copy of 1.5 million rows beside one writer took 1.25, 0.84 and 0.78 s before, and
+0.94, 0.63 and 0.78 s after, in alternating runs on a busy machine. Copies of many gigabytes were not measured.
 
 **Tests.** `tests/regression/test_mirror_copies.py` and `test_rebuilt_mirror.py`. `tests/unit/mirror` runs a mirror on the real store against a model, with seeded
 operations. `RowStoreTest.PinnedRowsMatchModelAcrossErasedRanges` covers the pins.

@@ -17,7 +17,8 @@ ends earlier, unless `--force-recovery` accepts the loss. Frames say that the fi
 
 This also narrows the limit on a damaged last frame. What remains needs two faults: a power loss, before the kernel has written `log/end` back, and damage to those same last frames.
 
-**Cost.** One unsynced write of 21 bytes for each frame, and one sync for each segment. A node of a larger site with such damage stops, where it used to catch up.
+**Cost.** One unsynced write of 21 bytes for each frame, and one sync for each segment. Single-row commits of one client took 0.64, 0.63 and 0.68 ms before, and
+0.54, 0.75 and 0.72 ms after, in alternating runs on a busy machine. A node of a larger site with such damage stops, where it used to catch up.
 
 **Tests.** `tests/regression/test_log_damage.py` and `test_lost_files.py`; `LogStoreTest.ReportsEveryLostSuffixOfDurableFrames`.
 `LogStoreTest.DiscardsLastFrameWhicheverSectorIsTorn` tore a frame that had been acknowledged. It now also puts back the earlier `log/end`, as a real torn write leaves it.

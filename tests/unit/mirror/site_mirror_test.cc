@@ -90,8 +90,8 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
     source_rows_.apply_writes(writes);
   }
 
-  // Returns false if the mirror has the whole log.
-  bool deliver_batch() {
+  // The batch is empty if the mirror has the whole log.
+  void deliver_batch() {
     proto::StreamMessage message;
     proto::ChangeBatch& batch = *message.mutable_batch();
     if (start_index_ == sent_index_) {
@@ -108,8 +108,6 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
       commit.set_transaction_id(sent_index_);
       commit.set_timestamp(sent_index_);
       if (!commit.writes().empty()) batch.set_entry(serialize_message(entry));
-    } else {
-      return false;
     }
     batch.set_subscription_id(subscription_.subscription_id());
     batch.set_sequence(++batch_count_);
@@ -117,7 +115,6 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
     batch.set_log_bytes(batch.entry().size());
     batch.mutable_position()->set_index(sent_index_);
     mirror_->receive_message(message);
-    return true;
   }
 
   // Delivers the page that the previous call has read, or else reads the requested one.
@@ -140,7 +137,8 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
   }
 
   void finish_copy() {
-    while (deliver_batch() || get_ready_key_spaces() != key_spaces) {
+    while (start_index_ || sent_index_ < log_.size() || get_ready_key_spaces() != key_spaces) {
+      deliver_batch();
       run_store_callbacks();
       configure_mirror();
       advance_copy();
@@ -151,7 +149,8 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
     Random random(sent_index_);
     for (const std::uint64_t key_space : get_ready_key_spaces()) {
       while (expected_index_ < sent_index_) expected_rows_.apply_writes(log_[expected_index_++]);
-      const std::shared_ptr<const kv::RowReader> readers[] = {store_, store_->pin_rows()};
+      const std::vector<std::shared_ptr<const kv::RowReader>> readers = {store_,
+                                                                         store_->pin_rows()};
       for (const auto& reader : readers) {
         for (const kv::ScanOrder order : {kv::ScanOrder::ascending, kv::ScanOrder::descending}) {
           ASSERT_TRUE(scan_rows(*reader, key_space, order) ==
@@ -197,11 +196,11 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
 
 // Returns a commit of over 1 MiB, a run of deletions, or a few scattered writes.
 std::string draw_writes(Random& random) {
-  const std::uint64_t key_space = first_key_space + random.draw_below(2);
+  const std::uint64_t key_space = first_key_space + (random.draw_chance(0.8) ? 1 : 0);
   const std::uint64_t first = random.draw_chance(0.3) ? 0 : random.draw_below(key_count);
   const auto byte = static_cast<char>(random.draw_bits());
   std::string writes;
-  if (random.draw_chance(0.08)) {
+  if (random.draw_chance(0.12)) {
     for (std::uint64_t number = first; number < first + 1000; ++number) {
       kv::append_write(writes, {kv::WriteKind::put, make_key(key_space, number % key_count),
                                 std::string(1100, byte)});
@@ -237,7 +236,7 @@ TEST_P(SeededSiteMirrorTest, ReadyKeySpacesMatchTheSource) {
       run_store_callbacks();
     } else if (action < 97) {
       ASSERT_NO_FATAL_FAILURE(check_ready_rows()) << "step=" << step;
-    } else if (action < 99) {
+    } else if (action < 98 && random.draw_chance(0.3)) {
       if (key_spaces.erase(first_key_space + 1) == 0) key_spaces.insert(first_key_space + 1);
       configure_mirror();
     } else if (random.draw_chance(0.3)) {
@@ -246,6 +245,11 @@ TEST_P(SeededSiteMirrorTest, ReadyKeySpacesMatchTheSource) {
     if (step % 100 != 0) continue;
     finish_copy();
     ASSERT_NO_FATAL_FAILURE(check_ready_rows()) << "step=" << step;
+    // The next steps run during a copy, over the erased rows of the previous one.
+    key_spaces.erase(first_key_space + 1);
+    configure_mirror();
+    key_spaces.insert(first_key_space + 1);
+    configure_mirror();
   }
 }
 
