@@ -9,7 +9,8 @@ each row (part of BUG-58), and missed 21000.
 
 **Fix.** `WriteMode` makes the write operators submit each row as their input produces it, within one statement. That covers triggers,
 conditions, joins, lateral calls, UNION ALL and a WITH query that feeds the write. A WITH query with several references is still computed
-whole. So are the conditions of a joined write with a BEFORE trigger, because a sort removes its duplicate rows.
+whole, which stays open
+(`tests/regression/test_statement_own_writes.py`). Inlining cannot cover it, and an operator cannot suspend between two readers.
 
 **Cost.** The rounds of the function's reads for each row. `WHERE id = f()` scans the table if `f` is VOLATILE and reads it; its result is
 cached until the next write.

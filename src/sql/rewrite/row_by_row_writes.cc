@@ -45,6 +45,7 @@ class ModeSelector {
     if (insert != nullptr && write_.inputs.empty() && insert->templates.size() == 1) return;
     WriteMode mode = WriteMode::batch;
     const auto visit_input = [&](LogicalNode& node) {
+      if (node.get_if<logical::Sort>() != nullptr) sort_before_conditions(node);
       if (!has_dependent_call(node)) return;
       mode = WriteMode::row_by_row;
       if (node.get_if<logical::Filter>() != nullptr) isolate_conditions(node);
@@ -131,6 +132,21 @@ class ModeSelector {
       });
     });
     return is_found;
+  }
+
+  // A BEFORE trigger makes a joined write sort its rows, to remove duplicates. If `node` is that
+  // Sort, it must not test the conditions that depend on the write for all rows first.
+  void sort_before_conditions(LogicalNode& node) {
+    const std::vector<SortKey>& keys = node.get_if<logical::Sort>()->keys;
+    if (keys.empty() || !find_written_table(write_)->contains(keys.front().column) ||
+        node.inputs[0].get_if<logical::Filter>() == nullptr ||
+        !has_dependent_call(node.inputs[0])) {
+      return;
+    }
+    LogicalNode filter = std::move(node.inputs[0]);
+    isolate_conditions(filter);
+    filter.inputs[0].operation = std::move(node.operation);  // Replaces the Limit.
+    node = std::move(filter);
   }
 
   // Puts a Limit, which no condition passes, below the conditions of the Filter `node` that depend
