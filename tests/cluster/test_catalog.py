@@ -60,6 +60,7 @@ def servers():
     "SELECT tgtype, pg_get_triggerdef(oid) FROM pg_trigger WHERE NOT tgisinternal",
     "SELECT to_regclass('absent'), to_regtype('int4[]'), 'pg_class'::regclass::oid, 0::regclass",
     "SELECT 'absent'::regclass",
+    "SELECT word, catcode::text FROM pg_get_keywords()",
     "SELECT schemaname, sequencename, data_type, start_value, last_value FROM pg_sequences",
     "SELECT last_value, is_called FROM invoice_numbers",
     f"SELECT * FROM pg_indexes WHERE schemaname IN {USER_SCHEMAS}",

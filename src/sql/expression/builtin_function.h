@@ -73,6 +73,9 @@ struct SetColumn {
   TypeId type;
 };
 
+// Its argument is a SQLSTATE followed by a message. It raises that error, unless that is NULL.
+inline constexpr std::string_view raise_error_function_name = "interlock_raise_error";
+
 struct BuiltinFunction {
   // Identifies the function in stored expressions, such as "+(int4,int4)".
   std::string get_signature() const;

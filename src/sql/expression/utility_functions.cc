@@ -1,10 +1,14 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
+
+#include <algorithm>
 
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/key_site.h"
 #include "sql/expression/row_id.h"
+#include "sql/parse/quoting.h"
 #include "sql/types/cast.h"
 
 namespace interlock::sql {
@@ -44,6 +48,16 @@ Value split_options(const Call& call) {
   return make_array(std::move(cells));
 }
 
+Value make_keyword_rows(const Call&) {
+  static const auto keywords = list_keywords();
+  Row cells;
+  for (const auto& [word, category] : keywords) {
+    cells.emplace_back(word);
+    cells.emplace_back(std::string(1, category));
+  }
+  return make_array(std::move(cells));
+}
+
 // Returns each element with its number.
 Value expand_array(const Call& call) {
   Row cells;
@@ -51,6 +65,15 @@ Value expand_array(const Call& call) {
     cells.push_back(make_array({element, Value(cells.size() + 1)}));
   }
   return make_array(std::move(cells));
+}
+
+Value raise_error(const Call& call) {
+  constexpr std::size_t code_size = 5;
+  const std::string_view text = call.get_string(0);
+  if (text.size() < code_size ||
+      !std::ranges::all_of(text.substr(0, code_size), absl::ascii_isalnum))
+    throw Error(error_code::invalid_parameter_value, "the argument must start with a SQLSTATE");
+  throw Error(text.substr(0, code_size), std::string(text.substr(code_size)));
 }
 
 Value find_key_site(const Call& call) {
@@ -125,9 +148,12 @@ std::vector<BuiltinFunction> get_utility_functions() {
           {{"relid", regclass}}),
       return_set({"pg_options_to_table", {text_array}, text_array, split_options},
                  {{"option_name", text}, {"option_value", text}}),
+      return_set({"pg_get_keywords", {}, text_array, make_keyword_rows},
+                 {{"word", text}, {"catcode", text}}),
       return_set({"_pg_expandarray", {integer_array}, integer_array, expand_array},
                  {{"_pg_expandarray", numbered_element}}),
       accept_any_count({key_site_function_name, {integer, any}, integer, find_key_site}),
+      {raise_error_function_name, {text}, boolean, raise_error},
       {"random", {}, double_precision, draw_fraction, Volatility::per_call},
       {"gen_random_uuid", {}, uuid, generate_random_uuid, Volatility::per_call},
       {row_id_function_name,
