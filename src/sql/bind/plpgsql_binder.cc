@@ -163,9 +163,10 @@ class ProcedureBinder {
   }
 
   // Binds statements that may not run, or not to their end. So afterwards a record has the fields
-  // that
-  // it had before any of them.
+  // that it had before any of them.
   void bind_statements(std::span<const Statement> statements, Steps& steps) {
+    // A loop must not check the records of its body before it starts.
+    builder_.scope.unchecked_records = nullptr;
     std::vector<std::pair<Variable*, Variable>> earlier_records;
     for (const Statement& statement : statements) {
       for (Variable& variable : builder_.scope.variables) {
@@ -177,15 +178,16 @@ class ProcedureBinder {
     for (const auto& [record, earlier] : earlier_records) {
       record->merge_fields(earlier.fields);
       record->is_ambiguous |= earlier.is_ambiguous;
+      record->may_be_unassigned |= earlier.may_be_unassigned;
     }
   }
 
   void bind_statement(const Statement& statement, Steps& steps) {
     switch (statement.kind) {
       case StatementKind::assignment:
-        return builder_.bind_assignment(statement, steps);
+        return builder_.check_records(steps, [&] { builder_.bind_assignment(statement, steps); });
       case StatementKind::cursor:
-        return bind_cursor_statement(statement, steps);
+        return builder_.check_records(steps, [&] { bind_cursor_statement(statement, steps); });
       case StatementKind::conditional:
         return bind_conditional(statement, steps);
       case StatementKind::loop:
@@ -205,7 +207,7 @@ class ProcedureBinder {
         return steps.push_back(
             {StepKind::raise_error, {}, get_current_error("RAISE without parameters")});
       case StatementKind::diagnostics:
-        return bind_diagnostics(statement, steps);
+        return builder_.check_records(steps, [&] { bind_diagnostics(statement, steps); });
       default:
         return bind_block(statement, steps);
     }
@@ -213,17 +215,28 @@ class ProcedureBinder {
 
   // The handlers of a block do not cover its declarations.
   void bind_block(const Statement& statement, Steps& steps) {
+    std::vector<const Variable*> assigned_records;
+    for (const Variable& variable : builder_.scope.variables) {
+      if (!variable.fields.empty() && !variable.may_be_unassigned)
+        assigned_records.push_back(&variable);
+    }
     Step block{StepKind::block};
     const auto scope = enter_scope(statement, block);
     for (const Statement& member : statement.body) {
       if (member.kind == StatementKind::declaration) {
-        builder_.bind_declaration(member, statement.label, steps);
+        builder_.check_records(steps,
+                               [&] { builder_.bind_declaration(member, statement.label, steps); });
       } else {
         bind_statement(member, block.body);
       }
     }
     if (statement.alternatives.empty()) return steps.push_back(std::move(block));
 
+    // An error may have skipped any assignment of the body.
+    for (Variable& variable : builder_.scope.variables) {
+      variable.may_be_unassigned |= variable.kind == Variable::Kind::record &&
+                                    std::ranges::count(assigned_records, &variable) == 0;
+    }
     const std::vector<Expression> outer_error = std::exchange(current_error_, {});
     while (current_error_.size() < procedure::error_fields.size()) {
       block.targets.push_back(
@@ -413,6 +426,7 @@ class ProcedureBinder {
           source != nullptr && !source->fields.empty()) {
         BoundQuery row = builder_.bind_row(statement.sql[0]);
         builder_.define_fields(*target, row);
+        target->may_be_unassigned = true;
       }
     }
   }

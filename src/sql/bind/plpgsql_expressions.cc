@@ -1,8 +1,11 @@
 #include "sql/bind/plpgsql_expressions.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstddef>
+#include <utility>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
@@ -106,8 +109,7 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     BoundQuery row = statement.sql[1] ? bind_row(statement.sql[1]) : BoundQuery{make_single_row()};
     if (columns.empty()) define_fields(variable, row);
     assign_row(variable.fields, std::move(row), steps);
-    steps.push_back(
-        make_assignment(variable.value, make_row_test(statement.sql[1], variable.fields)));
+    steps.push_back(make_assignment(variable.value, bind_record_state(statement.sql[1], variable)));
   } else {
     const Type type = resolve_declared_type(statement);
     variable.name = statement.targets[0][0];
@@ -141,6 +143,7 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
                                         Steps& steps) {
   Expression value = make_constant({}, type.value_or(TypeId::unknown));
   defer_errors(steps, [&] {
+    const int earlier_subquery_count = scope.bound_subquery_count;
     BoundQuery query = bind_query(context_, *sql.value().node->select_stmt);
     if (query.outputs.size() != 1) {
       throw_error(error_code::syntax_error, "query returned {} columns", query.outputs.size());
@@ -148,7 +151,14 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
     Expression& output = query.outputs.front();
     const Type output_type = output.type.id == TypeId::unknown ? TypeId::text : output.type;
     output = convert_value(std::move(output), type.value_or(output_type));
+    // PostgreSQL runs an expression with a subquery as a query, which sets ROW_COUNT.
+    const bool sets_row_count =
+        scope.bound_subquery_count != earlier_subquery_count && is_single_row(query.node);
     value = materialize_value(std::move(query), steps);
+    if (sets_row_count) {
+      steps.push_back(make_assignment(make_parameter(procedure.row_count, TypeId::bigint),
+                                      make_constant(Value(1), TypeId::bigint)));
+    }
   });
   return value;
 }
@@ -156,7 +166,7 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
 void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind) {
   const bool had_routine_write = context_.shared->has_routine_write;
   try {
-    bind();
+    check_records(steps, bind);
   } catch (const Error& error) {
     if (error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
         error.code == error_code::undefined_function) {
@@ -174,6 +184,24 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
     context_.shared->is_write = false;
     context_.shared->has_routine_write |= had_routine_write;
     steps.push_back(make_failure(error.code, error.message));
+  }
+}
+
+void ProcedureBuilder::check_records(Steps& steps, absl::FunctionRef<void()> bind) {
+  const std::ptrdiff_t first_step_index = std::ssize(steps);
+  std::vector<Variable> unchecked_records;
+  const absl::Cleanup restore_collector =
+      [this, outer = std::exchange(scope.unchecked_records, &unchecked_records)] {
+        scope.unchecked_records = outer;
+      };
+  bind();
+  // As in PostgreSQL, the statement fails even if its evaluation would not reach the field.
+  for (const Variable& record : unchecked_records) {
+    steps.insert(
+        steps.begin() + first_step_index,
+        make_branch(make_is_null(record.value),
+                    {make_failure(error_code::object_not_in_prerequisite_state,
+                                  fmt::format("record \"{}\" is not assigned yet", record.name))}));
   }
 }
 
@@ -204,13 +232,14 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
 }
 
 void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Steps& steps) {
-  const Variable& target = get_target(statement.targets[0]);
+  Variable& target = get_target(statement.targets[0]);
   if (target.kind != Variable::Kind::scalar) {
     BoundQuery row = bind_row(statement.sql[0]);
     const std::vector<Variable> fields =
         row.outputs.empty() ? target.fields : resolve_targets(statement.targets, row);
     assign_row(fields, std::move(row), steps);
-    return steps.push_back(make_assignment(target.value, make_row_test(statement.sql[0], fields)));
+    return steps.push_back(
+        make_assignment(target.value, bind_record_state(statement.sql[0], target)));
   }
   assign_value(target,
                statement.sql[1] ? bind_changed_array(statement, target, steps)
@@ -252,6 +281,20 @@ Expression ProcedureBuilder::make_row_test(const plpgsql::Sql& sql,
   return make_not(make_and(std::move(null_tests)));
 }
 
+Expression ProcedureBuilder::bind_record_state(const plpgsql::Sql& source, Variable& target) {
+  const bool is_record = target.kind == Variable::Kind::record;
+  const Expression is_no_row = make_constant(Value(false), TypeId::boolean);
+  if (!source || get_only_target(source).node_case == PG_QUERY__NODE__NODE_A_CONST) {
+    target.may_be_unassigned = is_record;
+    return is_record ? make_constant({}, TypeId::boolean) : is_no_row;
+  }
+  const Variable* original = find_record(get_only_target(source));
+  if (original == nullptr || !original->may_be_unassigned)
+    return make_row_test(source, target.fields);
+  target.may_be_unassigned = is_record;
+  return is_record ? original->value : make_coalesce({original->value, is_no_row});
+}
+
 BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
   const PgQuery__SelectStmt& select = *sql.value().node->select_stmt;
   const Node& node = get_only_target(sql);
@@ -288,14 +331,18 @@ void ProcedureBuilder::assign_row(std::span<const Variable> targets, BoundQuery 
     return steps.push_back(add_query(std::move(row), targets));
   }
   Step step{.kind = StepKind::assign, .values = std::move(row.outputs)};
-  for (const Variable& target : targets) step.targets.push_back(target.value.index);
-  step.values.resize(targets.size());
+  for (const Variable& target : targets) {
+    if (step.values.size() == step.targets.size())
+      step.values.push_back(make_constant({}, target.value.type));
+    step.targets.push_back(target.value.index);
+  }
   steps.push_back(std::move(step));
 }
 
 void ProcedureBuilder::define_fields(Variable& record, BoundQuery& query) {
   record.fields.clear();
   record.is_ambiguous = false;
+  record.may_be_unassigned = false;
   for (Expression& output : query.outputs) {
     if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
     const std::string& name = query.names[record.fields.size()];

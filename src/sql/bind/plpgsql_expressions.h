@@ -51,6 +51,9 @@ class ProcedureBuilder {
   // Calls `bind`. If that fails on an invalid literal or an unknown name, the error is raised only
   // when `steps` run, where a handler can catch it.
   void defer_errors(Steps& steps, absl::FunctionRef<void()> bind);
+  // Calls `bind`, and precedes its steps by a check of each record whose field it uses and that may
+  // be unassigned.
+  void check_records(Steps& steps, absl::FunctionRef<void()> bind);
   // Returns a step that runs `query`, which is the only one bound since the last call. A target
   // without a column becomes NULL.
   procedure::Step add_query(BoundQuery query, std::span<const Variable> targets);
@@ -72,6 +75,8 @@ class ProcedureBuilder {
   Expression materialize_value(BoundQuery query, Steps& steps);
   Expression bind_changed_array(const plpgsql::Statement& statement, const Variable& target,
                                 Steps& steps);
+  // Returns the Variable::value of `target` after `source`, if any, is assigned to it.
+  Expression bind_record_state(const plpgsql::Sql& source, Variable& target);
   // Returns nullptr unless `node` names a variable that is no scalar.
   Variable* find_record(const Node& node);
   Expression bind_raise_argument(const plpgsql::Sql& sql, Steps& steps);

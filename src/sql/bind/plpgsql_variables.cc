@@ -26,6 +26,7 @@ Expression Variable::guard_null(Expression result) const {
 }
 
 void Variable::merge_fields(const std::vector<Variable>& other_fields) {
+  may_be_unassigned |= other_fields.empty();
   if (other_fields.empty() ||
       std::ranges::equal(fields, other_fields, {}, &Variable::value, &Variable::value))
     return;
@@ -55,7 +56,10 @@ Variable* VariableScope::find_variable(std::span<const std::string> name) {
     if (path.front() != variable.name || path.size() > 2) continue;
     if (path.size() == 1) return &variable;
     const auto field = std::ranges::find(variable.fields, path.back(), &Variable::name);
-    if (field != variable.fields.end()) return &*field;
+    if (field == variable.fields.end()) continue;
+    if (variable.may_be_unassigned && unchecked_records != nullptr)
+      unchecked_records->push_back({variable.name, variable.value});
+    return &*field;
   }
   return nullptr;
 }

@@ -32,14 +32,16 @@ struct Variable {
   void merge_fields(const std::vector<Variable>& other_fields);
 
   std::string name;
-  // A parameter. A row or record is NULL unless this is true. A cursor uses only its id.
+  // A parameter. A row or record is NULL unless this is true, and a record is unassigned while this
+  // is NULL. A cursor uses only its id.
   Expression value;
   Kind kind = Kind::scalar;
   std::vector<Variable> fields;
   std::string label;  // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
-  bool is_ambiguous = false;  // The type of this record or field depends on the control flow.
+  bool is_ambiguous = false;       // The type of this record or field depends on the control flow.
+  bool may_be_unassigned = false;  // Some paths to the current statement do not assign this record.
   const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
 };
@@ -54,6 +56,9 @@ struct VariableScope {
   std::list<Variable> variables;  // The innermost first.
   // For a name that is also a column's: "error", "use_variable" or "use_column".
   std::string conflict_rule;
+  // Unless null, it collects the records that may_be_unassigned when one of their fields is bound.
+  std::vector<Variable>* unchecked_records = nullptr;
+  int bound_subquery_count = 0;
 };
 
 }  // namespace interlock::sql

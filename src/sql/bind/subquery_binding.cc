@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/query_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
@@ -18,6 +19,7 @@ BoundQuery ExpressionBinder::bind_nested_query(const Node& node) {
 }
 
 Expression ExpressionBinder::bind_sublink(const PgQuery__SubLink& link) {
+  if (context_.variables != nullptr) ++context_.variables->bound_subquery_count;
   ++context_.subquery_depth;
   BoundQuery query = bind_nested_query(*link.subselect);
   --context_.subquery_depth;
