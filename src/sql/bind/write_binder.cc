@@ -252,6 +252,7 @@ class WriteBinder {
   }
 
   void bind_values(NodeList lists, logical::Insert& insert) {
+    BoundDefaults defaults;
     const Scope empty_scope;
     ExpressionBinder binder = make_binder(empty_scope, "VALUES");
     for (const Node* list : lists) {
@@ -265,7 +266,8 @@ class WriteBinder {
         if (is_default(*items[index])) continue;
         values[index] = cast_inserted_value(binder, binder.bind_expression(*items[index]), index);
       }
-      insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values)));
+      insert.templates.push_back(
+          make_row_template(context_, *table_, targets_, std::move(values), &defaults));
       for (const Expression& value : insert.templates.back().columns) {
         context_.budget.count_copy(value);
       }
@@ -409,7 +411,14 @@ std::vector<std::uint32_t> resolve_columns(const Table& table,
 
 logical::RowTemplate make_row_template(const BindContext& context, const Table& table,
                                        std::span<const std::uint32_t> targets,
-                                       std::vector<std::optional<Expression>> values) {
+                                       std::vector<std::optional<Expression>> values,
+                                       BoundDefaults* defaults) {
+  const auto share_default = [&](std::uint32_t position, const Column& column) {
+    if (defaults != nullptr && defaults->contains(position)) return defaults->at(position);
+    Expression value = bind_default(context, table, column);
+    if (defaults != nullptr && has_subquery(value)) defaults->emplace(position, value);
+    return value;
+  };
   std::vector<std::optional<Expression>*> sources(table.columns.size());
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (values[index]) sources[targets[index]] = &values[index];
@@ -420,7 +429,7 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
     const Column& column = table.columns[position];
     const bool is_given = sources[position] != nullptr;
     row.columns.push_back(is_given ? std::move(**sources[position])
-                                   : bind_default(context, table, column));
+                                   : share_default(position, column));
     if (is_given || column.identity == Identity::none) continue;
     // The executor assigns identity values too late for a trigger.
     if (std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
@@ -428,8 +437,8 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
         })) {
       const std::string& name =
           context.catalog.get_sequences().find_by_id(get_sequence_id(table, position))->name;
-      row.columns.back() = bind_default(
-          context, table,
+      row.columns.back() = share_default(
+          position,
           {.name = column.name,
            .type = column.type,
            .default_text = fmt::format(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -18,10 +20,15 @@ std::vector<std::uint32_t> resolve_columns(const Table& table,
                                            std::span<const std::string_view> names);
 std::uint32_t resolve_column(const Table& table, std::string_view name);
 
+// The defaults that the rows of one statement share, by column position. Each use of one is
+// evaluated anew, but its calls count once toward the statement's limit.
+using BoundDefaults = absl::flat_hash_map<std::uint32_t, Expression>;
+
 // Returns a row in which `targets[i]` is `values[i]`, unless that is nullopt, and every other
 // column has its default.
 logical::RowTemplate make_row_template(const BindContext& context, const Table& table,
                                        std::span<const std::uint32_t> targets,
-                                       std::vector<std::optional<Expression>> values);
+                                       std::vector<std::optional<Expression>> values,
+                                       BoundDefaults* defaults = nullptr);
 
 }  // namespace interlock::sql
