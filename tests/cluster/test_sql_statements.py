@@ -9,11 +9,15 @@ import pytest
 
 import query_generator
 import routine_generator
+import schema_generator
+import trigger_generator
 from local_cluster import wait_until
 from servers import PLACEMENT, run_cluster
 
 SCRIPT_DIRECTORY = Path(__file__).with_name("statements")
 FIRST_USER_OID = 16384  # The servers number their enums differently.
+# The text for Interlock, and then that for PostgreSQL.
+SERVER_VARIANTS = re.compile(r"/\*INTERLOCK (.*?)\|(.*?)\*/")
 
 
 def read_statements(path):
@@ -48,17 +52,25 @@ class Comparison:
     def __init__(self, actual, expected):
         self.actual, self.expected = actual.pgconn, expected.pgconn
         self.differences = []
+        self.unordered_error_class = None  # Either of two such errors may come first.
+        self.tolerated_errors = set()  # If Interlock gives one, PostgreSQL is made to fail too.
 
     def run(self, statement, is_simple=True):
         """The simple protocol replaces literals by parameters; the extended one does not."""
         results = []
-        for connection, placement in ((self.actual, PLACEMENT), (self.expected, "")):
-            text = statement.replace("/*PLACEMENT*/", placement).encode()
+        statement = statement.replace("/*PLACEMENT*/", f"/*INTERLOCK {PLACEMENT}|*/")
+        for connection, variant in ((self.actual, r"\1"), (self.expected, r"\2")):
+            text = SERVER_VARIANTS.sub(variant, statement).encode()
             results.append(connection.exec_(text) if is_simple
                            else connection.exec_params(text, []))
+            if results[0].error_field(psycopg.pq.DiagnosticField.SQLSTATE) in self.tolerated_errors:
+                self.expected.exec_(b"ROLLBACK" if statement == "COMMIT" else b"SELECT 1 / 0")
+                return describe_result(results[0], False)
         is_ordered = has_defined_order(statement)
         actual, expected = (describe_result(result, is_ordered) for result in results)
-        if actual != expected:
+        is_same_class = len(actual) == len(expected) == 2 and (
+            actual[0][:2] == expected[0][:2] == self.unordered_error_class)
+        if actual != expected and not is_same_class:
             self.differences.append(f"{statement}\n  actual:   {actual} {results[0].error_message}"
                                     f"\n  expected: {expected} {results[1].error_message}")
         return expected
@@ -109,7 +121,7 @@ def comparison(private_cluster, postgresql, table_name):
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
 @pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "routine_binding",
                                   "array", "literal", "query", "evaluation", "plpgsql",
-                                  "plpgsql_values", "volatility"])
+                                  "plpgsql_state", "plpgsql_values", "volatility"])
 def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_cache_warm):
     comparison.run_script(f"{name}.sql", is_simple, is_cache_warm)
     comparison.assert_no_differences()
@@ -119,7 +131,7 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
 @pytest.mark.parametrize("name", ["savepoint", "cursor", "sequence", "foreign_key", "global_key",
                                   "schema_object", "stored_names", "trigger", "null_record",
                                   "row_count", "polymorphic_type", "write_completion",
-                                  "row_by_row", "inlined_trigger"])
+                                  "row_by_row", "inlined_trigger", "statement_end", "unreached"])
 def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
     comparison.assert_no_differences()
@@ -233,6 +245,12 @@ def test_generated_statements_have_the_results_of_postgresql(comparison):
     assert sum(len(result) == 3 and bool(result[2]) for result in results) > count / 2
 
 
+def mirror_table(comparison, name):
+    comparison.actual.exec_(f"ALTER TABLE {name} SET (mirrored = true)".encode())
+    query = b"SELECT bool_and(is_ready) FROM interlock_mirrors"
+    wait_until(lambda: comparison.actual.exec_(query).get_value(0, 0) == b"t")
+
+
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
 def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirrored):
     """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
@@ -242,9 +260,7 @@ def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirror
     for statement in routine_generator.SCHEMA:
         comparison.run(statement)
     if is_mirrored:
-        comparison.actual.exec_(b"ALTER TABLE stock SET (mirrored = true)")
-        query = b"SELECT bool_and(is_ready) FROM interlock_mirrors"
-        wait_until(lambda: comparison.actual.exec_(query).get_value(0, 0) == b"t")
+        mirror_table(comparison, "stock")
     success_count = 0
     for _ in range(count):
         statements = generator.draw_function_and_calls()
@@ -258,6 +274,63 @@ def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirror
         comparison.run(statement)
     comparison.assert_no_differences()
     assert success_count > count
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
+def test_generated_triggers_have_the_results_of_postgresql(comparison, is_mirrored):
+    """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
+    count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 40))
+    generator = trigger_generator.TriggerGenerator(
+        int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)) + is_mirrored)
+    for statement in trigger_generator.SCHEMA:
+        comparison.run(statement)
+    if is_mirrored:
+        mirror_table(comparison, "parts")
+    comparison.unordered_error_class = b"23"
+    write_count = 0
+    for index in range(count):
+        statements = generator.draw_triggers_and_writes()
+        for statement in statements:
+            result = comparison.run(statement, is_simple=index % 2 == 0)
+            write_count += len(result) == 3 and bool(re.fullmatch(rb"[IUD].* [1-9]", result[0]))
+        if comparison.differences:
+            comparison.differences.append(";\n".join(statements))
+            break
+    comparison.assert_no_differences()
+    assert write_count > 3 * count
+
+
+def test_generated_schemas_have_the_results_of_postgresql(comparison):
+    """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
+    count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 12))
+    generator = schema_generator.SchemaGenerator(int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)))
+    comparison.unordered_error_class = b"23"
+    comparison.tolerated_errors = {b"0A000", b"40001"}
+    write_count = 0
+    for index in range(count):
+        statements = generator.draw_schema()
+        for _ in range(50):
+            statements += generator.draw_transaction()
+            statements += [f"SELECT * FROM {table}" for table in schema_generator.TABLES]
+        for statement in statements + schema_generator.CLEANUP:
+            result = comparison.run(statement, is_simple=index % 2 == 0)
+            write_count += len(result) == 3 and bool(re.fullmatch(rb"[IUD].* [1-9]", result[0]))
+        comparison.assert_no_differences()
+    assert write_count > 5 * count
+
+
+def test_defaults_of_many_rows_are_each_evaluated(comparison):
+    rows = ", ".join(f"({index % 3 + 1}, {index})" for index in range(1200))
+    for statement in (
+            "CREATE SEQUENCE tickets",
+            "CREATE TABLE orders (site integer, id integer, ticket bigint DEFAULT 10 * "
+            "nextval('tickets'), owner name DEFAULT current_user, "
+            "PRIMARY KEY (site, id)) /*PLACEMENT*/",
+            f"INSERT INTO orders VALUES {rows} RETURNING ticket, owner = current_user AS is_own",
+            "SELECT count(DISTINCT ticket) FROM orders",
+            "DROP TABLE orders; DROP SEQUENCE tickets"):
+        assert len(comparison.run(statement)) == 3
+    comparison.assert_no_differences()
 
 
 def test_upsert_by_expression_after_writing_with_query_is_refused(comparison):

@@ -1,6 +1,7 @@
 // The methods of ExpressionBinder for operators, IN, BETWEEN and row comparisons.
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 
 #include "sql/bind/expression_binder.h"
@@ -89,7 +90,25 @@ Expression ExpressionBinder::bind_distinctness(const Node& left, const Node& rig
 Expression ExpressionBinder::bind_in_list(const Node& operand, NodeList items) {
   if (!is_row(operand)) {
     Expression bound_operand = bind_expression(operand);
-    return make_in_list(std::move(bound_operand), bind_list(items));
+    std::vector<Expression> values = bind_list(items);
+    if (!is_volatile(bound_operand))
+      return make_in_list(std::move(bound_operand), std::move(values));
+    // PostgreSQL evaluates the operand for each item, but once for several items without columns.
+    const auto has_column = [](const Expression& value) {
+      return contains_kind(value, ExpressionKind::column);
+    };
+    std::vector<Expression> invariants = values;
+    std::erase_if(invariants, has_column);
+    std::vector<Expression> tests;
+    if (invariants.size() > 1) {
+      tests.push_back(infer_parameters(make_in_list(bound_operand, std::move(invariants))));
+      std::erase_if(values, std::not_fn(has_column));
+    }
+    for (Expression& value : values) {
+      context_.budget.count_copy(bound_operand);
+      tests.push_back(infer_parameters(make_in_list(bound_operand, make_list(std::move(value)))));
+    }
+    return tests.size() == 1 ? std::move(tests.front()) : make_or(std::move(tests));
   }
   std::vector<Expression> alternatives;
   for (const Node* item : items) alternatives.push_back(bind_comparison("=", operand, *item));

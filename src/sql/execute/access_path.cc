@@ -288,6 +288,8 @@ class PathChooser {
 
 }  // namespace
 
+bool AccessPath::selects_unique_keys() const { return score >= unique_key_score; }
+
 void localize_columns(Expression& expression, const TableColumns& table) {
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind != ExpressionKind::column) return;

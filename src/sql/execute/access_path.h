@@ -48,6 +48,8 @@ struct KeyPattern {
 
 // How a statement finds its rows in one table: the sites, the index and the keys. Immutable.
 struct AccessPath {
+  bool selects_unique_keys() const;  // Each of its spans has at most one row.
+
   std::shared_ptr<const Table> table;
   std::uint32_t index_position = 0;
   std::vector<KeyPattern> patterns;  // The union of these.

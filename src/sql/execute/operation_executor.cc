@@ -48,6 +48,13 @@ void run_program(ProgramRun& run) {
   throw_malformed_encoding();
 }
 
+// True if `error` depends only on the values that were read. Classes 21 and 22 are cardinality
+// violations and data exceptions.
+bool is_value_error(const Error& error) {
+  return error.code.starts_with("21") || error.code.starts_with("22") ||
+         error.code == error_code::feature_not_supported;
+}
+
 // What Operation.program decodes to: a read or a write.
 using CachedProgram = std::variant<CompiledFragment, DecodedProgram>;
 
@@ -57,7 +64,13 @@ class Executor final : public kv::OperationExecutor {
 
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
-    proto::OperationResult result = run_operation(operation, view);
+    proto::OperationResult result;
+    try {
+      result = run_operation(operation, view);
+    } catch (const Error& error) {
+      if (!operation.returns_value_error() || !is_value_error(error)) throw;
+      result.set_value_error(serialize_message(kv::encode_error(error)));
+    }
     if (result.row_count() == 0 && operation.has_no_row_error()) {
       throw kv::decode_error(operation.no_row_error());
     }

@@ -100,6 +100,12 @@ bool is_volatile(const Expression& expression) {
   });
 }
 
+bool reads_clock(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.function != nullptr && node.function->volatility == Volatility::clock;
+  });
+}
+
 bool is_declared_volatile(const Expression& expression) {
   return is_volatile(expression) || contains_node(expression, [](const Expression& node) {
            return node.kind == ExpressionKind::subquery && !node.value.is_null();

@@ -95,6 +95,8 @@ class Frame : public SubqueryEvaluator {
   bool must_not_fail = false;
   // A read that lacks its result ends the evaluation instead of waiting (plan/read_ahead.h).
   bool is_probing = false;
+  // A subquery or a probe runs before a row needs it, so its error must not end the attempt.
+  bool is_running_in_advance = false;
   bool has_leading_subquery_failed = false;  // It raised the error that is being thrown.
   bool is_dry_run = false;                   // For EXPLAIN: every loop ends early.
 

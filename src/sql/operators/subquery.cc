@@ -34,6 +34,8 @@ class LeadingSubqueries final : public UnaryOperator {
     progress.finished_count = 0;
     progress.work.clear();
     try {
+      const ScopedValue in_advance(frame.is_running_in_advance,
+                                   frame.is_running_in_advance || !defers_input_);
       start_subqueries(frame, progress);
       if (defers_input_) return get_remaining_work(progress);
       finish_subqueries(frame, progress);

@@ -49,6 +49,7 @@ Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
       home_site(context.get_home_site()),
       site_count(context.get_site_count()),
       has_cursor(context.has_cursor()),
+      cluster_version(context.get_cluster_version()),
       plan_(std::move(plan)),
       body_(std::move(body)),
       fiber_([this] {
@@ -149,9 +150,17 @@ void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
       [&](StatementContext& context) { return context.end_savepoint(savepoint, rolls_back); });
 }
 
+bool Execution::can_defer_error(const Error& error) const {
+  // Classes 40, 53, 54 and 57 are aborts, exceeded limits and cancellation.
+  const std::string_view error_class = std::string_view(error.code).substr(0, 2);
+  return !needs_rollback_ && error.code != error_code::stale_catalog && error_class != "40" &&
+         error_class != "53" && error_class != "54" && error_class != "57";
+}
+
 proto::Operation* Execution::find_only_operation(std::size_t previous_count) {
-  // A probe may read for a row that is never needed, so its operations must not fail.
-  if (submitted_count_ != previous_count + 1 || !last_primary_index_ || is_probing) return nullptr;
+  // An operation whose result may never be needed must not fail.
+  if (submitted_count_ != previous_count + 1 || !last_primary_index_ || is_running_in_advance)
+    return nullptr;
   proto::Operation& operation = queued_operations_[*last_primary_index_].operation;
   return operation.page_bytes() == 0 ? &operation : nullptr;
 }
@@ -291,13 +300,14 @@ void Execution::send_queue(Continuation later_work, const ReplicationRound* repl
   for (const proto::OperationResult& result : results) {
     meter_.adopt_bytes(kv::QueryMeter::get_allocated_bytes(result.data()));
     has_paused_read_ |= !result.resume_key().empty();
-    changed_rows += result.changed_rows();
   }
   SiteOperations copies;
   if (replication != nullptr) copies = replication->build_operations(results, site_count);
   auto next_result = std::make_move_iterator(results.begin());
   for (const RequestPointer& request : queued_requests_) {
     const auto count = static_cast<std::ptrdiff_t>(request->operation_count);
+    for (std::ptrdiff_t index = 0; index < count && !request->has_known_changes; ++index)
+      changed_rows += next_result[index].changed_rows();
     if (request.use_count() > 1) request->results.assign(next_result, next_result + count);
     request->is_done = true;
     next_result += count;

@@ -27,6 +27,7 @@ struct Request {
   std::size_t operation_count = 0;
   bool is_done = false;
   OperationResults results;
+  bool has_known_changes = false;  // So those that its sites report are ignored.
 };
 
 using RequestPointer = std::shared_ptr<Request>;
@@ -83,6 +84,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   void end_savepoint(std::uint64_t savepoint, bool rolls_back);
   // True from such an error until the rollback.
   bool needs_rollback() const { return needs_rollback_; }
+  // True if `error`, which was thrown on the fiber, is that of a value and left the transaction
+  // intact. It need not be reported unless the value is used.
+  bool can_defer_error(const Error& error) const;
 
   // Returns null unless a probe has made the read with `key`.
   RequestPointer find_read(const std::string& key) const;
@@ -112,6 +116,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   const SiteId home_site;
   const SiteId site_count;
   const bool has_cursor;
+  const ClusterVersion cluster_version;
   Row copied_values;                        // The rows of COPY FROM, concatenated.
   std::string changed_rows;                 // Those that write_completion.h has yet to consume.
   CompletionRun* completion_run = nullptr;  // Of the innermost statement that is incomplete.

@@ -123,6 +123,27 @@ class Materialization final : public UnaryOperator {
   MaterializationPlan plan_;
 };
 
+// Runs `prepare` before it starts its input.
+class Preparation final : public UnaryOperator {
+ public:
+  Preparation(OperatorPointer input, std::function<void(Execution&)> prepare)
+      : UnaryOperator(std::move(input), Continuation::cannot_fail), prepare_(std::move(prepare)) {}
+
+  void discard_rows(Frame& frame) const override { input_->discard_rows(frame); }
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    prepare_(Execution::from(frame));
+    return input_->start(frame);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    return input_->run(frame, consumer);
+  }
+
+  std::function<void(Execution&)> prepare_;
+};
+
 class RoutineCall final : public Operator {
  public:
   explicit RoutineCall(CallPlan plan) : plan_(std::move(plan)) {}
@@ -207,6 +228,20 @@ OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer la
 
 OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan plan) {
   return std::make_unique<Materialization>(std::move(input), std::move(plan));
+}
+
+OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error) {
+  return std::make_unique<Preparation>(
+      std::move(input), [value = std::move(value), error](Execution& execution) {
+        execution.values[value.id] = execution.values[error] = Value();
+        try {
+          const ScopedValue in_advance(execution.is_running_in_advance, true);
+          execution.values[value.id] = execution.evaluate(value.value);
+        } catch (const Error& failure) {
+          if (!execution.can_defer_error(failure)) throw;
+          execution.values[error] = Value(failure.code + failure.message);
+        }
+      });
 }
 
 OperatorPointer make_routine_call(CallPlan plan) {

@@ -33,6 +33,10 @@ struct MaterializationPlan {
 // Computes the rows of `input` when it starts.
 OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan plan);
 
+// Computes `value`, a subquery, before it starts `input`. If that fails, `error` gets the error as
+// the argument of raise_error_function_name, and otherwise NULL.
+OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error);
+
 struct CallPlan {
   logical::Call call;
   std::vector<OperatorPointer> statements;  // Those whose rows nothing needs.

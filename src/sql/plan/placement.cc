@@ -43,10 +43,18 @@ Expression refer_to_column(ColumnId column, const TableColumns& table) {
 // True if `node` is the top of a program whose subqueries can run twice, and one of them uses no
 // row.
 bool has_fallible_invariant_subquery(const LogicalPlan& plan, const LogicalNode& node) {
-  if (plan.subqueries.empty() || node.inputs.size() != 1) return false;
-  const LogicalNode& source = find_pipeline_source(node.inputs[0], false);
-  if (source.get_if<logical::Scan>() == nullptr && source.get_if<logical::Series>() == nullptr)
-    return false;
+  if (plan.subqueries.empty()) return false;
+  const auto* insert = find_pipeline_source(node, false).get_if<logical::Insert>();
+  const bool has_conflict_subquery =
+      insert != nullptr &&
+      (std::ranges::any_of(insert->assignments, has_subquery, &Assignment::value) ||
+       std::ranges::any_of(insert->conditions, has_subquery));
+  if (!has_conflict_subquery) {
+    if (node.inputs.size() != 1) return false;
+    const LogicalNode& source = find_pipeline_source(node.inputs[0], false);
+    if (source.get_if<logical::Scan>() == nullptr && source.get_if<logical::Series>() == nullptr)
+      return false;
+  }
   bool is_found = false;
   bool has_side_effects = false;
   visit_tree(node, [&](const LogicalNode& member) {
@@ -183,7 +191,7 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const LogicalNode& root = sort != nullptr && !demand.row_bound ? pipeline : node;
   const TreeSummary summary = summarize(root);
   if (summary.scans.size() < 2 || summary.scans.size() == demand.placed_scan_count ||
-      summary.needs_gateway || summary.shares_volatile_value) {
+      summary.needs_gateway || summary.shares_volatile_value || summary.reads_clock) {
     return nullptr;
   }
   // A site would hash the other tables again for each page, or search them for every row.
@@ -414,7 +422,8 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
   bool is_convertible = convert_list(conditions, *scan, subqueries);
   visit_expressions(definition, [&](Expression& expression) {
     expression = pipeline.expand(std::move(expression));
-    is_convertible = is_convertible && !has_subquery_with_side_effects(get_plan(), expression) &&
+    is_convertible = is_convertible && !reads_clock(expression) &&
+                     !has_subquery_with_side_effects(get_plan(), expression) &&
                      convert_expression(expression, *scan, subqueries);
   });
   if (!is_convertible || !pipeline.is_valid()) return nullptr;

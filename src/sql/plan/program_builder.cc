@@ -1,6 +1,8 @@
 #include "sql/plan/program_builder.h"
 
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/plan/gateway_operators.h"
 
 namespace interlock::sql {
 namespace {
@@ -18,6 +20,7 @@ void FlatPipeline::add_node(const LogicalNode& node) {
     add_node(node.inputs[0]);
     for (const auto& [id, value] : project->columns) {
       is_valid_ &= !is_declared_volatile(value) || !contains_kind(value, ExpressionKind::subquery);
+      is_valid_ &= !reads_clock(value);
       Expression expanded = expand(value);
       definitions_.emplace(id, std::move(expanded));
     }
@@ -67,9 +70,16 @@ bool SubqueryExtractor::can_extract(const Expression& expression,
   return true;
 }
 
-void SubqueryExtractor::replace_subqueries(Expression& expression) {
+void SubqueryExtractor::replace_subqueries(Expression& expression, bool is_guarded) {
   if (expression.kind != ExpressionKind::subquery) {
-    for (Expression& argument : expression.arguments) replace_subqueries(argument);
+    for (Expression& argument : expression.arguments) replace_subqueries(argument, is_guarded);
+    return;
+  }
+  if (is_guarded) {
+    const Expression value = make_parameter(compiler_.allocate_column(), expression.type);
+    const Expression error = make_parameter(compiler_.allocate_column(), TypeId::text);
+    guarded_subqueries_.emplace_back(ComputedColumn{value.index, expression}, error.index);
+    expression = make_case({make_call(raise_error_function_name, {error}), value, value});
     return;
   }
   auto entry = std::ranges::find(subqueries_, expression, &ComputedColumn::value);
@@ -82,12 +92,21 @@ void SubqueryExtractor::replace_subqueries(Expression& expression) {
 bool SubqueryExtractor::extract(Expression& expression,
                                 absl::FunctionRef<bool(ColumnId)> is_row_column, Policy policy) {
   if (!can_extract(expression, is_row_column, policy, false)) return false;
-  replace_subqueries(expression);
+  replace_subqueries(expression, false);
+  return true;
+}
+
+bool SubqueryExtractor::extract_guarded(Expression& expression,
+                                        absl::FunctionRef<bool(ColumnId)> is_row_column) {
+  if (!can_extract(expression, is_row_column, Policy::forced, false)) return false;
+  replace_subqueries(expression, true);
   return true;
 }
 
 OperatorPointer SubqueryExtractor::add_subqueries(OperatorPointer input,
                                                   std::optional<Continuation> input_work) {
+  for (auto& [value, error] : guarded_subqueries_)
+    input = make_guarded_subquery(std::move(input), std::move(value), error);
   return add_leading_subqueries(std::move(input), std::move(subqueries_), input_work);
 }
 

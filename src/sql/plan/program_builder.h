@@ -18,7 +18,8 @@ class FlatPipeline {
   bool defines_column(ColumnId column) const { return definitions_.contains(column); }
   // Replaces the computed columns of `expression` with their values.
   Expression expand(Expression expression);
-  // False if the expansions so far are too large, or changed how often something volatile runs.
+  // False if the expansions so far are too large, or changed how often something volatile runs, or
+  // a computed column reads the clock.
   bool is_valid() const { return is_valid_; }
 
  private:
@@ -50,6 +51,9 @@ class SubqueryExtractor {
   // all. A subquery cannot move if it uses a column for which `is_row_column` is true.
   bool extract(Expression& expression, absl::FunctionRef<bool(ColumnId)> is_row_column,
                Policy policy = Policy::constant);
+  // As extract() with Policy::forced, but only evaluating the replacement raises a subquery's
+  // error.
+  bool extract_guarded(Expression& expression, absl::FunctionRef<bool(ColumnId)> is_row_column);
   // As add_leading_subqueries().
   OperatorPointer add_subqueries(OperatorPointer input,
                                  std::optional<Continuation> input_work = std::nullopt);
@@ -57,10 +61,11 @@ class SubqueryExtractor {
  private:
   bool can_extract(const Expression& expression, absl::FunctionRef<bool(ColumnId)> is_row_column,
                    Policy policy, bool is_conditional) const;
-  void replace_subqueries(Expression& expression);
+  void replace_subqueries(Expression& expression, bool is_guarded);
 
   PlanCompiler& compiler_;
   std::vector<ComputedColumn> subqueries_;
+  std::vector<std::pair<ComputedColumn, ColumnId>> guarded_subqueries_;  // With their errors.
 };
 
 }  // namespace interlock::sql

@@ -56,6 +56,7 @@ class ReadAhead final : public UnaryOperator {
     const ScopedValue memo_scope(execution.probe_memo,
                                  execution.is_probing ? execution.probe_memo : &memo);
     const ScopedValue probing(execution.is_probing, true);
+    const ScopedValue in_advance(execution.is_running_in_advance, true);
     bool are_all_complete = true;
     std::size_t next_index = 0;
     chunk.replay_rows(plan_.columns, [&] {

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/big_endian.h"
+#include "base/serialization.h"
+#include "kv/error_conversion.h"
 #include "sql/execute/operation_format.h"
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/row_operators.h"
@@ -19,6 +21,12 @@ constexpr std::size_t min_page_bytes = std::size_t{64} << 10;
 constexpr std::size_t probe_page_bytes = std::size_t{8} << 10;
 // A read with a smaller limit has one page, so that COMMIT can join its round.
 constexpr std::uint64_t min_paged_row_count = 1000;
+
+[[noreturn]] void throw_value_error(const proto::OperationResult& result) {
+  proto::Error error;
+  if (!parse_message(result.value_error(), error)) throw_malformed_encoding();
+  throw kv::decode_error(error);
+}
 
 // Reads the result of each site page by page. A site keeps no state between pages.
 class SiteRead : public Operator {
@@ -118,6 +126,7 @@ class SiteRead : public Operator {
  private:
   static const proto::OperationResult& wait_for_page(Execution& execution, Stream& stream) {
     const proto::OperationResult& page = execution.wait_for(*stream.request)[stream.result_index];
+    if (!page.value_error().empty()) throw_value_error(page);
     stream.unread = page.data();
     return page;
   }
@@ -162,6 +171,8 @@ class SiteRead : public Operator {
         auto& [site, operation, is_secondary] = operations[index];
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
+        operation.set_returns_value_error(execution.is_running_in_advance && !is_write() &&
+                                          execution.cluster_version >= ClusterVersion::v4);
         if (operation.is_bulk() || is_fragment()) {
           operation.set_page_bytes(state.page_bytes);
         }
@@ -179,6 +190,7 @@ class SiteRead : public Operator {
   }
 
   virtual bool is_fragment() const { return false; }
+  virtual bool is_write() const { return false; }
 
   std::string make_memo_key(const Execution& execution, std::span<const Stream> streams) const {
     std::string key;
@@ -273,7 +285,7 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   }
 
  private:
-  bool is_write() const { return program_.get_definition().kind != ProgramKind::select; }
+  bool is_write() const override { return program_.get_definition().kind != ProgramKind::select; }
 
   Continuation start_inputs(Frame& frame) const override {
     if (is_write()) Execution::from(frame).forget_reads();

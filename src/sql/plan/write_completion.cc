@@ -130,7 +130,7 @@ class CompletionRun {
       SiteOperations operations(1, {destination.second});
       move.program->build_operation({.rows = move.rows}, execution_.get_context().environment,
                                     operations.front().operation);
-      execution_.submit_secondary(std::move(operations));
+      execution_.submit_secondary(std::move(operations))->has_known_changes = true;
       execution_.forget_reads();
     }
     for (const auto& [index, entry] : std::exchange(entry_changes_, {}))

@@ -16,12 +16,14 @@ namespace {
 
 // Localizes an expression of ON CONFLICT DO UPDATE, in which the proposed row follows the table's.
 void convert_conflict_expression(Expression& expression, const logical::Insert& insert,
-                                 SubqueryExtractor& subqueries) {
+                                 SubqueryExtractor& subqueries, bool is_lazy) {
   const TableColumns excluded{insert.table, insert.first_excluded_column};
   const auto is_row_column = [&](ColumnId id) {
     return insert.contains(id) || excluded.contains(id);
   };
-  refuse_if(!subqueries.extract(expression, is_row_column, SubqueryExtractor::Policy::forced),
+  refuse_if(is_lazy
+                ? !subqueries.extract_guarded(expression, is_row_column)
+                : !subqueries.extract(expression, is_row_column, SubqueryExtractor::Policy::forced),
             "a correlated subquery or a volatile call in ON CONFLICT DO UPDATE");
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind != ExpressionKind::column) return;
@@ -219,7 +221,9 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
       const ColumnId id = allocate_column();
       row_parameters.push_back({id, std::exchange(part, make_parameter(id, part.type))});
     });
-    convert_conflict_expression(expression, insert, subqueries);
+    convert_conflict_expression(
+        expression, insert, subqueries,
+        subquery_timing_ == SubqueryTiming::lazy && version_ >= ClusterVersion::v4);
   });
   definition.outputs = std::move(returning.outputs);
   const Table& table = *insert.table;
@@ -273,7 +277,8 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
   const TableColumns number{std::make_shared<const Table>(Table{.columns = {Column()}}),
                             series->column};
   SubqueryExtractor subqueries(*this);
-  if (!pipeline.is_valid() || !convert_list(conditions, number, subqueries) ||
+  if (!pipeline.is_valid() || std::ranges::any_of(definition.series_columns, reads_clock) ||
+      !convert_list(conditions, number, subqueries) ||
       !convert_list(definition.series_columns, number, subqueries)) {
     return nullptr;
   }
@@ -292,7 +297,8 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
 OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
                                                     const Returning& returning,
                                                     OperatorPointer alternative) {
-  if (returning.passes_input_columns || summarize(node).scans.size() < 2) {
+  if (const TreeSummary whole = summarize(node);
+      returning.passes_input_columns || whole.scans.size() < 2 || whole.reads_clock) {
     return alternative;
   }
   const auto& modify = *node.get_if<logical::Modify>();
@@ -351,6 +357,10 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
   }
   if (!pipeline.is_valid()) return nullptr;
   SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});
+  if (!plan.path.selects_unique_keys() &&
+      std::ranges::any_of(definition.assignments, reads_clock, &Assignment::value)) {
+    return nullptr;
+  }
   plan.columns = returning.columns;
   plan.allows_paging = false;
   return subqueries.add_subqueries(make_program_read(std::move(plan), std::move(definition)));
@@ -370,7 +380,7 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
   Demand demand{std::move(returning.input_columns)};
   const auto needs_gateway = [&](const Expression& value) {
     // An assignment must not fail for a row that the site's conditions reject.
-    return has_subquery(value) ||
+    return has_subquery(value) || reads_clock(value) ||
            (modify.conditions.empty() && std::ranges::any_of(find_columns(value), is_other_input));
   };
   visit_inputs(definition, [&](Expression& expression) {

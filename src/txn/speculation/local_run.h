@@ -57,8 +57,8 @@ struct LocalRun {
 //
 // Each field of the operation is accounted for, which tests/test_layering.py checks:
 // - `version_checks`, `reservation` and `has_locking_clause` are applied here.
-// - `program`, `arguments`, `page_bytes`, `no_row_error`, `second_row_error` and
-//   `has_replicated_writes` are applied by the executor, as at a site.
+// - `program`, `arguments`, `page_bytes`, `no_row_error`, `second_row_error`, `returns_value_error`
+//   and `has_replicated_writes` are applied by the executor, as at a site.
 // - `locks` are deferred to the validation, or else the operation is refused.
 // - `is_bulk` and `is_deferrable` only schedule the operation.
 LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
