@@ -32,3 +32,12 @@ column must be dropped before the column becomes an enum.
 ## Tests
 
 The tests of type changes and rewrites in tests/regression/test_stored_rows.py; test_type_changes.py.
+
+## More of the kind
+
+Found while reading the code, and shown by test_type_changes.py:
+
+- `WHEN (OLD.* IS DISTINCT FROM NEW.*)` kept the columns of its creation, so the trigger missed updates of later ones. Each edit now binds the
+  operations on whole rows again. A trigger that 0.3.0 left outdated must be created again.
+- `to_jsonb(NEW)` in `WHEN` read the old row.
+- `DROP TYPE` ignored expressions that use the enum, and `DROP CONSTRAINT` ignored a view that groups by the key.

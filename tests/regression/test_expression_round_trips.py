@@ -37,6 +37,7 @@ FORMS = {
         "greatest({integer}, 0, 1)"],
     "text": [
         "label", "code", "E'\\\\'''", "'a '::char(3)", "'abc'::bpchar", "'abc'::\"char\"",
+        "N'abc'", "pg_catalog.overlay({text}, 'x', 1, 1)",
         "{text} || {text}", "{integer}::text", "{boolean}::text", "{text}::varchar(1)",
         '{text} COLLATE "C"', "trim({text})", "trim(LEADING {text} FROM {text})",
         "trim(TRAILING FROM {text})", "btrim({text}, 'a')",

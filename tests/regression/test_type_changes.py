@@ -101,6 +101,44 @@ SELECT attnotnull FROM pg_attribute WHERE attrelid = 'items'::regclass AND attnu
   ORDER BY attnum
 -- expected: t / t / t / f
 """,
+    "trigger_condition_follows_whole_rows": """
+CREATE TABLE items (name text, old_code integer, revision integer DEFAULT 0)
+CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN NEW.revision = NEW.revision + 1; RETURN NEW; END'
+CREATE TRIGGER a BEFORE UPDATE ON items FOR EACH ROW
+  WHEN (to_jsonb(OLD) - 'name' <> to_jsonb(NEW) - 'name') EXECUTE FUNCTION revise()
+CREATE TRIGGER b BEFORE UPDATE ON items FOR EACH ROW
+  WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION revise()
+INSERT INTO items VALUES ('a')
+ALTER TABLE items ADD code integer, DROP old_code, ALTER name TYPE char(3)
+UPDATE items SET code = 1 RETURNING revision
+-- expected: 2
+UPDATE items SET name = 'b' RETURNING revision
+-- expected: 3
+ALTER TABLE items RENAME name TO title
+UPDATE items SET title = 'c' RETURNING revision
+-- expected: 5
+""",
+    "view_depends_on_its_grouping_key": """
+CREATE TABLE items (id integer PRIMARY KEY, name text)
+CREATE VIEW totals AS SELECT name, count(*) FROM items GROUP BY id
+ALTER TABLE items ADD number serial
+ALTER TABLE items DROP CONSTRAINT items_pkey
+-- expected: ERROR 2BP01
+ALTER TABLE items DROP CONSTRAINT items_pkey CASCADE
+TABLE totals
+-- expected: ERROR 42P01
+""",
+    "expressions_depend_on_their_enums": """
+CREATE TYPE state AS ENUM ('open')
+CREATE DOMAIN label AS text CHECK (VALUE::state = 'open')
+CREATE TABLE items (a text CHECK (a::state = 'open'), b label, c text DEFAULT lower('OPEN')::state)
+DROP TYPE state
+-- expected: ERROR 2BP01
+DROP TYPE state CASCADE
+INSERT INTO items VALUES ('x', 'y') RETURNING c
+-- expected: NULL
+""",
     "added_columns_get_their_first_default": """
 CREATE TABLE items (id integer)
 INSERT INTO items VALUES (1)

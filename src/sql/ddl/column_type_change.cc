@@ -8,6 +8,7 @@
 #include "sql/bind/expression_binder.h"
 #include "sql/catalog/expression_text.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/trigger_condition.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
 #include "sql/parse/quoting.h"
@@ -54,7 +55,9 @@ bool has_same_result(const Expression& old_root, const Expression& new_root) {
       });
 }
 
-void check_no_dependents(const Catalog& catalog, const Table& table, std::uint32_t position) {
+void check_no_dependents(SchemaContext& context, const Table& original, const Table& table,
+                         std::uint32_t position) {
+  const Catalog& catalog = context.get_catalog();
   const auto check_unused = [&](bool is_used, std::string_view kind) {
     if (is_used)
       throw_error(error_code::feature_not_supported, "cannot alter type of a column used by {}",
@@ -70,7 +73,7 @@ void check_no_dependents(const Catalog& catalog, const Table& table, std::uint32
   for (const auto& [name, routine] : catalog.get_routines())
     check_unused(routine->bindings && uses_column(*routine->bindings), "a function or procedure");
   for (const Trigger& trigger : table.triggers)
-    check_unused(trigger.uses_column(position), "a trigger definition");
+    check_unused(depends_on_column(context, original, trigger, position), "a trigger definition");
   for (const Column& column : table.columns) {
     check_unused(column.generated_value &&
                      std::ranges::count(get_used_columns(*column.generated_value), position) != 0,
@@ -85,7 +88,7 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
     check_collation({definition.coll_clause->collname, definition.coll_clause->n_collname});
   Table& table = edit_.table;
   Column& column = table.columns[position];
-  check_no_dependents(context_.get_catalog(), table, position);
+  check_no_dependents(context_, original_, table, position);
   const Expression old_value = make_column(position, column.type);
   const Node* conversion = definition.raw_default;
   const Expression value =

@@ -1,6 +1,8 @@
 #include "sql/ddl/dependencies.h"
 
 #include <algorithm>
+#include <map>
+#include <type_traits>
 
 #include "sql/bind/default_binder.h"
 #include "sql/bind/object_literals.h"
@@ -98,9 +100,46 @@ void complete_view(SchemaContext& context, View& view) {
   });
 }
 
+// Returns the descriptions of the key constraints that `after` lacks, although it has their tables.
+std::map<KeySpace, std::string> list_dropped_keys(const SchemaContext& context,
+                                                  const Catalog& after) {
+  std::map<KeySpace, std::string> keys;
+  if (context.get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT) return keys;
+  for (const auto& [name, table] : context.get_catalog().get_tables()) {
+    const std::shared_ptr<const Table> successor = after.find_table(name);
+    for (const Index& index : table->indexes) {
+      if (index.is_constraint && successor != nullptr && !successor->has_constraint(index.name))
+        keys[index.key_space] = fmt::format("constraint {} on table {}", index.name, name);
+    }
+  }
+  return keys;
+}
+
+// Returns the description of one of `dropped_keys` that `object`, a view or a routine, needs.
+template <typename Object>
+std::optional<std::string> find_required_key(SchemaContext& context, const Object& object,
+                                             const std::map<KeySpace, std::string>& dropped_keys) {
+  if (dropped_keys.empty()) return std::nullopt;
+  BindBudget budget;
+  const BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects,
+                                 budget};
+  const ParsedStatement parsed = parse_query(object.definition).front();
+  TextReferences references;
+  if constexpr (std::is_same_v<Object, View>) {
+    references = collect_view_references(bind_context, object, *parsed.node->view_stmt);
+  } else {
+    references = collect_body_references(bind_context, object, *parsed.node->create_function_stmt);
+  }
+  for (const auto& [key_space, description] : dropped_keys) {
+    if (references.required_keys.contains(key_space)) return description;
+  }
+  return std::nullopt;
+}
+
 // Returns true if it dropped an object, which may have dependents too.
 bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
   const Catalog after = context.get_catalog().apply_change(change);
+  const std::map<KeySpace, std::string> dropped_keys = list_dropped_keys(context, after);
   bool has_dropped = false;
   for (const auto& [name, routine] : after.get_routines()) {
     Routine updated =
@@ -108,6 +147,7 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
     std::optional<std::string> dropped;
     if (updated.header) dropped = follow_change(context, updated.header->bindings, after);
     if (updated.bindings && !dropped) dropped = follow_change(context, *updated.bindings, after);
+    if (updated.bindings && !dropped) dropped = find_required_key(context, updated, dropped_keys);
     if (!has_version_4(context) && !routine->header) updated.header.reset();
     if (dropped) {
       report_cascade(context, (routine->is_procedure ? "procedure " : "function ") + name,
@@ -121,7 +161,9 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
   for (const auto& [name, view] : after.get_views()) {
     View updated = *view;
     complete_view(context, updated);
-    if (const auto dropped = follow_change(context, updated.bindings, after)) {
+    std::optional<std::string> dropped = follow_change(context, updated.bindings, after);
+    if (!dropped) dropped = find_required_key(context, updated, dropped_keys);
+    if (dropped) {
       report_cascade(context, "view " + name, *dropped);
       change.drop_view(name);
       has_dropped = true;

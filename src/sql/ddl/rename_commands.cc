@@ -8,6 +8,7 @@
 #include "sql/ddl/commands.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
+#include "sql/ddl/trigger_condition.h"
 #include "sql/parse/deparser.h"
 
 namespace interlock::sql {
@@ -98,6 +99,7 @@ Task<> rename_column(SchemaContext& context) {
     if (contains_kind(expression, ExpressionKind::column))
       text = replace_column_name(text, node.subname, node.newname);
   });
+  update_row_references(context, *original, table);
   Task<> storing = store_table(context, std::move(table));
   co_await storing;
 }

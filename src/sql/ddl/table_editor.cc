@@ -8,6 +8,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequence_commands.h"
+#include "sql/ddl/trigger_condition.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
@@ -535,9 +536,9 @@ void TableEditor::drop_column(std::uint32_t position) {
     drop_column(other);
   }
   std::erase_if(table.triggers, [&](const Trigger& trigger) {
-    if (trigger.uses_column(position))
-      report_cascade(context_, "trigger " + trigger.name, description);
-    return trigger.uses_column(position);
+    const bool is_dependent = depends_on_column(context_, original_, trigger, position);
+    if (is_dependent) report_cascade(context_, "trigger " + trigger.name, description);
+    return is_dependent;
   });
   refuse_if(table.fixed_site == 0 && position == table.get_primary_key().columns.front(),
             "dropping the site column");
@@ -597,6 +598,7 @@ TableEdit TableEditor::take_edit() {
       error && (edit_.needs_rewrite || !find_site_column_error(original_))) {
     throw std::move(*error);
   }
+  update_row_references(context_, original_, edit_.table);
   edit_.table.version = context_.draw_id();
   return std::move(edit_);
 }

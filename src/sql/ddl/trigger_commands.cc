@@ -7,10 +7,11 @@
 #include <string_view>
 #include <utility>
 
-#include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/trigger_condition.h"
+#include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
 
 namespace interlock::sql {
@@ -18,11 +19,7 @@ namespace {
 
 StoredExpression bind_trigger_condition(SchemaContext& context, const Table& table,
                                         std::uint32_t type, const Node& node) {
-  Scope scope = make_scope(make_table_range(table, "old"));
-  scope.append(make_scope(make_table_range(table, "new", first_expression_column)));
-  Expression condition = convert_literals(
-      ExpressionBinder(context.get_bind_context(), scope, {"WHEN"}).bind_condition(node),
-      context.get_session().get_environment());
+  Expression condition = make_condition(bind_trigger_expression(context, table, node), "WHEN");
   for (const std::uint32_t column : get_used_columns(condition)) {
     const bool is_old = column < first_expression_column;
     if ((type & (is_old ? Trigger::on_insert : Trigger::on_delete)) == 0) continue;

@@ -168,6 +168,48 @@ std::vector<std::string> list_routines_of_type(SchemaContext& context, const Use
   return names;
 }
 
+bool uses_enum(const Expression& expression, const UserType& type) {
+  bool is_used = false;
+  visit_nodes(expression, [&](const Expression& node) { is_used |= is_of_enum(node.type, type); });
+  return is_used;
+}
+
+// Drops the defaults, generated columns, checks, indexes and triggers whose expressions use `type`.
+void drop_enum_expressions(SchemaContext& context, TableEditor& editor, const UserType& type) {
+  Table& table = editor.get_table();
+  const auto report_if_used = [&](const Expression& expression, std::string_view kind,
+                                  std::string_view name) {
+    if (!uses_enum(expression, type)) return false;
+    report_cascade(context, fmt::format("{} {} of {}", kind, name, table.name),
+                   "type " + type.name);
+    return true;
+  };
+  for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
+    Column& column = table.columns[position];
+    if (column.default_value &&
+        report_if_used(*column.default_value, "default value for column", column.name)) {
+      column.default_value.reset();
+      column.default_text.clear();
+    } else if (column.generated_value &&
+               report_if_used(*column.generated_value, "column", column.name)) {
+      editor.drop_column(position);
+    }
+  }
+  std::erase_if(table.checks, [&](const CheckConstraint& check) {
+    return report_if_used(check.condition, "constraint", check.name);
+  });
+  std::erase_if(table.triggers, [&](const Trigger& trigger) {
+    return trigger.condition && report_if_used(trigger.condition->value, "trigger", trigger.name);
+  });
+  for (Index index : std::vector(table.indexes)) {
+    if (index.predicate) index.expressions.push_back(*index.predicate);
+    if (std::ranges::any_of(index.expressions, [&](const StoredExpression& stored) {
+          return report_if_used(stored.value, "index", index.name);
+        }))
+      editor.drop_index(index.name);
+  }
+}
+
 }  // namespace
 
 Task<> create_enum(SchemaContext& context) {
@@ -306,7 +348,7 @@ Task<> drop_type(SchemaContext& context, std::string name) {
   }
   const auto tables = context.get_catalog().get_tables();
   for (const auto& [table_name, table] : tables) {
-    if (table->is_internal() || std::ranges::none_of(table->columns, has_type)) continue;
+    if (table->is_internal()) continue;
     TableEditor editor(context, context.get_current_table(table_name));
     for (std::uint32_t position = 0; position < table->columns.size(); ++position) {
       if (!has_type(editor.get_table().columns[position])) continue;
@@ -315,6 +357,9 @@ Task<> drop_type(SchemaContext& context, std::string name) {
           description);
       editor.drop_column(position);
     }
+    drop_enum_expressions(context, editor, *type);
+    if (encode_table(editor.get_table()) == encode_table(context.get_current_table(table_name)))
+      continue;
     Task<> edit = apply_table_edit(context, editor.take_edit());
     co_await edit;
   }
@@ -322,6 +367,14 @@ Task<> drop_type(SchemaContext& context, std::string name) {
   for (const std::string& routine : list_routines_of_type(context, *type)) {
     report_cascade(context, "function " + routine, description);
     change.drop_routine(routine);
+  }
+  for (const auto& [domain_name, domain] : context.get_catalog().get_types()) {
+    TableEditor editor(
+        context, {.name = domain_name, .columns = {domain->column}, .checks = domain->checks});
+    drop_enum_expressions(context, editor, *type);
+    const UserType updated{domain_name, domain->is_domain, editor.get_table().columns.front(),
+                           editor.get_table().checks};
+    if (encode_user_type(updated) != encode_user_type(*domain)) change.put_type(updated);
   }
   change.drop_type(name);
   co_await context.apply_change(context.get_session(), std::move(change));

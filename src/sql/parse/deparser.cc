@@ -31,6 +31,21 @@ bool has_sql_syntax(const Node& node) {
          node.func_call->funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX;
 }
 
+// With its schema, the deparser prints the type bpchar as char, which means char(1), and a plain
+// call of overlay() in the standard's syntax. A built-in name needs no schema.
+void remove_misprinted_schema(const Node& node) {
+  const auto remove_schema = [](Node**& names, std::size_t& count, std::string_view name) {
+    if (count != 2 || get_string(*names[0]) != "pg_catalog" || get_string(*names[1]) != name)
+      return;
+    ++names;
+    --count;
+  };
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST && node.type_cast->type_name->n_typmods == 0)
+    remove_schema(node.type_cast->type_name->names, node.type_cast->type_name->n_names, "bpchar");
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && !has_sql_syntax(node))
+    remove_schema(node.func_call->funcname, node.func_call->n_funcname, "overlay");
+}
+
 // Appends the children of `parent` that need parentheses.
 void collect_operands(const Node& parent, std::vector<Node*>& operands) {
   const auto add_operands = [&](NodeList nodes) {
@@ -126,10 +141,9 @@ std::string run_deparser(Node& expression) {
   return text.erase(0, std::string_view("SELECT ").size());
 }
 
-bool is_text_of_tree(const std::string& text, const Node& expression) {
+bool is_text_of_tree(const std::string& text, const std::string& expected_tree) {
   try {
-    return !text.empty() &&
-           encode_tree(parse_stored_text(text).node->base) == encode_tree(expression.base);
+    return !text.empty() && encode_tree(parse_stored_text(text).node->base) == expected_tree;
   } catch (const Error& error) {
     if (error.code != error_code::syntax_error) throw;
     return false;
@@ -166,13 +180,16 @@ std::string deparse_expression(const Node& expression) {
   Node& copy = reinterpret_cast<Node&>(copy_message(expression.base, arena));
   std::vector<Node*> operands;
   visit_messages(copy.base, [&](const ProtobufCMessage& message) {
-    if (message.descriptor == &pg_query__node__descriptor)
-      collect_operands(reinterpret_cast<const Node&>(message), operands);
+    if (message.descriptor != &pg_query__node__descriptor) return;
+    const auto& node = reinterpret_cast<const Node&>(message);
+    remove_misprinted_schema(node);
+    collect_operands(node, operands);
   });
+  const std::string expected_tree = encode_tree(copy.base);
   std::deque<Parentheses> parentheses;
   for (Node* operand : operands) parentheses.emplace_back(*operand);
   std::string text = run_deparser(copy);
-  refuse_if(!is_text_of_tree(text, expression),
+  refuse_if(!is_text_of_tree(text, expected_tree),
             "an expression that changes when it is converted to text");
   return text;
 }
