@@ -192,9 +192,14 @@ std::shared_ptr<const View> BindContext::find_view(const PgQuery__RangeVar& rela
 
 ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
                                    std::vector<ScopeColumn> columns) const {
-  return {
-      relation.alias != nullptr ? relation.alias->aliasname : relation.relname,
-      list_bound_columns(*this, get_binding_key(relation, get_search_path()), std::move(columns))};
+  ScopeRange range{relation.alias != nullptr ? relation.alias->aliasname : relation.relname};
+  for (std::uint32_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].name.empty())
+      range.current_columns.emplace_back(columns[position]).position = position;
+  }
+  range.columns =
+      list_bound_columns(*this, get_binding_key(relation, get_search_path()), std::move(columns));
+  return range;
 }
 
 std::vector<ScopeColumn> BindContext::list_result_columns(const BoundQuery& call) const {

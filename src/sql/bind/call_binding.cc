@@ -207,15 +207,9 @@ std::optional<Expression> ExpressionBinder::bind_row_as_json(const Node& node) {
   };
   const std::vector<ScopeColumn>* columns = find_record_columns(node);
   const ScopeRange* range = find_whole_row(node);
-  if (range != nullptr) columns = &range->columns;
-  if (range != nullptr && range->table != nullptr) {
-    // Even in a view or routine, a table's row has the columns that the table has now.
-    use_whole_row(*range);
-    for (ScopeColumn& column : make_table_range(*range->table, "", range->first_column).columns) {
-      add_field(std::move(column.name), std::move(column.value));
-    }
-  } else if (columns != nullptr) {
-    for (const ScopeColumn& column : *columns) add_field(column.name, use_column(column));
+  if (range != nullptr || columns != nullptr) {
+    for (const ScopeColumn& column : range != nullptr ? list_row_fields(*range) : *columns)
+      add_field(column.name, use_column(column));
   } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
     for (const Node* field : NodeList(node.row_expr->args, node.row_expr->n_args))
       add_field(fmt::format("f{}", arguments.size() / 2 + 1), bind_expression(*field));

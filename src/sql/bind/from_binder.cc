@@ -222,8 +222,8 @@ class FromBinder {
     ExpressionBinder binder(context_, scope, {"functions in FROM", true});
     BoundQuery result;
     std::vector<std::function<void()>> use_recorders;
-    std::size_t column_count =
-        range.ordinality != 0 ? 1 : 0;  // With those that the text cannot see.
+    std::vector<ScopeColumn> current_columns;  // With those that the text cannot see.
+    bool has_relation_row = false;
     std::vector<LogicalNode> nodes;
     const NodeList items(range.functions, range.n_functions);
     for (const Node* item : items) {
@@ -232,29 +232,29 @@ class FromBinder {
                 "a column definition list");
       if (items.size() > 1) context_.budget.count_statement();
       BoundQuery function = binder.bind_table_function(*get_items(*item).front());
-      column_count += function.outputs.size();
-      std::vector<ScopeColumn> columns = context_.list_result_columns(function);
-      function.outputs.clear();
-      for (ScopeColumn& column : columns) {
-        function.outputs.push_back(std::move(column.value));
+      has_relation_row |= !function.row_relation.empty();
+      compute_outputs(context_, function);
+      for (std::size_t index = 0; index < function.outputs.size(); ++index)
+        current_columns.push_back({function.names[index], function.outputs[index]});
+      for (ScopeColumn& column : context_.list_result_columns(function)) {
+        result.outputs.push_back(std::move(column.value));
         result.names.push_back(std::move(column.name));
         use_recorders.push_back(std::move(column.record_use));
       }
-      compute_outputs(context_, function);
-      std::ranges::move(function.outputs, std::back_inserter(result.outputs));
       nodes.push_back(std::move(function.node));
     }
     std::string name = get_column_name(*get_items(*items.front()).front());
     // The alias of a scalar function also names its column.
-    if (range.alias != nullptr && result.names == std::vector{name}) {
+    if (range.alias != nullptr && !has_relation_row && result.names == std::vector{name}) {
       result.names.front() = range.alias->aliasname;
     }
     if (range.ordinality != 0) result.names.emplace_back("ordinality");
     result.node = zip_rows(context_, std::move(nodes),
                            range.ordinality != 0 ? &result.outputs.emplace_back() : nullptr);
-    ScopeRange outputs{.name = std::move(name),
-                       .columns = compute_columns(result),
-                       .is_scalar = column_count == 1};
+    ScopeRange outputs{.name = std::move(name), .columns = compute_columns(result)};
+    if (range.ordinality != 0) current_columns.push_back(outputs.columns.back());
+    outputs.is_scalar = current_columns.size() == 1 && !has_relation_row;
+    if (has_relation_row) outputs.current_columns = std::move(current_columns);
     for (std::size_t index = 0; index < use_recorders.size(); ++index)
       outputs.columns[index].record_use = std::move(use_recorders[index]);
     return add_range(std::move(result.node), std::move(outputs), range.alias);

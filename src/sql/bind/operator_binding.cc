@@ -131,8 +131,9 @@ Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression, bool
 std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
   std::vector<Expression> fields;
   const ScopeRange* range = find_whole_row(node);
-  if (const auto* columns = range != nullptr ? &range->columns : find_record_columns(node)) {
-    std::ranges::transform(*columns, std::back_inserter(fields), use_column);
+  if (const auto* columns = find_record_columns(node); range != nullptr || columns != nullptr) {
+    std::ranges::transform(range != nullptr ? list_row_fields(*range) : *columns,
+                           std::back_inserter(fields), use_column);
     return fields;
   }
   if (!is_row(node)) return make_list(bind_expression(node));

@@ -21,11 +21,11 @@ Expression name_column(const ScopeColumn& column) {
   return column.value;
 }
 
-void use_whole_row(const ScopeRange& range) {
-  for (std::uint32_t position = 0; position < range.table->columns.size(); ++position) {
-    if (!range.table->columns[position].is_hidden)
-      use_column({.position = position, .relation_read = range.relation_read});
-  }
+std::vector<ScopeColumn> list_row_fields(const ScopeRange& range) {
+  if (range.current_columns.empty()) return range.columns;
+  std::vector<ScopeColumn> fields = range.current_columns;
+  for (ScopeColumn& field : fields) field.relation_read = range.relation_read;
+  return fields;
 }
 
 const ScopeRange* Scope::find_range(std::string_view name) const {

@@ -43,10 +43,14 @@ struct ScopeRange {
   std::uint32_t system_table_oid = 0;          // The value of its hidden column tableoid.
   // Set if an outer join can replace its row with NULLs. This column is NULL exactly then.
   std::optional<Expression> row_marker;
+  // In stored text, `columns` has only those that the text uses, under their names of that time.
+  // If the range has a relation's rows, this has the present ones.
+  std::vector<ScopeColumn> current_columns;
 };
 
-// Records a read of every column that the table of `range` has now.
-void use_whole_row(const ScopeRange& range);
+// Returns the fields of a whole row of `range`. Even in a view or routine, a relation's row has the
+// columns that the relation has now.
+std::vector<ScopeColumn> list_row_fields(const ScopeRange& range);
 
 // The column names that an expression can use.
 struct Scope {

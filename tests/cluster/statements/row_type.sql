@@ -1,0 +1,24 @@
+-- A view keeps the columns of a function's row type that it used. A whole row has the present ones.
+CREATE TABLE people (id integer PRIMARY KEY, unused text, name text, age integer);
+INSERT INTO people VALUES (1, 'x', 'Ada', 36), (2, 'y', 'Bo', NULL);
+CREATE FUNCTION list_people() RETURNS SETOF people STABLE LANGUAGE sql AS 'SELECT * FROM people ORDER BY id';
+CREATE VIEW names AS SELECT name, id FROM list_people();
+CREATE VIEW numbered AS SELECT p.name, ordinality FROM ROWS FROM (list_people(), generate_series(5, 7)) WITH ORDINALITY p;
+CREATE VIEW documents AS SELECT to_json(p)::text AS document, p IS NOT NULL AS is_complete FROM list_people() p;
+CREATE VIEW completeness AS SELECT id, people IS NOT NULL AS is_complete FROM people;
+CREATE VIEW name_documents AS SELECT to_json(names)::text AS document, names IS NOT NULL AS is_complete FROM names;
+ALTER TABLE people DROP COLUMN unused;
+CREATE VIEW everyone AS SELECT * FROM list_people() WITH ORDINALITY;
+ALTER TABLE people ADD COLUMN city text;
+ALTER TABLE people RENAME COLUMN name TO first_name;
+ALTER TABLE people RENAME COLUMN age TO name;
+SELECT * FROM everyone;
+SELECT * FROM names;
+SELECT * FROM numbered;
+SELECT * FROM documents;
+SELECT * FROM completeness;
+CREATE OR REPLACE VIEW names AS SELECT first_name AS name, id, city FROM list_people();
+SELECT * FROM name_documents;
+SELECT to_json(p)::text FROM list_people() p;
+SELECT to_json(p)::text FROM unnest(ARRAY[1]) WITH ORDINALITY p(a, b);
+DROP FUNCTION list_people CASCADE;
