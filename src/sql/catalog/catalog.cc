@@ -130,7 +130,7 @@ SearchPath Catalog::resolve_search_path(std::string_view setting,
   SearchPath path;
   for (std::string& schema : parse_identifier_list(setting).value_or(SearchPath())) {
     if (schema == "$user") schema = role_name;
-    if (has_schema(schema) && std::ranges::count(path, schema) == 0)
+    if ((has_schema(schema) || schema == "pg_catalog") && std::ranges::count(path, schema) == 0)
       path.push_back(std::move(schema));
   }
   return path;

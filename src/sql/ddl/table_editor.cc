@@ -63,6 +63,24 @@ std::optional<Error> find_site_column_error(const Table& table) {
                            column.name));
 }
 
+// Migrations name generated constraints and sequences, so this shortens as PostgreSQL does: the
+// longer of the first two parts loses a byte until the result fits an identifier.
+std::string join_name(std::string_view table_name, std::string_view column_names,
+                      std::string_view suffix) {
+  constexpr std::size_t max_identifier_size = 63;
+  const std::string_view separator = column_names.empty() ? "" : "_";
+  std::size_t table_size = table_name.size();
+  std::size_t columns_size = column_names.size();
+  while (table_size + separator.size() + columns_size + 1 + suffix.size() > max_identifier_size)
+    --(table_size > columns_size ? table_size : columns_size);
+  const auto truncate = [](std::string_view text, std::size_t size) {
+    while (size < text.size() && (text[size] & 0xc0) == 0x80) --size;  // Inside a character.
+    return text.substr(0, size);
+  };
+  return fmt::format("{}{}{}_{}", truncate(table_name, table_size), separator,
+                     truncate(column_names, columns_size), suffix);
+}
+
 }  // namespace
 
 RowValidation make_check_validation(const Table& table, const CheckConstraint& check) {
@@ -377,8 +395,11 @@ void TableEditor::add_index(IndexDefinition definition) {
                 max_index_column_count);
   }
   if (definition.name.empty()) {
-    definition.name = generate_name(definition.columns, definition.is_constraint ? "key" : "idx",
-                                    definition.expressions);
+    std::vector<std::uint32_t> columns = definition.columns;
+    columns.insert(columns.end(), definition.included_columns.begin(),
+                   definition.included_columns.end());
+    definition.name =
+        generate_name(columns, definition.is_constraint ? "key" : "idx", definition.expressions);
   } else if (is_name_used(definition.name)) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
   }
@@ -618,24 +639,19 @@ bool TableEditor::is_name_used(std::string_view name) const {
 std::string TableEditor::generate_name(std::span<const std::uint32_t> columns,
                                        std::string_view suffix,
                                        std::span<const StoredExpression> expressions) const {
-  std::string base(context_.get_catalog().split_name(edit_.table.name).name);
+  std::string column_names;
   for (const std::uint32_t column : columns) {
-    base +=
-        "_" +
-        (column < first_expression_column
-             ? edit_.table.columns[column].name
-             : get_column_name(
-                   *parse_stored_text(expressions[column - first_expression_column].text).node));
+    if (!column_names.empty()) column_names += '_';
+    column_names +=
+        column < first_expression_column
+            ? edit_.table.columns[column].name
+            : get_column_name(
+                  *parse_stored_text(expressions[column - first_expression_column].text).node);
   }
-  // The parser truncates identifiers to 63 bytes, so a longer name could never be dropped.
-  constexpr std::size_t max_stem_size = 59;
-  while (base.size() + suffix.size() > max_stem_size) {
-    base.resize(get_prefix_size(base, count_characters(base) - 1));
-  }
-  std::string name = fmt::format("{}_{}", base, suffix);
-  for (int number = 1; is_name_used(name); ++number) {
-    name = fmt::format("{}_{}{}", base, suffix, number);
-  }
+  const std::string_view table_name = context_.get_catalog().split_name(edit_.table.name).name;
+  std::string name = join_name(table_name, column_names, suffix);
+  for (int number = 1; is_name_used(name); ++number)
+    name = join_name(table_name, column_names, fmt::format("{}{}", suffix, number));
   return name;
 }
 

@@ -161,8 +161,10 @@ Value get_current_schema(const CatalogSnapshot& snapshot, const Row&) {
 
 Value list_current_schemas(const CatalogSnapshot& snapshot, const Row& arguments) {
   Row names;
-  if (arguments[0].is_true()) names.emplace_back(std::string("pg_catalog"));
-  for (const std::string& name : snapshot.get_catalog().get_search_path()) names.emplace_back(name);
+  const SearchPath& path = snapshot.get_catalog().get_search_path();
+  if (arguments[0].is_true() && std::ranges::count(path, "pg_catalog") == 0)
+    names.emplace_back(std::string("pg_catalog"));
+  for (const std::string& name : path) names.emplace_back(name);
   return make_array(std::move(names));
 }
 
