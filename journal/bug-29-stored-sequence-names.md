@@ -19,8 +19,10 @@ A default's literals are resolved after its statement's other changes, because `
 that the same `CREATE TABLE` creates. Under an empty search path an unknown name is accepted and stays late-bound: dumps
 of 0.3.0 have such literals.
 
-A default of an earlier release has no record of its creator's path. It is resolved in its table's schema, then
-`public`, and last the session's path.
+A default or routine header of an earlier release has no record of its creator's path. The first attempt guessed the
+object's own schema and then `public`. A tester showed that this moved a working default from `public.number` to
+`archive.number`, and changed a result type. So bindings are inferred only if all orders of the schemas agree
+(`bind/inferred_bindings.h`). Otherwise the caller's path decides, as before, until the object is defined again.
 
 ## Cost
 

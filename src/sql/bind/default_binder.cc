@@ -3,15 +3,18 @@
 #include <string>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/inferred_bindings.h"
 #include "sql/bind/object_literals.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
 
-Expression bind_default(const BindContext& context, const Table& table, const Column& column) {
+Expression bind_default(const BindContext& context, const Column& column) {
   if (column.default_value) return *column.default_value;
   if (!column.has_text_default()) return make_constant({}, column.type);
-  const NameBindings bindings = get_default_bindings(context.catalog, table, column);
+  const NameBindings bindings =
+      infer_default_bindings(context.catalog, column)
+          .value_or(NameBindings{.search_path = context.get_search_path()});
   const ParsedStatement parsed =
       parse_bound_text("SELECT " + column.default_text, context.catalog, bindings);
   BindContext nested = context.make_nested("default of " + column.name, &bindings);
@@ -19,13 +22,6 @@ Expression bind_default(const BindContext& context, const Table& table, const Co
   ExpressionBinder binder(nested, scope, {"DEFAULT", true});
   return binder.cast_for_column(
       binder.bind_expression(*parsed.node->select_stmt->target_list[0]->res_target->val), column);
-}
-
-NameBindings get_default_bindings(const Catalog& catalog, const Table& table,
-                                  const Column& column) {
-  if (column.default_bindings) return *column.default_bindings;
-  return {.search_path = {std::string(catalog.split_name(table.name).schema),
-                          std::string(public_schema)}};
 }
 
 }  // namespace interlock::sql

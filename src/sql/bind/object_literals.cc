@@ -8,10 +8,12 @@
 #include <optional>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/error.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
+#include "sql/types/text_format.h"
 
 namespace interlock::sql {
 namespace {
@@ -26,27 +28,39 @@ struct ObjectLiteral {
   NameKind kind = NameKind::relation;
   std::string schema;
   std::string name;
-  std::string_view suffix;  // The parameter types of a routine, or the brackets of an array type.
+  std::string suffix;  // The parameter types of a routine, or the brackets of an array type.
 };
 
-// Returns the operand of `node` that names an object, or nullptr, and the kind of that object.
-std::pair<const Node*, NameKind> find_name_operand(const Node& node) {
+// The literals of one string constant: one, or one for each element of `array` that has one.
+struct ObjectConstant {
+  std::optional<Array> array;
+  std::map<std::size_t, ObjectLiteral> literals;  // By the index of the element.
+};
+
+struct NameOperand {
+  const Node* node = nullptr;
+  NameKind kind = NameKind::relation;
+  bool is_array = false;
+};
+
+// Returns the operand of `node` that names objects, if it has one.
+NameOperand find_name_operand(const Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_args != 0) {
     const auto [schema, name] =
         get_qualified_name({node.func_call->funcname, node.func_call->n_funcname});
     if ((schema.empty() || is_system_schema(schema)) &&
         std::ranges::count(relation_functions, name) != 0)
-      return {node.func_call->args[0], NameKind::relation};
-  } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST &&
-             node.type_cast->type_name->n_array_bounds == 0) {
+      return {node.func_call->args[0]};
+  } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
     const PgQuery__TypeName& type = *node.type_cast->type_name;
     const std::string_view name = get_string(*type.names[type.n_names - 1]);
-    if (name == "regclass") return {node.type_cast->arg, NameKind::relation};
-    if (name == "regtype") return {node.type_cast->arg, NameKind::type};
+    const bool is_array = type.n_array_bounds != 0;
+    if (name == "regclass") return {node.type_cast->arg, NameKind::relation, is_array};
+    if (name == "regtype") return {node.type_cast->arg, NameKind::type, is_array};
     if (name == "regproc" || name == "regprocedure")
-      return {node.type_cast->arg, NameKind::routine};
+      return {node.type_cast->arg, NameKind::routine, is_array};
   }
-  return {nullptr, NameKind::relation};
+  return {};
 }
 
 // Returns nullopt for an OID, a built-in type, or text that only its evaluation can refuse.
@@ -66,19 +80,50 @@ std::optional<ObjectLiteral> parse_literal(NameKind kind, std::string_view text)
   return literal;
 }
 
-// The keys are the literals' locations.
-std::map<int, ObjectLiteral> list_object_literals(const Node& root) {
-  std::map<int, ObjectLiteral> literals;
-  visit_messages(root.base, [&](const ProtobufCMessage& message) {
-    if (message.descriptor != &pg_query__node__descriptor) return;
-    const auto [operand, kind] = find_name_operand(reinterpret_cast<const Node&>(message));
-    if (operand == nullptr || operand->node_case != PG_QUERY__NODE__NODE_A_CONST ||
-        operand->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL) {
-      return;
+void add_constants(NameOperand operand, std::map<int, ObjectConstant>& constants) {
+  const Node* node = operand.node;
+  if (node == nullptr) return;
+  if (operand.is_array && node->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR) {
+    for (const Node* element :
+         NodeList(node->a_array_expr->elements, node->a_array_expr->n_elements))
+      add_constants({element, operand.kind, element->node_case == node->node_case}, constants);
+  }
+  if (node->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+      node->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+    return;
+  ObjectConstant& constant = constants[node->a_const->location];
+  Row texts = {Value(std::string(node->a_const->sval->sval))};
+  if (operand.is_array) {
+    try {
+      constant.array = parse_text(texts[0].get_string(), TypeId::text_array, {}).get_array();
+    } catch (const Error&) {
+      return;  // Its evaluation reports that.
     }
-    if (std::optional<ObjectLiteral> literal = parse_literal(kind, operand->a_const->sval->sval))
-      literals[operand->a_const->location] = std::move(*literal);
+    texts = constant.array->elements;
+  }
+  for (std::size_t index = 0; index < texts.size(); ++index) {
+    if (texts[index].is_null()) continue;
+    if (std::optional<ObjectLiteral> literal =
+            parse_literal(operand.kind, texts[index].get_string()))
+      constant.literals[index] = std::move(*literal);
+  }
+}
+
+// The keys are the constants' locations.
+std::map<int, ObjectConstant> list_object_constants(const Node& root) {
+  std::map<int, ObjectConstant> constants;
+  visit_messages(root.base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor == &pg_query__node__descriptor)
+      add_constants(find_name_operand(reinterpret_cast<const Node&>(message)), constants);
   });
+  return constants;
+}
+
+std::vector<ObjectLiteral> list_object_literals(const Node& root) {
+  std::vector<ObjectLiteral> literals;
+  for (auto& [location, constant] : list_object_constants(root)) {
+    for (auto& [index, literal] : constant.literals) literals.push_back(std::move(literal));
+  }
   return literals;
 }
 
@@ -86,7 +131,7 @@ std::map<int, ObjectLiteral> list_object_literals(const Node& root) {
 
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
                             bool must_exist) {
-  for (const auto& [location, literal] : list_object_literals(node)) {
+  for (const ObjectLiteral& literal : list_object_literals(node)) {
     const QualifiedName name{literal.schema, literal.name};
     std::string stored_name = catalog.resolve_bound_name(literal.kind, name, bindings);
     if (catalog.has_object(literal.kind, stored_name)) {
@@ -114,12 +159,19 @@ ParsedStatement rewrite_object_literals(
     absl::FunctionRef<std::string(NameKind, std::string_view)> format_name) {
   std::string text;
   std::size_t offset = 0;
-  for (const auto& [location, literal] : list_object_literals(*parsed.node)) {
-    const std::string name =
-        catalog.resolve_bound_name(literal.kind, {literal.schema, literal.name}, bindings);
-    if (!catalog.has_object(literal.kind, name)) continue;
-    text.append(parsed.query.substr(offset, location - offset))
-        .append(quote_literal(format_name(literal.kind, name).append(literal.suffix)));
+  for (auto& [location, constant] : list_object_constants(*parsed.node)) {
+    std::string replacement;
+    for (const auto& [index, literal] : constant.literals) {
+      const std::string name =
+          catalog.resolve_bound_name(literal.kind, {literal.schema, literal.name}, bindings);
+      if (!catalog.has_object(literal.kind, name)) continue;
+      replacement = format_name(literal.kind, name) + literal.suffix;
+      if (constant.array) constant.array->elements[index] = Value(replacement);
+    }
+    if (replacement.empty()) continue;
+    if (constant.array)
+      replacement = format_text(Value(std::move(*constant.array)), TypeId::text_array, {});
+    text.append(parsed.query.substr(offset, location - offset)).append(quote_literal(replacement));
     offset = location + measure_constant(parsed.query.substr(location));
   }
   return offset == 0 ? std::move(parsed)

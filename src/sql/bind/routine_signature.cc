@@ -194,7 +194,7 @@ NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
                                  const SearchPath& caller_path) {
   if (routine.header) return routine.header->bindings;
   NameBindings bindings = routine.bindings.value_or(NameBindings{.search_path = {}});
-  SearchPath candidates = {std::string(catalog.split_name(routine.name).schema)};
+  SearchPath candidates = caller_path;
   Signature options;
   const ParsedStatement parsed = parse_query(routine.definition).front();
   const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
@@ -202,7 +202,7 @@ NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
   std::ranges::move(catalog.resolve_search_path(options.search_path.value_or(""), ""),
                     std::back_inserter(candidates));
   candidates.emplace_back(public_schema);
-  std::ranges::copy(caller_path, std::back_inserter(candidates));
+  candidates.emplace_back(catalog.split_name(routine.name).schema);
   for (std::string& schema : candidates) {
     if (std::ranges::count(bindings.search_path, schema) == 0)
       bindings.search_path.push_back(std::move(schema));
@@ -212,9 +212,9 @@ NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
 
 RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
                           const Routine* stored, Signature& signature) {
-  const NameBindings known = stored != nullptr
-                                 ? get_header_bindings(context.catalog, *stored, {})
-                                 : NameBindings{.search_path = context.get_search_path()};
+  const NameBindings known =
+      stored != nullptr ? get_header_bindings(context.catalog, *stored, context.get_search_path())
+                        : NameBindings{.search_path = context.get_search_path()};
   RoutineHeader header{{.search_path = known.search_path,
                         .time_zone = known.time_zone,
                         .timestamp = known.timestamp}};

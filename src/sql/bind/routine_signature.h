@@ -51,8 +51,8 @@ RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunct
 Expression bind_default_argument(BindContext& context, const Signature& signature,
                                  std::size_t index);
 
-// Returns the bindings of the header of `routine`. One that was stored without them gets the
-// schemas that its creator most likely searched, and then `caller_path`.
+// Returns the bindings of the header of `routine`. One that was stored without them gets
+// `caller_path`, and then the schemas that its creator most likely searched.
 NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
                                  const SearchPath& caller_path);
 

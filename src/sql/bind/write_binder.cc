@@ -202,7 +202,7 @@ class WriteBinder {
                 "updating an identity column to DEFAULT");
       if (column.identity == Identity::always) throw_generated_always(column);
       Expression value = source ? binder.cast_for_column(std::move(*source), column)
-                                : bind_default(context_, *table_, column);
+                                : bind_default(context_, column);
       check_site_unchanged(position, value);
       assignments.push_back({position, std::move(value)});
     }
@@ -415,7 +415,7 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
                                        BoundDefaults* defaults) {
   const auto share_default = [&](std::uint32_t position, const Column& column) {
     if (defaults != nullptr && defaults->contains(position)) return defaults->at(position);
-    Expression value = bind_default(context, table, column);
+    Expression value = bind_default(context, column);
     if (defaults != nullptr && has_subquery(value)) defaults->emplace(position, value);
     return value;
   };

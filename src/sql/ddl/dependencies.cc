@@ -4,7 +4,7 @@
 #include <map>
 #include <type_traits>
 
-#include "sql/bind/default_binder.h"
+#include "sql/bind/inferred_bindings.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
@@ -177,14 +177,12 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 // Returns true if it changed `column`, which has a text default.
 bool update_default(SchemaContext& context, const Catalog& after, const Table& table,
                     Column& column) {
-  NameBindings bindings = get_default_bindings(after, table, column);
-  if (!bindings.is_complete) {
-    const bool is_new = column.default_bindings.has_value();
-    if (!is_new && !should_complete_bindings(context)) return false;
-    record_object_literals(*parse_stored_text(column.default_text).node,
-                           is_new ? after : context.get_catalog(), bindings, is_new);
-    bindings.is_complete = true;
-  }
+  if (!column.default_bindings && !should_complete_bindings(context)) return false;
+  std::optional<NameBindings> known = infer_default_bindings(context.get_catalog(), column);
+  if (!known) return false;
+  NameBindings& bindings = *known;
+  if (!std::exchange(bindings.is_complete, true) && column.default_bindings)
+    record_object_literals(*parse_stored_text(column.default_text).node, after, bindings, true);
   if (const auto dropped = follow_change(context, bindings, after)) {
     report_cascade(context,
                    fmt::format("default value for column {} of table {}", column.name, table.name),
@@ -228,11 +226,11 @@ Routine complete_routine(SchemaContext& context, Routine routine) {
   try_binding(context, [&](BindContext& bind_context) {
     const ParsedStatement parsed = parse_query(routine.definition).front();
     const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
-    Signature signature;
-    RoutineHeader header = bind_header(bind_context, node, &routine, signature);
-    if (node.sql_body != nullptr)
-      routine.bindings = complete_body_bindings(bind_context, routine, node, signature);
-    routine.header = std::move(header);
+    if (node.sql_body != nullptr) {
+      routine.bindings = complete_body_bindings(
+          bind_context, routine, node, bind_routine_signature(bind_context, routine, node));
+    }
+    routine.header = infer_header(bind_context, routine);
   });
   return routine;
 }

@@ -1,9 +1,12 @@
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "sql/bind/inferred_bindings.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/view_binder.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_rows.h"
@@ -32,14 +35,18 @@ class DependencyLister {
       add_dependency(system_oid::pg_type, snapshot_.get_oid(NameKind::type, object_.type->name),
                      'a');
     if (object_.routine != nullptr) {
-      if (object_.routine->bindings) add_bindings(*object_.routine->bindings);
-      if (object_.routine->header) add_bindings(object_.routine->header->bindings);
+      if (object_.routine->bindings)
+        add_text_bindings(object_.routine->definition, *object_.routine->bindings);
+      BindBudget budget;
+      const std::optional<RoutineHeader> header =
+          infer_header(snapshot_.make_bind_context(budget), *object_.routine);
+      if (header) add_bindings(header->bindings);
       const RoutineDescription routine(snapshot_, *object_.routine);
       for (const RoutineDescription::Parameter& parameter : routine.parameters)
         add_type(parameter.type_oid);
       add_type(routine.result_oid);
       add_keys(routine.required_keys);
-      if (!routine.row_relation.empty() && !object_.routine->header)
+      if (!routine.row_relation.empty() && !header)
         add_dependency(system_oid::pg_class,
                        snapshot_.get_oid(NameKind::relation, routine.row_relation));
     }
@@ -104,12 +111,18 @@ class DependencyLister {
   void add_rule_dependencies(const View& view) {
     class_oid_ = system_oid::pg_rewrite;
     add_dependency(system_oid::pg_class, object_.oid, 'i');
-    add_bindings(view.bindings);
+    add_text_bindings(view.definition, view.bindings);
     const ParsedStatement parsed = parse_query(view.definition).front();
     BindBudget budget;
     add_keys(
         collect_view_references(snapshot_.make_bind_context(budget), view, *parsed.node->view_stmt)
             .required_keys);
+  }
+
+  void add_text_bindings(const std::string& definition, NameBindings bindings) {
+    if (!bindings.is_complete)
+      record_object_literals(*parse_query(definition).front().node, catalog_, bindings, false);
+    add_bindings(bindings);
   }
 
   void add_table_dependencies(const Table& table) {
@@ -123,7 +136,7 @@ class DependencyLister {
         }
         return;
       case ObjectClass::column_default:
-        if (const auto& bindings = table.columns[position].default_bindings)
+        if (const auto bindings = infer_default_bindings(catalog_, table.columns[position]))
           add_bindings(*bindings);
         if (const auto sequence =
                 catalog_.get_sequences().find_by_id(table.columns[position].sequence_id)) {

@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
-#include "sql/bind/default_binder.h"
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/inferred_bindings.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
@@ -120,7 +120,9 @@ std::string format_column_default(const CatalogSnapshot& snapshot, const Table& 
   if (parsed.node->node_case == PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION)
     return absl::AsciiStrToUpper(column.default_text);
   std::string text = format_stored_expression(
-      snapshot, column.default_text, get_default_bindings(catalog, table, column), column.type);
+      snapshot, column.default_text,
+      infer_default_bindings(catalog, column).value_or(NameBindings{.search_path = {}}),
+      column.type);
   // DEFAULT takes only some operators without parentheses.
   return is_atomic_expression(*parsed.node) ? text : fmt::format("({})", text);
 }
@@ -152,8 +154,10 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
     required_keys = std::move(references.required_keys);
   }
 
+  const std::optional<RoutineHeader> inferred = infer_header(context, routine);
   const NameBindings header_bindings =
-      get_header_bindings(catalog, routine, catalog.get_search_path());
+      inferred ? inferred->bindings
+               : get_header_bindings(catalog, routine, catalog.get_search_path());
   const BindContext header = context.make_nested("routine header", &header_bindings);
   const std::optional<Signature> signature = find_signature(header, routine, node);
   if (signature) {

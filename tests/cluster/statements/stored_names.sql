@@ -30,6 +30,7 @@ SELECT current_schema(), public.describe_path('rates'), 'north.rates'::regclass:
 SET search_path = north;
 CREATE VIEW numbers AS SELECT nextval('number') < 900 AS is_north, current_schema() AS schema,
   'rates'::regclass::text AS relation, 'status[]'::regtype::text AS type,
+  ARRAY['rates']::regclass[]::text AS listed, '{number,NULL,rates}'::regclass[]::text AS quoted,
   'get_region()'::regprocedure::text AS routine;
 CREATE FUNCTION take_number() RETURNS boolean RETURN nextval(E'number'::regclass) < 900;
 CREATE FUNCTION take_named() RETURNS boolean RETURN nextval('number'::text) < 900;

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "sql/bind/bind_context.h"
+
+// Before cluster version 4, defaults and the headers of routines were stored without their
+// creator's search path. These functions return their bindings if every path that finds their names
+// gives the same ones. Otherwise they return nullopt, and each caller's path decides, as it did
+// then.
+namespace interlock::sql {
+
+std::optional<NameBindings> infer_default_bindings(const Catalog& catalog, const Column& column);
+std::optional<RoutineHeader> infer_header(const BindContext& context, const Routine& routine);
+
+}  // namespace interlock::sql
