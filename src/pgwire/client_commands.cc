@@ -8,6 +8,7 @@
 #include "sql/bind/bind_context.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/execute_arguments.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::pgwire {
 namespace {
@@ -121,9 +122,14 @@ Task<> CommandProcessor::execute_client_command(sql::CachedStatement& statement,
 
 void CommandProcessor::execute_prepare(const sql::ParsedStatement& parsed) {
   const PgQuery__PrepareStmt& prepare = *parsed.node->prepare_stmt;
+  const sql::PrepareEnvironment environment =
+      sql::make_prepare_environment(session_.get_planning_catalog());
+  sql::BindBudget budget;
+  const sql::BindContext context{*environment.catalog, *environment.system_objects, budget,
+                                 parsed.query};
   std::vector<sql::Type> types;
   for (const PgQuery__Node* type : sql::NodeList(prepare.argtypes, prepare.n_argtypes)) {
-    types.emplace_back(sql::bind_type(*type->type_name).id);
+    types.emplace_back(context.resolve_type(*type->type_name).id);
   }
   sql::ParsedStatement query = parsed;
   query.node = prepare.query;
@@ -162,8 +168,11 @@ Task<> CommandProcessor::declare_cursor(sql::CachedStatement& statement, sql::Ro
   }
   check_new_portal(declare.portalname);
   const auto portal = std::make_shared<Portal>();
-  portal->prepared = std::make_shared<PreparedStatement>(
-      statement.get_cursor_query(), session_.get_plan(*statement.get_cursor_query()));
+  // The time zone may change while it is open.
+  const sql::Environment& environment = session_.get_environment();
+  const auto query = statement.get_cursor_query()->fix_literals(environment.time_zone,
+                                                                environment.transaction_timestamp);
+  portal->prepared = std::make_shared<PreparedStatement>(query, session_.get_plan(*query));
   portal->plan = portal->prepared->plan;
   // A query that writes runs to its end at once, so it would write for rows that are never fetched.
   if (portal->get_description().changes_rows) {

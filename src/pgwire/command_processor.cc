@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <utility>
 
@@ -16,11 +17,18 @@ CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Lo
       session_(engine, *this, std::move(login.user_name), login.user_id, process_id,
                std::move(login.settings)) {}
 
+bool CommandProcessor::has_commands() const {
+  constexpr std::array ignored_types = {frontend::sync, frontend::flush, frontend::copy_data,
+                                        frontend::copy_done, frontend::copy_fail};
+  return std::ranges::count(ignored_types, stream_.get_batch().front().type) == 0;
+}
+
 Task<> CommandProcessor::process_batch() {
   // A batch that was already buffered is read without an interruption.
   if (termination_error_) throw ConnectionEnd{*termination_error_};
   session_.get_activity().begin_batch();
   session_.expire_catalog_check();
+  is_client_batch_open_ = is_client_batch_open_ || has_commands();
   const bool was_skipping = is_skipping_until_sync_;
   bool is_sync_ignored = false;
   if (!is_skipping_until_sync_ && stream_.get_batch().front().type != frontend::query) {
@@ -83,10 +91,20 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
   if (!session_.get_transaction().is_open() && portals_.size() != 0) {
     portals_.erase_named_if([this](const Portal& portal) { return !is_open(portal); });
   }
+  absl::erase_if(unstarted_queries_, [this](const std::string& name) {
+    const Portal* portal = find_portal(name);
+    return portal == nullptr || portal->was_executed;
+  });
   deferred_output_.clear();
   statements_.commit();
   portals_.commit();
+  session_.get_sequence_history().commit_steps();
   co_return !failure;
+}
+
+void CommandProcessor::begin_step() {
+  session_.get_scheduler().begin_client_step();
+  session_.get_sequence_history().begin_step(next_step_);
 }
 
 Task<> CommandProcessor::check_catalog() {
@@ -168,9 +186,11 @@ void CommandProcessor::restore_checkpoint() {
   deferred_output_.resize(checkpoint_.deferred_size);
   statements_.roll_back(checkpoint_.statement_mark);
   portals_.roll_back(checkpoint_.portal_mark);
+  session_.get_sequence_history().undo_steps_after(next_step_);
 }
 
 void CommandProcessor::write_ready_for_query() {
+  is_client_batch_open_ = has_batch_committed_ = false;
   std::string& output = stream_.get_output();
   session_.get_settings().report_changes([&](std::string_view name, std::string_view value) {
     MessageWriter(output, Backend::parameter_status).write_string(name).write_string(value);

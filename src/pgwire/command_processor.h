@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -37,6 +39,11 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> process_batch();
   void write_ready_for_query();
   sql::Session& get_session() { return session_; }
+  // To the client, a batch is all that precedes a ReadyForQuery, even if Flush divides it.
+  bool is_client_batch_open() const { return is_client_batch_open_; }
+  bool has_batch_committed() const { return has_batch_committed_; }
+  // True if ClientStream::get_batch() is more than a Sync, a Flush or the rest of a failed COPY.
+  bool has_commands() const;
   // Makes the next batch, or the cancellation of the running one, end the connection instead.
   void terminate(const Error& fatal_error) {
     termination_error_ = std::make_unique<Error>(fatal_error);
@@ -57,6 +64,8 @@ class CommandProcessor final : private sql::SessionClient {
     std::optional<MemoryReservation> memory;
     // Its types were inferred while a schema change, perhaps an acknowledged one, was in doubt.
     bool has_provisional_types = false;
+    // The zone of its literals, until `statement` has been replaced by one that fixes it.
+    std::optional<sql::TimeZone> time_zone;
   };
 
   struct Portal {
@@ -69,6 +78,7 @@ class CommandProcessor final : private sql::SessionClient {
     sql::Row parameters;
     Formats result_formats;
     std::uint64_t transaction_number = 0;  // The portal ends with it, unless it is holdable.
+    std::uint64_t statement_number = 0;    // Of the first statement after its Bind, if it has one.
     std::size_t row_limit = 0;             // Of the latest Execute. 0 means none.
     bool was_executed = false;
     bool has_result = false;
@@ -117,12 +127,17 @@ class CommandProcessor final : private sql::SessionClient {
     stream_.notify_when_drained(std::move(callback));
   }
   void prepare_commit() override { stream_.prepare_commit(); }
+  void record_commit() override { has_batch_committed_ = true; }
   void send_notice(sql::NoticeLevel level, const Error& notice) override;
   void deallocate_statement(std::string_view name) override;
   void close_portal(std::string_view name) override;
+  void close_portals_after(std::uint64_t statement_number) override;
+  bool has_unstarted_queries() const override { return !unstarted_queries_.empty(); }
+  Task<> start_queries() override;
 
   // Returns false after reporting an error.
   Task<bool> run_steps(Task<> (CommandProcessor::*run_remaining_steps)());
+  void begin_step();
   Task<> check_catalog();
   std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
   Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
@@ -137,7 +152,6 @@ class CommandProcessor final : private sql::SessionClient {
   // Defined in extended_query.cc.
   Task<> run_messages();
   bool uses_catalog(const Message& message);
-  std::shared_ptr<sql::CachedStatement> read_statement(MessageReader reader);
   void parse_statement(MessageReader reader);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement);
@@ -188,6 +202,7 @@ class CommandProcessor final : private sql::SessionClient {
   MemoryBudget named_object_memory_{std::size_t{1} << 30};
   UndoableMap<PreparedStatement> statements_;
   UndoableMap<Portal> portals_;
+  absl::btree_set<std::string> unstarted_queries_;  // Names of portals. Some may have been closed.
   SimpleQuery query_;
   std::uint64_t copied_row_count_ = 0;
 
@@ -200,6 +215,8 @@ class CommandProcessor final : private sql::SessionClient {
   std::unique_ptr<Error> termination_error_;
   bool can_repeat_steps_ = true;  // False once a step has an effect that cannot be undone.
   bool is_skipping_until_sync_ = false;
+  bool is_client_batch_open_ = false;
+  bool has_batch_committed_ = false;
 
   sql::Session session_;
 };

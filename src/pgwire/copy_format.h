@@ -15,6 +15,8 @@
 // The text, CSV and binary formats of COPY.
 namespace interlock::pgwire {
 
+inline constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+
 enum class CopyFormat { text, csv, binary };
 
 struct CopyOptions {

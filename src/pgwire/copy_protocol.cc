@@ -3,11 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <span>
 #include <utility>
 
 #include "pgwire/command_processor.h"
 #include "pgwire/copy_format.h"
 #include "pgwire/message_writer.h"
+#include "sql/parse/nodes.h"
 #include "sql/session/system_catalog.h"
 
 namespace interlock::pgwire {
@@ -27,6 +30,24 @@ void write_copy_response(std::string& output, Backend type, const CopyOptions& o
 
 void write_copy_complete(std::string& output, std::uint64_t row_count) {
   MessageWriter(output, Backend::command_complete).write_string(fmt::format("COPY {}", row_count));
+}
+
+// True if the end of a chunk, which completes its write, could tell that later rows are missing.
+bool needs_single_chunk(const sql::Catalog& catalog, const PgQuery__RangeVar& relation) {
+  const std::shared_ptr<const sql::Table> table = catalog.find_table(
+      catalog.resolve_name(sql::NameKind::relation, sql::get_qualified_name(relation)));
+  return !table->triggers.empty() ||
+         std::ranges::count(table->foreign_keys, table->id, &sql::ForeignKey::parent_id) != 0;
+}
+
+void reserve_row_memory(MemoryReservation& memory, std::span<const sql::Value> row) {
+  if (memory.try_resize(memory.get_size() + sql::estimate_row_bytes(row))) return;
+  Error error(error_code::out_of_memory,
+              fmt::format("out of memory: COPY into a table with a trigger or a reference to "
+                          "itself holds all its rows, which need more than {} MiB",
+                          memory.get_size() >> 20));
+  error.hint = "Copy fewer rows at a time, or raise node.query_memory_mib.";
+  throw std::move(error);
 }
 
 // Returns false after CopyDone.
@@ -63,7 +84,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
                                           std::span<const Message> unread) {
   const CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   co_await session_.flush_results();
-  session_.begin_transaction();
+  session_.begin_statement();
   if (session_.needs_catalog_check()) co_await check_catalog();
   const std::shared_ptr<const sql::Statement> plan =
       sql::prepare_copy_from(*parsed.node->copy_stmt, parsed,
@@ -78,6 +99,10 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
 
   CopyReader reader(options, description.columns);
   sql::Row values;
+  const bool is_single_chunk =
+      needs_single_chunk(*session_.get_planning_catalog(), *parsed.node->copy_stmt->relation);
+  MemoryReservation memory(
+      session_.get_engine().environment.get_query_resources().get_cursor_memory());
   std::size_t chunk_bytes = 0;
   copied_row_count_ = 0;
   for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
@@ -90,13 +115,17 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
     has_more_data = pass_message_to_reader(unread.front(), reader);
     chunk_bytes += unread.front().body.size();
     while (reader.read_row(values, session_.get_environment())) {
+      if (is_single_chunk) {
+        reserve_row_memory(memory, std::span(values).last(description.columns.size()));
+        continue;
+      }
       if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) continue;
       expect_result([this](const ResultPage& page) {
         copied_row_count_ += page.result.row_count;
         sql::SessionActivity::add_result(call_, page.result);
       });
       call_ = std::move(pending_results_.back().call);  // It ends with the last chunk.
-      Task<> execution = session_.execute_plan(plan, std::exchange(values, {}));
+      Task<> execution = session_.execute_part(plan, std::exchange(values, {}));
       co_await execution;
       co_await session_.flush_results();
       chunk_bytes = 0;
@@ -106,7 +135,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   expect_result([this](const ResultPage& page) {
     write_copy_complete(stream_.get_output(), copied_row_count_ + page.result.row_count);
   });
-  Task<> execution = session_.execute_plan(plan, std::move(values));
+  Task<> execution = session_.execute_part(plan, std::move(values));
   co_await execution;
 }
 

@@ -14,8 +14,6 @@
 namespace interlock::pgwire {
 namespace {
 
-constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
-
 [[noreturn]] void throw_bad_format(std::string message) {
   throw Error(error_code::bad_copy_file_format, std::move(message));
 }

@@ -24,9 +24,10 @@ void write_text_field(MessageWriter& writer, std::string_view field, const CopyO
   }
 }
 
-void write_csv_field(MessageWriter& writer, std::string_view field, const CopyOptions& options) {
+void write_csv_field(MessageWriter& writer, std::string_view field, const CopyOptions& options,
+                     bool needs_quotes) {
   const char special_characters[] = {options.delimiter, options.quote, '\n', '\r', '\0'};
-  if (field != options.null_text && field != "\\." &&
+  if (!needs_quotes && field != options.null_text && field != "\\." &&
       field.find_first_of(special_characters) == std::string_view::npos) {
     writer.write_bytes(field);
     return;
@@ -44,16 +45,22 @@ void write_csv_field(MessageWriter& writer, std::string_view field, const CopyOp
 // `get_field(index)` returns nullptr for NULL.
 template <typename GetField>
 void write_line(std::string& output, const CopyOptions& options, std::size_t field_count,
-                const GetField& get_field) {
+                bool is_first_line, const GetField& get_field) {
   MessageWriter writer(output, Backend::copy_data);
   for (std::size_t index = 0; index < field_count; ++index) {
     if (index > 0) writer.write_byte(options.delimiter);
     const std::string* field = get_field(index);
     if (field == nullptr) {
       writer.write_bytes(options.null_text);
-    } else if (options.format == CopyFormat::csv) {
-      write_csv_field(writer, *field, options);
+      continue;
+    }
+    // CopyReader would drop a U+FEFF at the start of the data.
+    const bool is_like_byte_order_mark =
+        is_first_line && index == 0 && field->starts_with(byte_order_mark);
+    if (options.format == CopyFormat::csv) {
+      write_csv_field(writer, *field, options, is_like_byte_order_mark);
     } else {
+      if (is_like_byte_order_mark) writer.write_byte('\\');
       write_text_field(writer, *field, options);
     }
   }
@@ -97,17 +104,18 @@ void write_copy_rows(std::string& output, const CopyOptions& options,
     return;
   }
   if (options.has_header && slice.is_first) {
-    write_line(output, options, columns.size(),
+    write_line(output, options, columns.size(), std::exchange(slice.is_first, false),
                [&](std::size_t index) { return &columns[index].name; });
   }
   std::string field;
   slice.visit_rows(output, [&](const sql::Row& row) {
-    write_line(output, options, columns.size(), [&](std::size_t index) -> const std::string* {
-      if (row[index].is_null()) return nullptr;
-      field.clear();
-      sql::append_text(field, row[index], columns[index].type, time_zone);
-      return &field;
-    });
+    write_line(output, options, columns.size(), std::exchange(slice.is_first, false),
+               [&](std::size_t index) -> const std::string* {
+                 if (row[index].is_null()) return nullptr;
+                 field.clear();
+                 sql::append_text(field, row[index], columns[index].type, time_zone);
+                 return &field;
+               });
   });
 }
 

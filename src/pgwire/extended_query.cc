@@ -1,5 +1,6 @@
 // The methods of CommandProcessor that serve Parse, Bind, Describe, Execute and Close.
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "pgwire/command_processor.h"
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
@@ -37,13 +39,38 @@ void check_new_name(std::string_view name, std::string_view noun, std::size_t co
   }
 }
 
-sql::Type read_parameter_type(MessageReader& reader) {
-  const std::uint32_t oid = reader.read_uint32();
-  // The statement determines which enum or domain a parameter is, and its current definition.
-  if (oid == 0 || sql::TypeId{oid} >= sql::TypeId::first_user_type) return sql::TypeId::unknown;
+struct ParseMessage {
+  std::string_view name;
+  std::string_view text;
+  absl::InlinedVector<std::uint32_t, 16> type_oids;
+};
+
+ParseMessage read_parse_message(MessageReader reader) {
+  ParseMessage message{reader.read_string(), reader.read_string()};
+  for (int remaining = reader.read_uint16(); remaining > 0; --remaining)
+    message.type_oids.push_back(reader.read_uint32());
+  reader.expect_end();
+  return message;
+}
+
+bool is_user_type_oid(std::uint32_t oid) {
+  return sql::TypeId{oid} >= sql::TypeId::first_user_type;
+}
+
+sql::Type get_parameter_type(sql::Session& session, std::uint32_t oid) {
+  if (oid == 0) return sql::TypeId::unknown;
+  if (is_user_type_oid(oid)) return sql::find_user_type_by_oid(session, oid);
   if (const std::optional<sql::TypeId> id = sql::find_type_by_oid(oid)) return *id;
   throw_error(error_code::feature_not_supported,
               "parameters of the type with OID {} are not supported", oid);
+}
+
+std::shared_ptr<sql::CachedStatement> get_cached_statement(sql::Session& session,
+                                                           const ParseMessage& message) {
+  absl::InlinedVector<sql::Type, 16> types;
+  for (const std::uint32_t oid : message.type_oids)
+    types.push_back(get_parameter_type(session, oid));
+  return session.get_engine().statement_cache.get_statement(message.text, types);
 }
 
 sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types,
@@ -76,6 +103,10 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
   return parameters;
 }
 
+bool is_plain_query(const sql::StatementDescription& description) {
+  return description.command == "SELECT" && !description.changes_rows;
+}
+
 // Throws Error unless a client that knows `known` can read the result of `current`.
 void check_same_columns(const sql::StatementDescription& current,
                         const sql::StatementDescription& known) {
@@ -95,7 +126,7 @@ Task<> CommandProcessor::run_messages() {
   while (next_step_ < stream_.get_batch().size()) {
     const Message message = stream_.get_batch()[next_step_++];
     const MessageReader reader(message.body);
-    session_.get_scheduler().begin_client_step();
+    begin_step();
     if (session_.needs_catalog_check() && uses_catalog(message)) co_await check_catalog();
     switch (message.type) {
       case frontend::parse:
@@ -149,9 +180,12 @@ bool CommandProcessor::uses_catalog(const Message& message) {
   };
   try {
     switch (message.type) {
-      case frontend::parse:
-        reader.read_string();
-        return message.body.size() > max_unsliced_bytes || read_statement(reader)->uses_catalog();
+      case frontend::parse: {
+        const ParseMessage parse = read_parse_message(reader);
+        return message.body.size() > max_unsliced_bytes ||
+               std::ranges::any_of(parse.type_oids, is_user_type_oid) ||
+               get_cached_statement(session_, parse)->uses_catalog();
+      }
       case frontend::bind:
         reader.read_string();
         return is_used_by(reader.read_string());
@@ -169,25 +203,15 @@ bool CommandProcessor::uses_catalog(const Message& message) {
   }
 }
 
-// `reader` is after the name of a Parse.
-std::shared_ptr<sql::CachedStatement> CommandProcessor::read_statement(MessageReader reader) {
-  const std::string_view text = reader.read_string();
-  absl::InlinedVector<sql::Type, 16> types;
-  for (int remaining = reader.read_uint16(); remaining > 0; --remaining) {
-    types.push_back(read_parameter_type(reader));
-  }
-  reader.expect_end();
-  return session_.get_engine().statement_cache.get_statement(text, types);
-}
-
 void CommandProcessor::parse_statement(MessageReader reader) {
-  const std::string_view name = reader.read_string();
+  const ParseMessage message = read_parse_message(reader);
+  const std::string_view name = message.name;
   if (name.empty()) {
     statements_.assign(name, nullptr);  // Even if this Parse fails.
   } else {
     check_new_statement(name);
   }
-  add_statement(name, read_statement(reader));
+  add_statement(name, get_cached_statement(session_, message));
   write_empty_message(deferred_output_, Backend::parse_complete);
 }
 
@@ -204,6 +228,7 @@ void CommandProcessor::add_statement(std::string_view name,
   std::shared_ptr<const sql::Statement> plan = describe_statement(*statement);
   auto prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
   prepared->has_provisional_types = session_.is_catalog_in_doubt();
+  prepared->time_zone = session_.get_settings().get_time_zone();
   if (!name.empty()) {
     // Estimates the parse tree and the plan, which the limit on tokens bounds.
     const std::size_t text_bytes = prepared->statement->get_parsed().text.size();
@@ -237,14 +262,19 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
     prepared.plan = std::move(plan);
     return;
   }
+  // A shared plan converts its literals at each execution.
+  if (prepared.time_zone && *prepared.time_zone != session_.get_settings().get_time_zone() &&
+      prepared.statement->get_kind() == sql::StatementKind::planned) {
+    prepared.statement = prepared.statement->fix_literals(*std::exchange(prepared.time_zone, {}),
+                                                          session_.get_environment().clock());
+  }
   if (session_.get_plan(*prepared.statement) == prepared.plan) return;
   const sql::StatementDescription& known = prepared.get_description();
   if (session_.get_plan(*prepared.statement)->get_description().parameter_types !=
       known.parameter_types) {
     if (prepared.has_provisional_types)
       throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
-    prepared.statement = std::make_shared<sql::CachedStatement>(prepared.statement->get_parsed(),
-                                                                known.parameter_types);
+    prepared.statement = prepared.statement->fix_parameter_types(known.parameter_types);
   }
   const std::shared_ptr<const sql::Statement>& plan = session_.get_plan(*prepared.statement);
   check_same_columns(plan->get_description(), known);
@@ -269,6 +299,7 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   const sql::StatementDescription& description = portal->get_description();
   session_.begin_transaction();
   portal->transaction_number = session_.get_transaction().get_number();
+  portal->statement_number = session_.get_transaction().get_statement_count() + 1;
   portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
                                        session_.get_environment());
   if (!name.empty())
@@ -281,6 +312,7 @@ void CommandProcessor::bind_portal(MessageReader reader) {
                 "bind message has {} result formats but query has {} columns",
                 portal->result_formats.size(), description.columns.size());
   }
+  if (is_plain_query(description)) unstarted_queries_.emplace(name);
   portals_.assign(name, std::move(portal));
   write_empty_message(deferred_output_, Backend::bind_complete);
 }
@@ -395,7 +427,12 @@ Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view nam
     if (session_.needs_catalog_check() && portal.prepared->statement->uses_catalog())
       co_await check_catalog();
     revalidate_portal(portal);
-    portal.cursor = co_await session_.open_cursor(portal.plan, portal.parameters, {});
+    // A query that locks rows calls start_queries() too. After an error, the step may be repeated.
+    unstarted_queries_.erase(std::string(name));
+    absl::Cleanup restore_query = [this, name] { unstarted_queries_.emplace(name); };
+    portal.cursor =
+        co_await session_.open_cursor(portal.plan, portal.parameters, {}, portal.statement_number);
+    std::move(restore_query).Cancel();
     portal.was_executed = portal.has_result = true;
   }
   if (!portal.has_result || !portal.get_description().returns_rows) {
@@ -405,6 +442,25 @@ Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view nam
   // All its rows were sent at once.
   portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());
   portal.cursor->mark_complete();
+}
+
+Task<> CommandProcessor::start_queries() {
+  while (!unstarted_queries_.empty()) {
+    const std::string name = *unstarted_queries_.begin();
+    Portal* portal = find_portal(name);
+    if (portal != nullptr && !portal->was_executed && is_plain_query(portal->get_description()))
+      co_await open_portal_cursor(*portal, name);
+    unstarted_queries_.erase(name);
+  }
+}
+
+void CommandProcessor::close_portals_after(std::uint64_t statement_number) {
+  const auto is_later = [&](const Portal& portal) {
+    return portal.statement_number > statement_number;
+  };
+  portals_.erase_named_if(is_later);
+  if (const Portal* unnamed = find_portal(""); unnamed != nullptr && is_later(*unnamed))
+    portals_.assign("", nullptr);
 }
 
 Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,

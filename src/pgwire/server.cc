@@ -119,7 +119,7 @@ class ClientConnection final : public Connection {
 
   void shut_down() override {
     if (std::exchange(is_shutting_down_, true)) return;
-    const bool is_idle = !is_in_transaction() && stream_.is_awaiting_input();
+    const bool is_idle = !has_open_work() && stream_.is_awaiting_input();
     start_shutdown_timer(is_idle ? idle_shutdown_timeout : transaction_shutdown_timeout);
   }
 
@@ -162,12 +162,17 @@ class ClientConnection final : public Connection {
     return processor_ != nullptr && processor_->get_session().get_transaction().is_open();
   }
 
+  bool has_open_work() const {
+    return is_in_transaction() || (processor_ != nullptr && processor_->is_client_batch_open());
+  }
+
   void start_shutdown_timer(Duration timeout) {
     shutdown_timer_ = server_.get_engine().start_timer(
         timeout, [this] { interrupt_session(make_shutdown_error()); });
   }
 
   void interrupt_session(Error fatal_error) {
+    if (processor_ && is_isolated_) processor_->terminate(fatal_error);
     if (processor_) processor_->get_session().cancel_statement();
     stream_.interrupt(std::move(fatal_error));
   }
@@ -215,10 +220,13 @@ class ClientConnection final : public Connection {
           const sql::TimerQueue::Timer idle_timer = start_idle_timer();
           co_await stream_.read_batch();
         }
-        if (is_shutting_down_ && !is_in_transaction()) break;
+        const bool had_open_work = has_open_work();
+        const bool has_commands = processor_->has_commands();
+        if (is_shutting_down_ && !had_open_work && has_commands) break;
         co_await processor_->process_batch();
         if (stream_.is_output_full()) co_await stream_.drain_output();
-        if (is_shutting_down_ && !is_in_transaction()) start_shutdown_timer(idle_shutdown_timeout);
+        if (is_shutting_down_ && (had_open_work || has_commands) && !has_open_work())
+          start_shutdown_timer(idle_shutdown_timeout);
       }
       fatal_error = make_shutdown_error();
     } catch (const ConnectionEnd& end) {
@@ -229,6 +237,9 @@ class ClientConnection final : public Connection {
       fatal_error =
           Error(error_code::internal_error, fmt::format("internal error: {}", exception.what()));
     }
+    if (fatal_error && fatal_error->code == error_code::admin_shutdown && processor_ &&
+        processor_->has_batch_committed())
+      fatal_error = make_lost_result_error(*fatal_error);
     processor_.reset();  // Releases the locks without waiting for the stream to close.
     if (fatal_error) write_report(stream_.get_output(), Severity::fatal, *fatal_error);
     stream_.send_output();

@@ -37,7 +37,7 @@ Task<> CommandProcessor::run_query() {
     sql::Row parameters;
     sql::CachedStatement* bound = nullptr;
     const std::size_t index = next_step_++;
-    session_.get_scheduler().begin_client_step();
+    begin_step();
     const sql::CachedStatement& next =
         query_.cached.empty() ? query_.original[index] : *query_.cached[index];
     if (session_.needs_catalog_check() && next.uses_catalog()) co_await check_catalog();

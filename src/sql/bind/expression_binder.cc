@@ -69,7 +69,8 @@ void check_expression_depth(const Expression& expression) {
 
 Expression convert_literals(Expression expression, Environment& environment) {
   rewrite_nodes(expression, [&](Expression& node) {
-    if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown) {
+    if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown &&
+        node.arguments.front().kind == ExpressionKind::constant) {
       fold_constants(node, {.environment = environment});
     }
   });

@@ -106,6 +106,8 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.shared->privileges.set_role(environment.role);
+  if (environment.literal_environment != nullptr)
+    context.literal_environment = *environment.literal_environment;
   if (parsed.node->node_case == PG_QUERY__NODE__NODE_LOCK_STMT)
     return prepare_lock_statement(context, *parsed.node->lock_stmt);
   context.parameter_types.assign(declared_types.begin(), declared_types.end());

@@ -85,6 +85,8 @@ struct PrepareEnvironment {
   std::function<Task<Catalog>(StatementContext&, ParsedStatement)> run_access_statement;
   bool is_nested = false;  // It is a step of a schema change, which continues afterwards.
   bool checks_function_bodies = true;  // The setting check_function_bodies.
+  // If not null, literals that depend on the time zone or the time are converted once, with this.
+  const Environment* literal_environment = nullptr;
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

@@ -203,8 +203,12 @@ Task<> AdvisoryLocks::wait_for_releases() {
   }
 }
 
+bool AdvisoryLocks::has_valid_leases() const {
+  return std::ranges::all_of(locks_, &AdvisoryLease::is_valid, &Lock::lease);
+}
+
 void AdvisoryLocks::check_leases() const {
-  if (std::ranges::all_of(locks_, &AdvisoryLease::is_valid, &Lock::lease)) return;
+  if (has_valid_leases()) return;
   Error error(error_code::lock_not_available,
               "an advisory lock of this session could not be renewed, and may have expired");
   error.hint = "Release the lock, and acquire it again.";

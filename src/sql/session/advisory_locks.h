@@ -42,6 +42,7 @@ class AdvisoryLocks {
   // answer.
   Task<> wait_for_releases();
 
+  bool has_valid_leases() const;
   // Throws Error if a lock may have expired. COMMIT calls it, so that no write relies on such a
   // lock.
   void check_leases() const;

@@ -168,6 +168,21 @@ Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {
   transaction.get_catalog_snapshot().reset();
 }
 
+Type find_user_type_by_oid(Session& session, std::uint32_t oid) {
+  for (const auto& [name, type] : session.get_catalog()->get_types()) {
+    if (type->is_domain) continue;
+    for (const Type candidate : {type->column.type.id, get_array_type(type->column.type.id)}) {
+      if (candidate.get_oid() == oid) return candidate;
+    }
+  }
+  const CatalogSnapshot snapshot(session.get_catalog(),
+                                 *make_prepare_environment(nullptr).system_objects,
+                                 session.get_engine().database_name);
+  const CatalogObject* object = snapshot.find_object(oid);
+  return object != nullptr && object->kind == ObjectClass::type ? object->type->column.type.id
+                                                                : TypeId::unknown;
+}
+
 const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   constexpr std::size_t max_variant_count = 8;
   const auto make_snapshot = [&](std::shared_ptr<const Catalog> catalog) {

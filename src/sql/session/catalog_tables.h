@@ -21,4 +21,7 @@ const CatalogSnapshot& get_catalog_snapshot(Session& session);
 // objects that pg_catalog lists and the rows that the transaction reads are of the same commits.
 Task<> read_transaction_catalog(Session& session, RoundRunner& runner);
 
+// Returns an enum, an array of one or a domain's base type, or TypeId::unknown if none has `oid`.
+Type find_user_type_by_oid(Session& session, std::uint32_t oid);
+
 }  // namespace interlock::sql

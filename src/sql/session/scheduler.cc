@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -111,11 +112,20 @@ Task<> Scheduler::run_dependencies() {
   while (!can_start_statement()) co_await serve_request(true);
 }
 
-Task<> Scheduler::finish_statements() {
+Task<> Scheduler::finish_statements(bool withholds_last_result) {
   do {
-    while (has_unfinished_statement() || needs_validation()) co_await serve_request(false);
-    deliver_results(false);
-  } while (needs_validation());
+    while (has_unfinished_statement() || needs_validation())
+      co_await serve_request(withholds_last_result);
+    deliver_results(withholds_last_result);
+  } while (has_unfinished_statement() || needs_validation());
+  if (!withholds_last_result || statements_.empty()) co_return;
+  CHECK(statements_.size() == 1);
+  withheld_statement_ = std::move(statements_.front());
+  statements_.clear();
+}
+
+void Scheduler::release_last_result() {
+  if (withheld_statement_) statements_.push_front(std::move(withheld_statement_));
 }
 
 bool Scheduler::needs_validation() const {
@@ -133,6 +143,7 @@ Task<> Scheduler::validate_speculation() {
 }
 
 Task<> Scheduler::commit(bool withholds_last_result) {
+  release_last_result();
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
   if (statements_.empty()) end_client_steps();  // A commit by itself is not interrupted.
@@ -264,6 +275,8 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   has_attempt_ended_ =
       !result.has_value() ||
       (!survives_errors && std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
+  is_outcome_unknown_ = is_commit && !result.has_value() &&
+                        result.error().code == error_code::statement_completion_unknown;
   if (has_attempt_ended_ || is_commit) speculative_sites_ = 0;
   co_return result;
 }
@@ -348,6 +361,7 @@ bool Scheduler::is_failure_local() const {
 
 void Scheduler::discard_statements() {
   statements_.clear();
+  withheld_statement_.reset();
   unresumed_count_ = 0;
   speculative_sites_ = 0;
   has_thrown_ = false;
@@ -365,6 +379,7 @@ void Scheduler::abort() {
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;
+  is_outcome_unknown_ = false;
   rollback_tracker_.reset_sites();
 }
 

@@ -50,8 +50,10 @@ class Scheduler {
 
   // Runs rounds until can_start_statement().
   Task<> run_dependencies();
-  // Runs and delivers every pending statement.
-  Task<> finish_statements();
+  // Runs and delivers every pending statement. If `withholds_last_result`, that one waits for
+  // commit() or release_last_result(), and only internal statements and cursors may run until then.
+  Task<> finish_statements(bool withholds_last_result = false);
+  void release_last_result();  // Makes it pending again.
   // As finish_statements(), and commits. If `withholds_last_result`, a failure to commit is the
   // error of the last statement.
   Task<> commit(bool withholds_last_result);
@@ -88,6 +90,8 @@ class Scheduler {
   // As abort(), but the next attempt keeps the deadline.
   void restart();
 
+  // True if the commit round has reported that. A routine can raise the same SQLSTATE.
+  bool is_outcome_unknown() const { return is_outcome_unknown_; }
   bool has_attempt_ended() const { return has_attempt_ended_; }
   bool has_savepoints() const { return rollback_tracker_.has_savepoints(); }
 
@@ -184,6 +188,7 @@ class Scheduler {
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
+  bool is_outcome_unknown_ = false;
   bool has_committed_ = false;
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.
   // Why the transaction cannot continue: it lost an attempt whose results the client has received.
@@ -195,6 +200,7 @@ class Scheduler {
   MergedRound next_round_;
   std::size_t unresumed_count_ = 0;  // The statements in State::has_results.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
+  std::unique_ptr<PendingStatement> withheld_statement_;
 
   std::optional<Error> cancel_reason_;
   std::function<void()> interrupt_wait_;

@@ -95,9 +95,7 @@ Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& se
   for (std::size_t index = 0; index < count; ++index) {
     values[index] = sequence.get_value(site, states[0], states[0].position() + index);
   }
-  SequenceHistory& history = session.get_sequence_history();
-  history.values[sequence.id] = values.back();
-  history.last_sequence_id = sequence.id;
+  session.get_sequence_history().record_value(sequence.id, values.back(), true);
   co_return values;
 }
 
@@ -153,23 +151,23 @@ Task<Value> take_next_value(Session& session, const Sequence& sequence, const Ro
 }
 
 Task<Value> get_current_value(Session& session, const Sequence& sequence, const Row&) {
-  const auto& values = session.get_sequence_history().values;
-  if (const auto entry = values.find(sequence.id); entry != values.end())
-    co_return Value(entry->second);
+  if (const auto value = session.get_sequence_history().find_value(sequence.id))
+    co_return Value(*value);
   throw_error(error_code::object_not_in_prerequisite_state,
               "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
 }
 
 Task<Value> get_last_session_value(Session& session, Row) {
   const SequenceHistory& history = session.get_sequence_history();
-  const auto sequence = session.get_catalog()->get_sequences().find_by_id(history.last_sequence_id);
+  const auto sequence =
+      session.get_catalog()->get_sequences().find_by_id(history.get_last_sequence_id());
   if (!sequence) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 "lastval is not yet defined in this session");
   }
   session.get_authorization().get_privileges().check_privilege(
       {identify_object(*sequence), can_read});
-  co_return Value(history.values.at(history.last_sequence_id));
+  co_return Value(history.find_value(sequence->id).value());
 }
 
 Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arguments) {
@@ -188,7 +186,7 @@ Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arg
   };
   co_await run_at_all_counters(session, sequence, true, make_command);
   session.get_changes().mark_irreversible();
-  if (is_called) session.get_sequence_history().values[sequence.id] = value;
+  if (is_called) session.get_sequence_history().record_value(sequence.id, value, false);
   co_return Value(value);
 }
 

@@ -157,16 +157,21 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
   }
 }
 
-Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters,
-                             Cursor* cursor) {
+Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row parameters) {
   begin_statement();
+  return execute_part(std::move(plan), std::move(parameters));
+}
+
+Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row parameters,
+                             Cursor* cursor) {
   settings_.forbid_read_write_mode();
   if (settings_.is_read_only() && plan->get_description().writes_only_in_routines) {
     plan = make_read_only_statement(std::move(plan));
   }
   check_writable(plan->get_description());
   authorization_.check_plan(plan->get_description());
-  if (transaction_.has_cursors() && plan->get_description().effect != StatementEffect::read) {
+  if (plan->get_description().effect != StatementEffect::read &&
+      (transaction_.has_cursors() || client_.has_unstarted_queries())) {
     co_await complete_cursors(false);
   }
   scheduler_.start_statement(std::move(plan), std::move(parameters), false, cursor);
@@ -174,22 +179,30 @@ Task<> Session::execute_plan(std::shared_ptr<const Statement> plan, Row paramete
 }
 
 Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Statement> plan,
-                                                   Row parameters, CursorOptions options) {
+                                                   Row parameters, CursorOptions options,
+                                                   std::optional<std::uint64_t> statement_number) {
   const bool is_write = plan->get_description().effect != StatementEffect::read;
   const auto cursor = std::make_shared<Cursor>(*this, options);
+  if (is_write) co_await complete_cursors(false);  // It may open other cursors.
   opening_cursor_ = cursor;
-  Task<> execution = execute_plan(plan, std::move(parameters), cursor.get());
+  begin_statement();
+  Task<> execution = execute_part(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
   if (is_write) co_await cursor->run_to_end();
-  transaction_.add_cursor(cursor, plan->get_description().read_table_ids);
+  transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
+                          plan->get_description().read_table_ids);
   co_return std::exchange(opening_cursor_, nullptr);
 }
 
 Task<> Session::complete_cursors(bool only_holdable) {
+  if (!only_holdable) co_await client_.start_queries();
   while (const std::shared_ptr<Cursor> cursor = transaction_.find_suspended_cursor(only_holdable)) {
     co_await flush_results();
+    // Its rows are not computed again if the running statement is.
+    SessionChanges changes = std::exchange(changes_, {});
     co_await cursor->run_to_end();
+    changes_ = std::move(changes);
   }
 }
 
@@ -212,9 +225,11 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
       std::move(plan), {},
       is_whole_transaction_ && parsed.node->node_case != PG_QUERY__NODE__NODE_DO_STMT);
   if (transaction_.has_cursors() && parsed.node->node_case != PG_QUERY__NODE__NODE_RENAME_STMT) {
-    co_await scheduler_.finish_statements();
+    co_await scheduler_.finish_statements(true);
     transaction_.check_cursor_tables(*earlier_catalog);
-  } else if (ends_batch) {
+    scheduler_.release_last_result();
+  }
+  if (ends_batch) {
     co_await scheduler_.run_dependencies();
   } else {
     co_await scheduler_.finish_statements();

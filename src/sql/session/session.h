@@ -17,6 +17,7 @@
 #include "sql/session/engine.h"
 #include "sql/session/scheduler.h"
 #include "sql/session/sequence_functions.h"
+#include "sql/session/sequence_history.h"
 #include "sql/session/session_activity.h"
 #include "sql/session/session_changes.h"
 #include "sql/session/settings.h"
@@ -40,10 +41,17 @@ class SessionClient {
   virtual void notify_when_drained(std::function<void()> callback) = 0;
   // Called before the commit of a write is sent. May throw to end the connection instead.
   virtual void prepare_commit() = 0;
+  virtual void record_commit() = 0;  // Called once it has succeeded.
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
   // An empty `name` means all. These throw Error for an unknown name.
   virtual void deallocate_statement(std::string_view name) = 0;
   virtual void close_portal(std::string_view name) = 0;
+  // Closes those that the transaction has bound after its statement `statement_number`.
+  virtual void close_portals_after(std::uint64_t statement_number) = 0;
+  // A query's result is that of the time of its Bind. So before the transaction changes anything,
+  // each such portal that has not been executed gets its cursor.
+  virtual bool has_unstarted_queries() const = 0;
+  virtual Task<> start_queries() = 0;
 };
 
 // Whether a refresh of the catalog fails while a schema change is running or in doubt. It need not
@@ -100,11 +108,15 @@ class Session {
   // finish_batch() is the next call. `statement` outlives the task.
   Task<> execute_statement(CachedStatement& statement, Row parameters, bool ends_batch);
   // Executes a plan that the client prepared against get_planning_catalog().
-  Task<> execute_plan(std::shared_ptr<const Statement> plan, Row parameters,
+  Task<> execute_plan(std::shared_ptr<const Statement> plan, Row parameters);
+  // As execute_plan(), for a part of the statement that begin_statement() has begun.
+  Task<> execute_part(std::shared_ptr<const Statement> plan, Row parameters,
                       Cursor* cursor = nullptr);
-  // As execute_plan() and flush_results(), but the result goes to the returned cursor.
+  // As execute_plan() and flush_results(), but the result goes to the returned cursor. For a
+  // portal, `statement_number` is that of the first statement after its Bind.
   Task<std::shared_ptr<Cursor>> open_cursor(std::shared_ptr<const Statement> plan, Row parameters,
-                                            CursorOptions options);
+                                            CursorOptions options,
+                                            std::optional<std::uint64_t> statement_number = {});
   // Runs the checks of DeferredChecks::prepare_checks(). No statement may be pending.
   Task<> run_deferred_checks(bool is_commit);
   // Delivers every pending result.

@@ -152,6 +152,7 @@ void discard_session_state(Session& session) {
   session.get_client().deallocate_statement("");
   session.get_settings().set_value("session_authorization", std::nullopt, false);
   session.get_settings().reset_values();
+  session.get_settings().end_transaction(true);  // PostgreSQL commits it at once.
   session.get_sequence_history() = {};
 }
 
@@ -180,6 +181,7 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
   StatementResult result;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      co_await session.get_client().start_queries();
       execute_set(session, *node.variable_set_stmt);
       if (Settings::is_identity(node.variable_set_stmt->name))
         co_await session.get_authorization().check_identity();

@@ -14,6 +14,7 @@ namespace interlock::sql {
 namespace {
 
 constexpr std::size_t max_value_count = 200;
+constexpr std::size_t max_custom_name_count = 1000;
 constexpr std::size_t max_value_bytes = 8192;
 
 [[noreturn]] void throw_unrecognized(std::string_view name) {
@@ -131,6 +132,8 @@ void Settings::set_value(std::string_view name, std::optional<std::string_view> 
   // The running transaction keeps its modes.
   if (key.starts_with("default_transaction_")) store_transaction_modes(modes_);
   store_value(current_, key, stored);
+  if (find_setting_definition(key) == nullptr && custom_names_.size() < max_custom_name_count)
+    custom_names_.insert(key);
   if (!is_local && !is_transaction_mode(key)) {
     store_value(transaction.after_commit, key, stored);
   }
@@ -155,6 +158,7 @@ std::optional<std::string> Settings::find_value(std::string_view name) const {
   const std::string key = get_canonical_name(name);
   if (const auto entry = current_.find(key); entry != current_.end()) return entry->second;
   const SettingDefinition* definition = find_setting_definition(name);
+  if (custom_names_.contains(key)) return "";
   if (definition == nullptr) return std::nullopt;
   if (is_transaction_mode(key)) return find_value("default_" + key);
   return std::string(definition->default_value);

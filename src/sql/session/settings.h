@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
@@ -115,6 +116,8 @@ class Settings {
   Values startup_;
   Values current_;
   Values reported_;
+  // The application's own parameters that have been set. As in PostgreSQL, they then stay defined.
+  absl::btree_set<std::string> custom_names_;
   std::unique_ptr<TransactionValues> transaction_;  // Null until the transaction changes a value.
   std::shared_ptr<const Snapshot> snapshot_;        // Null unless it is current.
   bool has_unreported_change_ = true;

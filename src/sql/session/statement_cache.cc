@@ -9,6 +9,7 @@
 #include "sql/session/catalog_check.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/system_catalog.h"
+#include "sql/types/row_encoding.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -86,7 +87,23 @@ CachedStatement::CachedStatement(ParsedStatement parsed, std::span<const Type> d
     : parsed_(std::move(parsed)),
       declared_types_(declared_types.begin(), declared_types.end()),
       kind_(classify_statement(parsed_.node)),
-      uses_catalog_(needs_current_catalog(kind_, parsed_)) {}
+      uses_catalog_(needs_current_catalog(kind_, parsed_) ||
+                    std::ranges::any_of(declared_types, &Type::is_user_defined)) {}
+
+std::shared_ptr<CachedStatement> CachedStatement::fix_parameter_types(
+    std::span<const Type> types) const {
+  auto copy = std::make_shared<CachedStatement>(parsed_, types);
+  copy->literal_environment_ = literal_environment_;
+  return copy;
+}
+
+std::shared_ptr<CachedStatement> CachedStatement::fix_literals(TimeZone time_zone,
+                                                               std::int64_t timestamp) const {
+  auto copy = std::make_shared<CachedStatement>(parsed_, declared_types_);
+  copy->literal_environment_ = std::make_shared<Environment>(
+      Environment{.time_zone = time_zone, .transaction_timestamp = timestamp});
+  return copy;
+}
 
 bool CachedStatement::is_transaction_exit() const {
   if (kind_ != StatementKind::transaction_control) return false;
@@ -114,9 +131,10 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
       std::vector<std::pair<const Table*, double>> row_counts;
       // Another session may replace `catalog` while a large statement is prepared.
       std::weak_ptr<const Catalog> used_catalog = catalog;
-      plan_ = prepare_query(parsed_, catalog, declared_types_, [&](const Table& table) {
-        return row_counts.emplace_back(&table, estimate(table)).second;
-      });
+      plan_ = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
+                            [&](const Table& table) {
+                              return row_counts.emplace_back(&table, estimate(table)).second;
+                            });
       row_counts_ = std::move(row_counts);
       plan_catalog_ = std::move(used_catalog);
       role_plans_.clear();
@@ -140,7 +158,8 @@ const std::shared_ptr<const Statement>& CachedStatement::get_role_plan(
   const std::pair key(role, catalog->get_version());
   if (const auto entry = role_plans_.find(key); entry != role_plans_.end()) return entry->second;
   // Other sessions may change role_plans_ while a large statement is prepared.
-  auto plan = prepare_query(parsed_, catalog, declared_types_, get_row_count, role);
+  auto plan = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
+                            get_row_count, role);
   return role_plans_[key] = std::move(plan);
 }
 
@@ -157,8 +176,7 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
     std::string_view text, std::span<const Type> declared_types) {
   key_.clear();
   for (const Type type : declared_types) {
-    key_.push_back(static_cast<char>(type.get_oid() >> 8 | 0x80));
-    key_.push_back(static_cast<char>(type.get_oid()));
+    append_varint(key_, std::uint64_t{type.get_oid()} + 1);
   }
   key_.push_back('\0');
   const bool is_cacheable = text.size() <= max_cached_text_bytes;

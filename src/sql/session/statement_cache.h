@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <span>
@@ -52,6 +53,10 @@ class CachedStatement {
   // PL/pgSQL statement that `role` may not run raises that error. Throws Error.
   const std::shared_ptr<const Statement>& get_role_plan(
       const std::shared_ptr<const Catalog>& catalog, const std::string& role);
+  // These return a copy for one session. The second one's plans convert each literal, such as
+  // '2030-01-01 12:00' or 'today', in `time_zone` and at `timestamp`.
+  std::shared_ptr<CachedStatement> fix_parameter_types(std::span<const Type> types) const;
+  std::shared_ptr<CachedStatement> fix_literals(TimeZone time_zone, std::int64_t timestamp) const;
   // Requires DECLARE.
   const std::shared_ptr<CachedStatement>& get_cursor_query();
   StatementTotalsCache& get_totals_cache() { return totals_cache_; }
@@ -59,6 +64,7 @@ class CachedStatement {
  private:
   ParsedStatement parsed_;
   std::vector<Type> declared_types_;
+  std::shared_ptr<const Environment> literal_environment_;
   StatementKind kind_ = StatementKind::empty;
   bool uses_catalog_ = false;
   std::shared_ptr<const Statement> plan_;

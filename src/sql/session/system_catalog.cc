@@ -86,11 +86,13 @@ PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catal
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
                                                std::shared_ptr<const Catalog> catalog,
                                                std::span<const Type> declared_types,
+                                               const Environment* literal_environment,
                                                RowCountEstimator estimate_row_count,
                                                std::optional<std::string> role) {
   PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
   environment.estimate_row_count = std::move(estimate_row_count);
   environment.role = std::move(role);
+  environment.literal_environment = literal_environment;
   return prepare_statement(parsed, environment, declared_types);
 }
 

@@ -29,6 +29,7 @@ PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catal
 std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
                                                std::shared_ptr<const Catalog> catalog,
                                                std::span<const Type> declared_types,
+                                               const Environment* literal_environment,
                                                RowCountEstimator estimate_row_count,
                                                std::optional<std::string> role = {});
 

@@ -91,23 +91,28 @@ Task<> Session::run_deferred_checks(bool is_commit) {
 }
 
 Task<> Session::commit_transaction(bool is_implicit) {
+  bool has_written = false;
   try {
-    if (transaction_.has_cursors()) co_await complete_cursors(true);
-    if (!transaction_.get_deferred_checks().is_empty()) {
-      co_await scheduler_.finish_statements();
+    if (transaction_.find_suspended_cursor(true) ||
+        !transaction_.get_deferred_checks().is_empty()) {
+      co_await scheduler_.finish_statements(is_implicit);
       transaction_.close_block();
+      co_await complete_cursors(true);
       co_await run_deferred_checks(true);
     }
-    if (!transaction_.get_advisory_locks().is_empty()) {
+    if (const AdvisoryLocks& locks = transaction_.get_advisory_locks(); !locks.is_empty()) {
       co_await scheduler_.run_dependencies();
-      transaction_.get_advisory_locks().check_leases();
+      if (!locks.has_valid_leases()) co_await scheduler_.finish_statements(is_implicit);
+      locks.check_leases();
     }
+    has_written = scheduler_.has_written();
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
     // The error of an earlier statement leaves the block open, because COMMIT is then skipped.
     if (!scheduler_.has_pending_statements()) transaction_.close_block();
     throw;
   }
+  if (has_written) client_.record_commit();
   const bool has_changed_catalog = transaction_.get_catalog() != nullptr;
   const bool has_changed_access = access_transaction_number_ == transaction_.get_number();
   transaction_.finish_commit();
@@ -140,7 +145,7 @@ void Session::execute_savepoint_command(const PgQuery__TransactionStmt& statemen
   } else if (statement.kind == release_kind) {
     transaction_.release_savepoint(name);
   } else {
-    transaction_.roll_back_to_savepoint(name);
+    client_.close_portals_after(transaction_.roll_back_to_savepoint(name));
   }
 }
 

@@ -26,9 +26,7 @@ void TransactionState::roll_back() {
 }
 
 void TransactionState::fail(const Error& error) {
-  // Only the transaction's own commit reports an unknown outcome.
-  if (status_ == TransactionStatus::idle ||
-      error.code == error_code::statement_completion_unknown) {
+  if (status_ == TransactionStatus::idle || scheduler_.is_outcome_unknown()) {
     scheduler_.abort();
     return end_transaction(false);
   }
@@ -125,7 +123,7 @@ void TransactionState::release_savepoint(std::string_view name) {
   if (savepoints_.empty()) scheduler_.release_savepoints();
 }
 
-void TransactionState::roll_back_to_savepoint(std::string_view name) {
+std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
   scheduler_.roll_back_to_savepoint(savepoint->number);
   close_cursors(savepoint->statement_count, false);
@@ -135,6 +133,7 @@ void TransactionState::roll_back_to_savepoint(std::string_view name) {
   catalog_ = savepoint->catalog;
   settings_.restore_snapshot(savepoint->settings);
   open_block();
+  return savepoint->statement_count;
 }
 
 void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const {
@@ -153,9 +152,12 @@ void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const
 }
 
 void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
+                                  std::uint64_t statement_number,
                                   std::vector<std::uint64_t> table_ids) {
   std::erase_if(cursors_, [](const OpenCursor& open) { return open.cursor.expired(); });
-  cursors_.push_back({cursor, statement_count_, std::move(table_ids)});
+  cursors_.insert(
+      std::ranges::upper_bound(cursors_, statement_number, {}, &OpenCursor::statement_number),
+      {cursor, statement_number, std::move(table_ids)});
 }
 
 std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {

@@ -73,11 +73,12 @@ class TransactionState {
   // These throw Error.
   void add_savepoint(std::string_view name);
   void release_savepoint(std::string_view name);
-  void roll_back_to_savepoint(std::string_view name);
+  std::uint64_t roll_back_to_savepoint(std::string_view name);  // Returns its statement number.
 
-  // `cursor` is closed by a rollback of the running statement, and by a commit unless it is
-  // holdable.
-  void add_cursor(const std::shared_ptr<Cursor>& cursor, std::vector<std::uint64_t> table_ids);
+  // `cursor` is closed by a rollback of the statement `statement_number`, and by a commit unless it
+  // is holdable.
+  void add_cursor(const std::shared_ptr<Cursor>& cursor, std::uint64_t statement_number,
+                  std::vector<std::uint64_t> table_ids);
   // Throws Error (55006) if a table of an open cursor has changed since `earlier_catalog`.
   void check_cursor_tables(const Catalog& earlier_catalog) const;
   bool has_cursors() const { return !cursors_.empty(); }

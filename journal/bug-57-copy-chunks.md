@@ -1,0 +1,19 @@
+# BUG-57: the chunks of a COPY were separate statements
+
+Found by an independent tester (a model).
+
+**How it showed.** Above 2 MiB, a row whose parent came later got 23503, an AFTER trigger counted part of the rows, and
+`statement_timestamp()` varied. COPY TO and COPY FROM also lost a leading U+FEFF.
+
+**Cause.** Each chunk began and completed a statement. The reader drops a byte order mark, and the writer did not escape one.
+
+**Fix.** The chunks share one statement's time. A table with a trigger or a reference to itself gets all rows in one chunk.
+COPY TO escapes or quotes a U+FEFF at the start of its data. An unescaped one, as PostgreSQL writes it, cannot be told from a byte
+order mark, and is still dropped.
+
+**Alternatives and failed attempts.** Deferring only the foreign key checks would leave the triggers wrong.
+
+**Cost.** Such a COPY holds its rows in memory, and gets 53200 beyond the cursors' budget. 500,000 narrow rows and 40,000 rows of 1 KB
+took the same time as before (one run each).
+
+**Tests** (in `tests/regression`). `test_copy_statement.py`, `test_copy_chunks.py`, and the tests of COPY in `test_session_semantics.py`.

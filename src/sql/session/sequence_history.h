@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+namespace interlock::sql {
+
+// What currval() and lastval() return. Transactions do not affect it. But a step of a batch takes
+// its values before earlier steps have succeeded, and may then be skipped or repeated.
+class SequenceHistory {
+ public:
+  std::optional<std::int64_t> find_value(std::uint64_t sequence_id) const;
+  std::uint64_t get_last_sequence_id() const { return last_sequence_id_; }
+  // `is_last` makes lastval() use this sequence.
+  void record_value(std::uint64_t sequence_id, std::int64_t value, bool is_last);
+
+  // Step numbers do not decrease until commit_steps().
+  void begin_step(std::size_t step_number) { step_number_ = step_number; }
+  void undo_steps_after(std::size_t step_number);
+  void commit_steps() { undo_log_.clear(); }
+
+ private:
+  struct UndoEntry {
+    std::size_t step_number;
+    std::uint64_t sequence_id;
+    std::optional<std::int64_t> value;
+    std::uint64_t last_sequence_id;
+  };
+
+  absl::flat_hash_map<std::uint64_t, std::int64_t> values_;
+  std::uint64_t last_sequence_id_ = 0;
+  std::size_t step_number_ = 0;
+  std::vector<UndoEntry> undo_log_;  // At most one entry for each step and sequence.
+};
+
+}  // namespace interlock::sql
