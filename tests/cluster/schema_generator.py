@@ -17,6 +17,7 @@ class SchemaGenerator:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.name_count = 0
+        self.placements = {}  # By table, at its creation.
 
     def choose(self, *options):
         return self.random.choice(options)
@@ -41,6 +42,7 @@ class SchemaGenerator:
 
     def draw_table(self, table):
         has_triggers = self.random.random() < 0.3
+        self.placements[table] = self.choose(*PLACEMENTS)
         yield (f"CREATE TABLE {table} (site integer NOT NULL, id integer NOT NULL, "
                "parent_id integer, code integer UNIQUE, "
                f"amount {self.choose('integer', 'bigint', 'numeric(8, 2)', 'numeric')} "
@@ -50,7 +52,7 @@ class SchemaGenerator:
                + self.choose("PRIMARY KEY (id)", "PRIMARY KEY (site, id), UNIQUE (id)",
                              "UNIQUE (id)")
                + f", {self.draw_foreign_key(table, has_triggers)}) "
-               f"/*INTERLOCK WITH ({self.choose(*PLACEMENTS)})|*/")
+               f"/*INTERLOCK WITH ({self.placements[table]})|*/")
         yield (f"INSERT INTO {table} ({COLUMNS}) SELECT n % 3 + 1, n, nullif(n / 3, 0), n, 10, "
                "'n' || n FROM generate_series(1, 9) n")
         yield (f"CREATE FUNCTION try_insert_{table}(key bigint) RETURNS integer LANGUAGE plpgsql "
@@ -149,10 +151,10 @@ class SchemaGenerator:
 
     def draw_migration(self):
         table, name = self.choose(*TABLES), self.draw_name()
-        placement = self.choose(
-            "SET (replicated = false, site_column = 'site')", "RESET (site_column)",
-            "RESET (site_column, mirrored), SET (replicated = true)", "RESET (replicated)",
-            "SET (replicated = false, mirrored = true)", "SET (mirrored = false)")
+        placement = self.choose("SET (site_column = 'site')", "RESET (site_column)",
+                                "SET (mirrored = true)", "SET (mirrored = false)")
+        if self.placements[table] == "replicated = true":  # That cannot change.
+            placement = "SET (mirrored = false)"
         return self.choose(
             f"CREATE INDEX {name} ON {table} " + self.choose(
                 "(parent_id)", "(lower(note))", "(parent_id) WHERE amount > 7", "(amount DESC)"),

@@ -46,6 +46,11 @@ def describe_result(result, is_ordered):
             rows if is_ordered else sorted(rows, key=repr))
 
 
+def format_error(result):
+    fields = (psycopg.pq.DiagnosticField.SQLSTATE, psycopg.pq.DiagnosticField.MESSAGE_PRIMARY)
+    return b" ".join(result.error_field(field) or b"" for field in fields)
+
+
 class Comparison:
     """A connection to each server, with the differences between their results so far."""
 
@@ -53,7 +58,8 @@ class Comparison:
         self.actual, self.expected = actual.pgconn, expected.pgconn
         self.differences = []
         self.unordered_error_class = None  # Either of two such errors may come first.
-        self.tolerated_errors = set()  # If Interlock gives one, PostgreSQL is made to fail too.
+        # Prefixes of "SQLSTATE message". If Interlock gives one, PostgreSQL is made to fail too.
+        self.tolerated_errors = ()
 
     def run(self, statement, is_simple=True):
         """The simple protocol replaces literals by parameters; the extended one does not."""
@@ -63,7 +69,7 @@ class Comparison:
             text = SERVER_VARIANTS.sub(variant, statement).encode()
             results.append(connection.exec_(text) if is_simple
                            else connection.exec_params(text, []))
-            if results[0].error_field(psycopg.pq.DiagnosticField.SQLSTATE) in self.tolerated_errors:
+            if format_error(results[0]).startswith(self.tolerated_errors):
                 self.expected.exec_(b"ROLLBACK" if statement == "COMMIT" else b"SELECT 1 / 0")
                 return describe_result(results[0], False)
         is_ordered = has_defined_order(statement)
@@ -306,7 +312,7 @@ def test_generated_schemas_have_the_results_of_postgresql(comparison):
     count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 12))
     generator = schema_generator.SchemaGenerator(int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)))
     comparison.unordered_error_class = b"23"
-    comparison.tolerated_errors = {b"0A000", b"40001"}
+    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with an AFTER trigger", b"40001")
     write_count = 0
     for index in range(count):
         statements = generator.draw_schema()
