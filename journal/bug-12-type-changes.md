@@ -41,3 +41,6 @@ Found while reading the code, and shown by test_type_changes.py:
   operations on whole rows again. A trigger that 0.3.0 left outdated must be created again.
 - `to_jsonb(NEW)` in `WHEN` read the old row.
 - `DROP TYPE` ignored expressions that use the enum, and `DROP CONSTRAINT` ignored a view that groups by the key.
+
+A second independent tester (a model) found that a quoted default stayed rounded after a widening, and that a `BEGIN ATOMIC` body did not follow
+the renaming of the key that its `ON CONFLICT` names. The same file tests both.

@@ -139,6 +139,24 @@ DROP TYPE state CASCADE
 INSERT INTO items VALUES ('x', 'y') RETURNING c
 -- expected: NULL
 """,
+    "quoted_default_is_not_rounded": """
+CREATE TABLE rates (rate numeric(5, 1) DEFAULT '1.26', day date DEFAULT '2030-01-01 10:00',
+  hour date DEFAULT '2030-01-01 10:00'::timestamp, at timestamptz(0) DEFAULT '2030-01-01')
+SET TimeZone = 'Asia/Tokyo'
+ALTER TABLE rates ALTER rate TYPE numeric(6, 3), ALTER day TYPE timestamp,
+  ALTER hour TYPE timestamp, ALTER at TYPE timestamptz
+INSERT INTO rates DEFAULT VALUES RETURNING rate, day::time, hour::time, at::time
+-- expected: 1.260 | 00:00:00 | 10:00:00 | 09:00:00
+""",
+    "routine_follows_renamed_arbiter": """
+CREATE TABLE items (id integer PRIMARY KEY)
+CREATE FUNCTION add_item() RETURNS integer BEGIN ATOMIC
+  INSERT INTO items VALUES (1) ON CONFLICT ON CONSTRAINT items_pkey DO NOTHING RETURNING id; END
+ALTER TABLE items RENAME CONSTRAINT items_pkey TO "Item key"
+ALTER INDEX "Item key" RENAME TO item_key
+SELECT add_item()
+-- expected: 1
+""",
     "added_columns_get_their_first_default": """
 CREATE TABLE items (id integer)
 INSERT INTO items VALUES (1)

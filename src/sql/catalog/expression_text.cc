@@ -61,15 +61,13 @@ bool is_call_of(const Expression& node, std::string_view name) {
   return node.kind == ExpressionKind::call && node.function->name == name;
 }
 
-// Returns the char value to which the binder has restored its trailing spaces, or else `node`.
-const Expression& skip_padding(const Expression& node) {
-  if (is_call_of(node, padded_text_function_name)) return node.arguments[0];
-  if (!is_call_of(node, "rpad") || node.arguments.size() != 2) return node;
+// True if `node` restores the trailing spaces of its first argument, a char value.
+bool is_padding(const Expression& node) {
+  if (is_call_of(node, padded_text_function_name)) return true;
+  if (!is_call_of(node, "rpad") || node.arguments.size() != 2) return false;
   const Type type = node.arguments[0].type;
   return type.id == TypeId::character && type.has_modifier() &&
-                 node.arguments[1] == make_constant(Value(type.get_max_length()), TypeId::integer)
-             ? node.arguments[0]
-             : node;
+         node.arguments[1] == make_constant(Value(type.get_max_length()), TypeId::integer);
 }
 
 // Appends the arguments of the concat() that the binder would expand to `node`. Returns false if
@@ -84,7 +82,7 @@ bool collect_concat_arguments(const Expression& node, std::vector<Expression>& a
   std::optional<Expression> innermost;
   for (;; argument = &argument->arguments.front()) {
     if (make_call("concat", {*argument}) == node) innermost = *argument;
-    if (argument->kind != ExpressionKind::cast && &skip_padding(*argument) == argument) break;
+    if (argument->kind != ExpressionKind::cast && !is_padding(*argument)) break;
   }
   if (innermost) arguments.push_back(std::move(*innermost));
   return innermost.has_value();
@@ -289,10 +287,9 @@ class ExpressionFormatter {
     const std::string name(node.function->name);
     if (name.starts_with('~') || name.starts_with("!~") || name == "octet_length") {
       // The binder pads the operand again.
-      if (const Expression& operand = skip_padding(node.arguments[0]);
-          &operand != &node.arguments.front()) {
+      if (is_padding(node.arguments[0])) {
         Expression unpadded = node;
-        unpadded.arguments[0] = operand;
+        unpadded.arguments[0] = node.arguments[0].arguments[0];
         return format_call(unpadded, outer);
       }
     }

@@ -83,6 +83,23 @@ void check_no_dependents(SchemaContext& context, const Table& original, const Ta
 
 }  // namespace
 
+Expression TableEditor::find_unconverted_value(const Expression& stored, const std::string& text) {
+  if (stored.kind != ExpressionKind::constant || text.empty()) return skip_assignment_cast(stored);
+  // The binder has folded the conversion, which may have rounded the value. The text counts only if
+  // it still gives that value, since the time zone or an enum's label may have changed.
+  try {
+    Expression value = bind_row_expression(original_, *parse_stored_text(text).node, "DEFAULT");
+    if (value.type.id == TypeId::unknown) {
+      const Type type = stored.type.id == TypeId::interval ? stored.type : stored.type.id;
+      value = convert_literals(make_cast(std::move(value), type, CastContext::assignment),
+                               context_.get_session().get_environment());
+    }
+    return make_cast(value, stored.type, CastContext::assignment) == stored ? value : stored;
+  } catch (const Error&) {
+    return stored;
+  }
+}
+
 void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& definition) {
   if (definition.coll_clause != nullptr)
     check_collation({definition.coll_clause->collname, definition.coll_clause->n_collname});
@@ -118,14 +135,7 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
             "a type other than an integer for a column with a sequence");
   if (std::optional<Expression>& stored =
           column.generated_value ? column.generated_value : column.default_value) {
-    Expression source = skip_assignment_cast(*stored);
-    // The binder has folded the conversion of a number, which may have rounded it.
-    if (source.kind == ExpressionKind::constant && !column.default_text.empty()) {
-      const ParsedStatement parsed = parse_stored_text(column.default_text);
-      if (parsed.node->node_case == PG_QUERY__NODE__NODE_A_CONST &&
-          parsed.node->a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
-        source = bind_row_expression(table, *parsed.node, "DEFAULT");
-    }
+    Expression source = find_unconverted_value(*stored, column.default_text);
     check_castable(source.type, column.generated_value ? "generation expression for column"
                                                        : "default for column");
     stored = make_cast(std::move(source), column.type, CastContext::assignment);

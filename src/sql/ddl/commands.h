@@ -55,4 +55,7 @@ std::shared_ptr<const Table> find_altered_table(SchemaContext& context,
                                                 const PgQuery__RangeVar& relation,
                                                 bool allows_missing);
 
+// Makes the routines that name a key in ON CONFLICT follow its renaming by `change`.
+void update_arbiter_names(SchemaContext& context, CatalogChange& change);
+
 }  // namespace interlock::sql

@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -10,6 +12,8 @@
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/trigger_condition.h"
 #include "sql/parse/deparser.h"
+#include "sql/parse/lexer.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
@@ -60,7 +64,50 @@ std::string replace_column_name(const std::string& text, std::string_view old_na
   return deparse_expression(*parsed.node);
 }
 
+// Returns the definition of `routine`, with the names of `after` in ON CONFLICT ON CONSTRAINT.
+std::string replace_arbiter_names(const Routine& routine, const NameBindings& bindings,
+                                  const Catalog& before, const Catalog& after) {
+  const ParsedStatement parsed = parse_query(routine.definition).front();
+  std::map<int, std::string, std::greater<>> new_names;  // By the location of ON CONSTRAINT.
+  visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor != &pg_query__insert_stmt__descriptor) return;
+    const auto& insert = reinterpret_cast<const PgQuery__InsertStmt&>(message);
+    if (insert.on_conflict_clause == nullptr || insert.on_conflict_clause->infer == nullptr) return;
+    const PgQuery__InferClause& clause = *insert.on_conflict_clause->infer;
+    const auto table = before.find_table(before.resolve_bound_name(
+        NameKind::relation, get_qualified_name(*insert.relation), bindings));
+    for (std::size_t position = 0; table != nullptr && position < table->indexes.size();
+         ++position) {
+      const std::string& name = after.find_table_by_id(table->id)->indexes[position].name;
+      if (table->indexes[position].name == clause.conname && name != clause.conname)
+        new_names[clause.location] = name;
+    }
+  });
+  std::string definition = routine.definition;
+  for (const auto& [location, name] : new_names) {
+    Lexer lexer(parsed.query.substr(location));
+    lexer.read_token();
+    lexer.read_token();
+    const std::string_view old_name = lexer.read_token().text;
+    definition.replace(old_name.begin() - parsed.query.begin(), old_name.size(),
+                       quote_identifier(name));
+  }
+  return definition;
+}
+
 }  // namespace
+
+void update_arbiter_names(SchemaContext& context, CatalogChange& change) {
+  if (context.get_node().node_case != PG_QUERY__NODE__NODE_RENAME_STMT) return;
+  const Catalog after = context.get_catalog().apply_change(change);
+  for (const auto& [name, stored] : after.get_routines()) {
+    Routine routine = *stored;
+    if (!routine.bindings) continue;
+    routine.definition =
+        replace_arbiter_names(routine, *routine.bindings, context.get_catalog(), after);
+    if (routine.definition != stored->definition) change.put_routine(routine);
+  }
+}
 
 // As in PostgreSQL, ALTER TABLE renames any kind of relation.
 Task<> rename_relation(SchemaContext& context) {

@@ -189,6 +189,7 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   update_sequences(*this, change);
   update_foreign_keys(*this, change);
   update_entry_tables(*this, change);
+  update_arbiter_names(*this, change);
   update_dependents(*this, change);
   update_triggers(*this, change);
   if (session_.get_cluster_version() >= ClusterVersion::v3) {

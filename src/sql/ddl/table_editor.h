@@ -90,6 +90,9 @@ class TableEditor {
   // Gives the column the type, or the domain with its constraints.
   void assign_type(std::uint32_t column, const PgQuery__TypeName& type_name);
   void set_generated_value(std::uint32_t column, const Node& expression);
+  // Returns a default or a generation expression as it was before its conversion to the column's
+  // type.
+  Expression find_unconverted_value(const Expression& stored, const std::string& text);
   void check_key_types(const Index& index) const;
   void place_unique_key(Index& index);
   void check_new_constraint(std::string_view name) const;
