@@ -155,12 +155,12 @@ const std::shared_ptr<const Statement>& CachedStatement::get_role_plan(
         std::ranges::find(row_counts_, &table, &std::pair<const Table*, double>::first);
     return assumed != row_counts_.end() ? assumed->second : logical::default_row_count;
   };
-  const std::pair key(role, catalog->get_version());
-  if (const auto entry = role_plans_.find(key); entry != role_plans_.end()) return entry->second;
-  // Other sessions may change role_plans_ while a large statement is prepared.
+  const std::weak_ptr<const Catalog> used_catalog = catalog;
+  if (const std::shared_ptr<const Statement>& plan = role_plans_[used_catalog][role]) return plan;
+  // Other sessions may change `catalog` and role_plans_ while a large statement is prepared.
   auto plan = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
                             get_row_count, role);
-  return role_plans_[key] = std::move(plan);
+  return role_plans_[used_catalog][role] = std::move(plan);
 }
 
 const std::shared_ptr<CachedStatement>& CachedStatement::get_cursor_query() {

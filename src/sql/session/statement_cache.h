@@ -68,8 +68,10 @@ class CachedStatement {
   StatementKind kind_ = StatementKind::empty;
   bool uses_catalog_ = false;
   std::shared_ptr<const Statement> plan_;
-  // By role and catalog version.
-  std::map<std::pair<std::string, std::uint64_t>, std::shared_ptr<const Statement>> role_plans_;
+  // By catalog and role. A catalog's version would not identify its search path.
+  std::map<std::weak_ptr<const Catalog>, std::map<std::string, std::shared_ptr<const Statement>>,
+           std::owner_less<>>
+      role_plans_;
   std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
   // What `plan_` assumes. The tables belong to `plan_catalog_`.
   std::vector<std::pair<const Table*, double>> row_counts_;
