@@ -28,7 +28,7 @@ class Checker:
 
     def find_anomalies(self) -> list[Anomaly]:
         return [*self._isolation.find_anomalies(), *self._check_answers(), *self._check_statuses(),
-                *self._check_bookings(),
+                *self._check_bookings(), *self._check_final_keys(),
                 *(("leftover", leftover) for leftover in self._final_state.leftovers)]
 
     def summarize_history(self) -> dict[str, Any]:
@@ -91,6 +91,15 @@ class Checker:
                     answer.status == "in progress" and answer.start_time > end_time
                     for answer in answers[item.server_id]):
                 yield "wrong_status", f"{answers[item.server_id]} for {item}"
+
+    def _check_final_keys(self) -> Iterator[Anomaly]:
+        state = self._final_state
+        row_counts = collections.Counter(tuple(row[:-1]) for row in (*state.lists, *state.stocks))
+        for key, row_count in row_counts.items():
+            if row_count > 1:
+                yield "duplicate_write", f"key {key} has {row_count} rows"
+        if len(state.stocks) < state.initial_stock_count:
+            yield "lost_write", f"{len(state.stocks)} of {state.initial_stock_count} stocks remain"
 
     def _check_bookings(self) -> Iterator[Anomaly]:
         if not self._booking_runs:

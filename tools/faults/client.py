@@ -163,9 +163,11 @@ class Client:
         elif operation.kind == "audit":
             operation.available = int(str(result.rows[0][0]))
         elif operation.kind != "append":
-            lists = {row_id: parse_elements(text) for row_id, text in result.rows}
+            lists: dict[str | None, list[int]] = collections.defaultdict(list)
+            for row_id, text in result.rows:  # A duplicated row gives a list that never existed.
+                lists[row_id].extend(parse_elements(text))
             rows = range(LISTS_PER_GROUP) if operation.kind == "scan" else [operation.row]
-            operation.lists = [lists.get(str(row), []) for row in rows]
+            operation.lists = [lists[str(row)] for row in rows]
 
     def _run_transaction(self, connection: Connection) -> None:
         number = next(self._numbers)

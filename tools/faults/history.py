@@ -114,6 +114,7 @@ class FinalState:
     stocks: list[tuple[int, int, int]]  # A GroupKey and its stock.
     leftovers: list[str] = field(default_factory=list)  # Locks and unfinished transactions.
     booking_totals: list[int] = field(default_factory=list)  # Growth of workload.read_totals().
+    initial_stock_count: int = 0
 
 
 Record = Transaction | StatusAnswer | Fault | BookingRun | FinalState

@@ -102,7 +102,7 @@ def read_final_state(target: Target) -> FinalState:
         [(int(str(site)), int(str(group)), int(str(row)), parse_elements(text))
          for site, group, row, text in lists],
         [(int(str(site)), int(str(group)), int(str(stock))) for site, group, stock in stocks],
-        leftovers)
+        leftovers, initial_stock_count=len(target.sites) * GROUP_COUNT)
 
 
 def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:

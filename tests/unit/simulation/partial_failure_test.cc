@@ -149,6 +149,24 @@ TEST_F(PartialFailureTest, LeaderCutOffFromAllDisconnectsItsClients) {
   expect_disconnection(connect_client(1, true), cluster.list_nodes(3));
 }
 
+TEST_F(PartialFailureTest, CancelUnderASavepointKeepsTheRoundThatRevealsTheId) {
+  SqlClient& client = connect_client(1, false);
+  // DEFERRABLE makes the transaction read a snapshot.
+  for (const char* text : {"BEGIN READ ONLY DEFERRABLE", "TABLE items", "SAVEPOINT s"})
+    ASSERT_EQ(cluster.run_query(client, text).error_message, "");
+  // The round stays outstanding while the messages to the leader are held.
+  const LinkFault stall{.hold_until = cluster.get_context().get_time() + 100ms};
+  cluster.add_node_fault({&get_node(client)}, cluster.list_nodes(1), stall, 100ms);
+  const auto& response = cluster.start_query(client, "SELECT pg_current_xact_id(), pg_sleep(1)");
+  run_for(10ms);
+  client.request_cancel();
+  for (int count = 0; count < 2000 && !response; ++count) run_for(1ms);
+  ASSERT_EQ(response.value_or(Response()).error_code, "57014");
+  // COMMIT must not start its round while that one is outstanding.
+  for (const char* text : {"ROLLBACK TO s", "COMMIT"})
+    EXPECT_EQ(cluster.run_query(client, text).error_message, "");
+}
+
 TEST_F(PartialFailureTest, LastNodeOfASiteKeepsItsClients) {
   SqlClient& client = connect_client(1, false);
   for (Node* node : cluster.list_nodes(1)) {
