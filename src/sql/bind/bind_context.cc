@@ -91,7 +91,8 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
   context.definer_role = context.relation_role = definer_role;
-  context.search_path_setting = search_path_setting;
+  context.path_frame = path_frame;
+  context.assumptions = assumptions;
   context.routine_search_path = routine_search_path;
   if (bindings != nullptr && !bindings->time_zone.empty()) {
     context.literal_environment = {find_time_zone(bindings->time_zone).value_or(TimeZone()),
@@ -114,12 +115,21 @@ const VirtualTable* BindContext::find_virtual_table(const PgQuery__RangeVar& rel
   return system_objects.find_table(relation.schemaname, relation.relname);
 }
 
-void BindContext::set_search_path(std::string setting) {
-  const RoleSchemas& schemas = catalog.get_role_schemas();
-  routine_search_path = catalog.resolve_search_path(
-      setting, definer_role == bootstrap_role ? schemas.administrator
-                                              : definer_role.value_or(schemas.current_role));
-  search_path_setting = std::move(setting);
+void BindContext::set_search_path(std::string setting, bool is_restored) {
+  path_frame = shared->scopes.add_frame({path_frame, std::move(setting), is_restored});
+  update_search_path();
+}
+
+void BindContext::update_search_path() {
+  routine_search_path = shared->scopes.get_search_path(path_frame, catalog, definer_role);
+}
+
+RoutineScope BindContext::use_routine_scope() const {
+  if (path_frame == session_path_frame) return {definer_role};
+  RoutineScope scope{definer_role, shared->scopes.get_setting(path_frame)};
+  if (assumptions != nullptr && !assumptions->search_path)
+    assumptions->search_path = scope.search_path;
+  return scope;
 }
 
 const SearchPath& BindContext::get_search_path() const {
@@ -135,6 +145,13 @@ std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
       catalog.has_object(kind, stored_name))
     recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name =
         stored_name;
+  if (assumptions != nullptr && stored_bindings == nullptr) {
+    ScopeChanges& changes = shared->scopes.get_changes();
+    changes.effective_count = changes.changes.size();
+    ResolvedName resolved{kind, std::string(name.name), stored_name};
+    if (name.schema.empty() && std::ranges::count(assumptions->names, resolved) == 0)
+      assumptions->names.push_back(std::move(resolved));
+  }
   return stored_name;
 }
 

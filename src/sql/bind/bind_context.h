@@ -13,6 +13,7 @@
 
 #include "sql/bind/privilege_collector.h"
 #include "sql/bind/scope.h"
+#include "sql/bind/scope_predictor.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
 #include "sql/logical/node_builder.h"
@@ -95,7 +96,9 @@ struct PlanUnderConstruction {
   absl::flat_hash_map<std::uint32_t, std::string> subquery_texts;
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
+  bool has_routine = false;
   PrivilegeCollector privileges;
+  ScopePredictor scopes;
 };
 
 // The state that the binders of one SQL text share: a statement, or a routine or view in it.
@@ -105,14 +108,16 @@ struct BindContext {
 
   // Sets the position of `error` to the byte offset `location`, unless it has one.
   void set_position(Error& error, int location) const;
-  // Replaces the session's search path with `setting`, here and in the routines that the text
-  // calls.
-  // "$user" depends on `definer_role`.
-  void set_search_path(std::string setting);
+  // Replaces the search path with `setting`, here and in the routines that the text calls. "$user"
+  // depends on `definer_role`. For `is_restored`, see PathFrame.
+  void set_search_path(std::string setting, bool is_restored = false);
+  // Makes the search path reflect the scope changes that were bound so far.
+  void update_search_path();
   // The one with which stored text was defined, or else that of an enclosing routine or the
   // session.
   const SearchPath& get_search_path() const;
-  RoutineScope get_routine_scope() const { return {definer_role, search_path_setting}; }
+  // Returns the scope for a session function or a system view of the text.
+  RoutineScope use_routine_scope() const;
   // These return the stored name. Binders look up every name through them, because `catalog` knows
   // only the session's path.
   std::string resolve_name(NameKind kind, QualifiedName name) const;
@@ -166,6 +171,8 @@ struct BindContext {
   ColumnId first_parameter = 0;
   // In a routine's body.
   std::string routine_name;
+  std::size_t first_privilege =
+      0;  // The index in `shared->privileges` at which the statement starts.
   std::vector<std::string> parameter_names;
   VariableScope* variables = nullptr;          // Of PL/pgSQL.
   std::vector<std::string> enclosing_objects;  // The routines and views being bound.
@@ -185,9 +192,9 @@ struct BindContext {
   std::optional<std::string> definer_role;
   // Who needs the privileges on the tables and views of the text, if not the session's role.
   std::optional<std::string> relation_role;
-  // The argument of set_search_path(), and its schemas.
-  std::optional<std::string> search_path_setting;
-  std::optional<SearchPath> routine_search_path;
+  PathFrameId path_frame = session_path_frame;
+  std::optional<SearchPath> routine_search_path;  // It replaces that of `catalog`.
+  ScopeAssumptions* assumptions = nullptr;        // Of the routine's statement that is being bound.
   bool is_trigger = false;  // Its creator needed EXECUTE on the function, so its callers do not.
 };
 

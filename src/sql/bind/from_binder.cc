@@ -186,7 +186,7 @@ class FromBinder {
       ScopeRange range{relation.relname};
       range.system_table_oid = table->oid;
       logical::ExternalScan scan{
-          context_.system_objects.bind_scope(*table, context_.get_routine_scope())};
+          context_.system_objects.bind_scope(*table, context_.use_routine_scope())};
       for (const ResultColumn& column : table->columns) {
         range.columns.push_back({column.name, context_.allocate_column(column.type)});
         scan.columns.push_back(range.columns.back().value.index);

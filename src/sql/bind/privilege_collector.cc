@@ -7,6 +7,18 @@
 #include "sql/catalog/catalog.h"
 
 namespace interlock::sql {
+namespace {
+
+void add_schema_usage(const Catalog& catalog, const RequiredPrivilege& required,
+                      std::vector<RequiredPrivilege>& privileges) {
+  const RequiredPrivilege usage{identify_schema(catalog.split_name(required.object.name).schema),
+                                privilege::usage,
+                                {},
+                                required.role};
+  if (std::ranges::count(privileges, usage) == 0) privileges.push_back(usage);
+}
+
+}  // namespace
 
 void PrivilegeCollector::add_privilege(RequiredPrivilege required) {
   // Each row of a long INSERT needs the same sequence.
@@ -49,16 +61,24 @@ std::optional<Error> PrivilegeCollector::refuse_statement(const Catalog& catalog
   }
 }
 
+std::vector<RequiredPrivilege> PrivilegeCollector::claim_privileges(const Catalog& catalog,
+                                                                    std::size_t first_index) {
+  std::vector<RequiredPrivilege> privileges;
+  is_claimed_.resize(required_.size());
+  for (std::size_t index = first_index; index < required_.size(); ++index) {
+    if (is_claimed_[index]) continue;
+    is_claimed_[index] = true;
+    add_schema_usage(catalog, required_[index], privileges);
+    if (required_[index].privileges != 0) privileges.push_back(required_[index]);
+  }
+  return privileges;
+}
+
 std::shared_ptr<PlanPrivileges> PrivilegeCollector::take_privileges(const Catalog& catalog) {
   if (required_.empty()) return nullptr;
   auto privileges = std::make_shared<PlanPrivileges>();
-  for (const RequiredPrivilege& required : required_) {
-    const RequiredPrivilege usage{identify_schema(catalog.split_name(required.object.name).schema),
-                                  privilege::usage,
-                                  {},
-                                  required.role};
-    if (std::ranges::count(privileges->required, usage) == 0) privileges->required.push_back(usage);
-  }
+  for (const RequiredPrivilege& required : required_)
+    add_schema_usage(catalog, required, privileges->required);
   privileges->has_procedure = has_procedure_;
   for (RequiredPrivilege& required : required_) {
     // The target of a write needs no SELECT unless one of its columns was used.

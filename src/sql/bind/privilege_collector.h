@@ -46,6 +46,9 @@ class PrivilegeCollector {
   // statement.
   std::optional<Error> refuse_statement(const Catalog& catalog, std::size_t first_index);
 
+  // Returns the privileges from `first_index` on that no earlier call has returned, with those on
+  // their schemas.
+  std::vector<RequiredPrivilege> claim_privileges(const Catalog& catalog, std::size_t first_index);
   // Returns null if the statement needs no privilege.
   std::shared_ptr<PlanPrivileges> take_privileges(const Catalog& catalog);
 
@@ -57,6 +60,7 @@ class PrivilegeCollector {
   };
 
   std::deque<RequiredPrivilege> required_;  // Columns in scope point to its elements.
+  std::vector<bool> is_claimed_;            // For a prefix of required_.
   std::vector<Relation> relations_;
   std::optional<std::string> role_;
   bool has_procedure_ = false;

@@ -4,6 +4,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <span>
+#include <utility>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/object_literals.h"
@@ -68,6 +71,13 @@ void convert_results(BindContext& context, const Signature& signature,
   }
 }
 
+// Precedes each statement of a routine.
+void begin_statement(BindContext& context) {
+  *context.assumptions = {context.path_frame, context.shared->scopes.add_statement(),
+                          context.definer_role};
+  context.first_privilege = context.shared->privileges.get_count();
+}
+
 // Sets the inputs and the result columns of the Call `call`.
 void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node,
                    const Signature& signature, LogicalNode& call) {
@@ -89,6 +99,12 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
     call.inputs.back() = make_gate(std::move(call.inputs.back()), null_tests);
   }
   result_columns.resize(signature.results.size());
+  // As in PostgreSQL, the names of all statements are resolved when the routine starts.
+  std::vector<logical::RoutineStatement>& statements = call.get_if<logical::Call>()->statements;
+  for (const logical::RoutineStatement& statement : std::span(statements).subspan(1)) {
+    std::ranges::move(std::exchange(statement.assumptions->names, {}),
+                      std::back_inserter(statements.front().assumptions->names));
+  }
 }
 
 // As bind_body(), for a plan that never runs.
@@ -126,6 +142,11 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
     context.parameter_names.push_back(parameter.name);
   }
 
+  ScopeAssumptions assumptions;
+  context.assumptions = &assumptions;
+  context.shared->has_routine = true;
+  begin_statement(context);
+  context.update_search_path();
   const bool was_write = std::exchange(context.shared->is_write, false);
   const bool had_routine_write = std::exchange(context.shared->has_routine_write, false);
   if (signature.is_plpgsql) {
@@ -135,6 +156,7 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
   }
   refuse_if(context.shared->has_routine_write && !signature.is_volatile,
             "writing in a non-volatile function");
+  context.assumptions = nullptr;
   context.shared->is_write = was_write;
   context.shared->has_routine_write |= had_routine_write;
   for (const ResultColumn& column : signature.results) {
@@ -147,7 +169,7 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
 // Gives `context` the search path with which the routine `stored_name` runs, if it has its own.
 void apply_search_path(BindContext& context, std::string_view stored_name,
                        const Signature& signature) {
-  if (signature.search_path) return context.set_search_path(*signature.search_path);
+  if (signature.search_path) return context.set_search_path(*signature.search_path, true);
   if (!signature.is_security_definer) return;
   // With the session's path, a caller could run its own functions with the owner's privileges.
   const std::string_view schema = context.catalog.split_name(stored_name).schema;
@@ -172,8 +194,14 @@ ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, Logi
   });
   const bool is_write = std::exchange(context.shared->is_write, false);
   context.shared->has_routine_write |= is_write;
+  context.assumptions->privileges =
+      context.shared->privileges.claim_privileges(context.catalog, context.first_privilege);
   call.get_if<logical::Call>()->statements.push_back(
-      {{computed.begin(), computed.end()}, is_write});
+      {{computed.begin(), computed.end()},
+       is_write,
+       std::make_shared<ScopeAssumptions>(std::move(*context.assumptions))});
+  begin_statement(context);
+  if (context.variables != nullptr) context.update_search_path();
   call.inputs.push_back(std::move(statement.node));
   return outputs;
 }
@@ -228,6 +256,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   query.row_relation = signature.row_relation;
   auto& call = *query.node.get_if<logical::Call>();
   call.routine = routine;
+  if (nested.path_frame != context.path_frame) call.own_path_frame = nested.path_frame;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     call.arguments[index].value = std::move(values[index]);
   }

@@ -142,10 +142,16 @@ Expression ExpressionBinder::add_call(BoundQuery call) {
 
 Expression ExpressionBinder::add_session_call(const SessionFunction& function,
                                               std::vector<Expression> arguments) {
-  Subquery subquery{
-      .use = SubqueryUse::session_function,
-      .function = context_.system_objects.bind_scope(function, context_.get_routine_scope()),
-      .is_call = true};
+  RoutineScope scope{context_.definer_role};
+  if (function.name != "set_config") {
+    scope = context_.use_routine_scope();
+  } else if (const auto index = context_.shared->scopes.add_change(context_.path_frame,
+                                                                   arguments[0], arguments[1])) {
+    arguments.push_back(make_constant(Value(*index), TypeId::bigint));
+  }
+  Subquery subquery{.use = SubqueryUse::session_function,
+                    .function = context_.system_objects.bind_scope(function, scope),
+                    .is_call = true};
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     subquery.inputs.push_back(context_.get_plan().allocate_columns());
   }

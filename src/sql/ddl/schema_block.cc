@@ -145,6 +145,7 @@ Task<> run_sql(SchemaContext& context, const Step& step) {
 }
 
 Task<> run_step(SchemaContext& context, const Step& step) {
+  context.update_scope();
   if (step.kind == StepKind::query) return run_sql(context, step);
   if (step.kind == StepKind::conditional) return run_conditional(context, step);
   if (step.kind == StepKind::raise) return raise_message(context, step);

@@ -217,6 +217,19 @@ void SchemaContext::set_catalog(Catalog catalog) {
   session_.set_transaction_catalog(catalog_);
 }
 
+void SchemaContext::update_scope() {
+  const SessionScope scope = session_.get_session_scope();
+  role_ = scope.role;
+  if (scope.catalog->get_search_path() == catalog_->get_search_path() &&
+      scope.catalog->get_role_schemas() == catalog_->get_role_schemas()) {
+    return;
+  }
+  const auto catalog = std::make_shared<Catalog>(*catalog_);
+  catalog->set_search_path(scope.catalog->get_search_path());
+  catalog->set_role_schemas(scope.catalog->get_role_schemas());
+  catalog_ = catalog;
+}
+
 std::string SchemaContext::make_relation_name(const PgQuery__RangeVar& relation) const {
   refuse_if(std::string_view(relation.relpersistence) != "p" ||
                 std::string_view(relation.schemaname) == "pg_temp",

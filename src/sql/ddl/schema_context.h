@@ -73,6 +73,8 @@ class SchemaContext {
   // completes `change`.
   SiteOperations build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
+  // Takes the session's current role and search path, which set_config() can change.
+  void update_scope();
 
   std::uint64_t row_count = 0;  // For the command tag.
   // The foreign keys whose values the statement converts. A deferred check has the old values, so
@@ -82,7 +84,7 @@ class SchemaContext {
  private:
   StatementContext& session_;
   const ParsedStatement& parsed_;
-  const std::string role_;
+  std::string role_;
   const bool checks_function_bodies_;
   const decltype(PrepareEnvironment::run_access_statement) run_access_statement_;
   std::shared_ptr<const Catalog> catalog_;

@@ -24,6 +24,8 @@
 // one of Subquery::inputs. Conditions are lists of conjuncts, and are evaluated in order.
 namespace interlock::sql {
 
+struct ScopeAssumptions;
+struct ScopeChanges;
 struct SessionFunction;
 struct VirtualTable;
 
@@ -263,6 +265,7 @@ struct AfterTriggers {};
 struct RoutineStatement {
   ColumnIds computed_outputs;  // They may fail, so they are computed even if nothing uses them.
   bool is_write = false;       // It writes or locks rows, other than through a routine.
+  std::shared_ptr<ScopeAssumptions> assumptions;
 };
 
 // A call of a SQL routine. The inputs are the statements of its body, which run in order, and see
@@ -278,7 +281,8 @@ struct Call {
   bool is_volatile = false;  // Its statements see the earlier writes of the calling statement.
   // For PL/pgSQL. It decides which inputs run, and the rows have only `result_columns`.
   std::optional<procedure::Procedure> procedure;
-  std::vector<RoutineStatement> statements;  // One for each input.
+  std::vector<RoutineStatement> statements;     // One for each input.
+  std::optional<std::uint32_t> own_path_frame;  // See sql/logical/scope_changes.h.
   bool is_cacheable = false;  // Equal arguments give equal rows until the next write.
 };
 
@@ -342,7 +346,8 @@ struct LogicalPlan {
   std::vector<KeyValue> definitions;
   std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
   std::shared_ptr<const Catalog> catalog;
-  bool is_nested = false;  // See PrepareEnvironment.
+  std::shared_ptr<const ScopeChanges> scope_changes;  // Null if no routine can run after one.
+  bool is_nested = false;                             // See PrepareEnvironment.
 };
 
 // Visits the roots of the node's own expressions.

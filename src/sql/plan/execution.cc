@@ -135,6 +135,7 @@ std::uint64_t Execution::add_savepoint() {
   const auto savepoint = get_from_context<std::uint64_t>(
       [](StatementContext& context) { return context.add_savepoint(); });
   ++savepoint_count_;
+  if (scope_tracker) scope_tracker->add_savepoint();
   return savepoint;
 }
 
@@ -144,10 +145,11 @@ void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
     needs_rollback_ = false;
     changed_rows.clear();
     clear_queue();
-    forget_reads();
+    clear_read_memos();
   }
   use_context(
       [&](StatementContext& context) { return context.end_savepoint(savepoint, rolls_back); });
+  if (scope_tracker) scope_tracker->end_savepoint(rolls_back);
 }
 
 bool Execution::can_defer_error(const Error& error) const {
@@ -170,13 +172,22 @@ void Execution::send_full_page() {
   if (result.rows.get_bytes().size() >= result_page_bytes) send_page();
 }
 
-void Execution::check_writable() const {
+void Execution::begin_routine(const logical::Call& call) {
+  for (const auto& [id, value] : call.arguments) values[id] = evaluate(value);
+  if (scope_tracker && call.own_path_frame) scope_tracker->enter_frame(*call.own_path_frame);
+}
+
+void Execution::begin_routine_statement(const logical::RoutineStatement& statement) const {
+  if (scope_tracker && statement.assumptions)
+    scope_tracker->check_statement(*statement.assumptions);
+  if (!statement.is_write) return;
   if (!own_environment.is_read_only || is_dry_run) return;
   throw Error(error_code::read_only_sql_transaction,
               "cannot write or lock rows in a read-only transaction");
 }
 
 void Execution::send_page() {
+  record_effect();
   meter_.disown_bytes(result.rows.get_allocated_bytes());
   // While a cursor waits for its client, its memory counts toward the budget of cursors instead.
   std::optional<std::size_t> released_bytes;
@@ -261,6 +272,11 @@ RequestPointer Execution::find_read(const std::string& key) const {
 }
 
 void Execution::forget_reads() {
+  record_effect();
+  clear_read_memos();
+}
+
+void Execution::clear_read_memos() {
   ++write_count_;
   for (ReadMemo* memo : read_memos) memo->clear();
 }

@@ -16,6 +16,7 @@
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/plan_trace.h"
 #include "sql/plan/replication.h"
+#include "sql/plan/scope_tracker.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -107,8 +108,13 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Sends the rows of `result` to the client if they fill a page.
   void send_full_page();
   void send_page();
-  // Precedes a routine's statement that writes. Throws Error in a read-only transaction.
-  void check_writable() const;
+  // These precede a routine's call, and each of its statements. They throw Error.
+  void begin_routine(const logical::Call& call);
+  void begin_routine_statement(const logical::RoutineStatement& statement) const;
+  // Precedes a write, or anything else that must happen only once in a statement.
+  void record_effect() const {
+    if (scope_tracker) scope_tracker->forbid_repetition();
+  }
 
   void wait_for_admission() override;
 
@@ -126,8 +132,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool reads_clock = false;
   // For a cursor with side effects: no row is computed before the client fetches it.
   bool pauses_before_rows = false;
-  std::uint64_t max_row_count = no_row_limit;  // A longer result is an error.
-  std::unique_ptr<PlanTrace> trace;            // Only for EXPLAIN.
+  std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.
+  std::unique_ptr<PlanTrace> trace;             // Only for EXPLAIN.
+  std::unique_ptr<ScopeTracker> scope_tracker;  // Only for a plan with scope changes.
   std::vector<ReadMemo*> read_memos;
   ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
 
@@ -142,6 +149,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Queues the operations of `replication` afterwards, unless that is null.
   void send_queue(Continuation later_work, const ReplicationRound* replication);
   void clear_queue();
+  void clear_read_memos();
   // Throws Error if `changed_rows` has any. A commit or a savepoint would lose what they require.
   void check_changes_consumed() const;
   void resume_fiber(kv::Work allowed_work) noexcept;

@@ -150,10 +150,10 @@ class RoutineCall final : public Operator {
 
  private:
   Continuation start_inputs(Frame& frame) const override {
-    for (const auto& [id, value] : plan_.call.arguments) frame.values[id] = frame.evaluate(value);
+    Execution::from(frame).begin_routine(plan_.call);
     frame.clear_subquery_results(plan_.subqueries);
     for (std::size_t index = 0; index < plan_.call.statements.size(); ++index) {
-      if (plan_.call.statements[index].is_write) Execution::from(frame).check_writable();
+      Execution::from(frame).begin_routine_statement(plan_.call.statements[index]);
       if (index == plan_.statements.size()) break;
       plan_.statements[index]->start(frame);
       plan_.statements[index]->discard_rows(frame);
@@ -193,6 +193,10 @@ OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& 
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments) {
   if (frame.is_dry_run) return {};
+  ScopeTracker* tracker = Execution::from(frame).scope_tracker.get();
+  if (tracker != nullptr && arguments.size() > function.argument_types.size())
+    return tracker->apply_change(function, std::move(arguments));
+  if (!function.is_stable && function.name != "set_config") Execution::from(frame).record_effect();
   if (function.name == "setval") {
     // No rollback undoes it, so it must not overtake a queued operation that may fail.
     const auto scope = add_later_work(frame, Continuation::more_rounds);

@@ -2,6 +2,7 @@
 
 #include "sql/execute/raw_operations.h"
 #include "sql/logical/tree_summary.h"
+#include "sql/parse/nodes.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
@@ -24,6 +25,7 @@ struct ExecutablePlan : CompiledPlan {
   bool reads_clock = false;
   bool is_nested = false;
   LateReads late_reads{};
+  std::shared_ptr<const ScopeChanges> scope_changes;
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
 };
 
@@ -58,32 +60,14 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
 // Not thread-safe: it compiles the plan on first use, when the cluster's version is known.
 class PlannedStatement final : public Statement {
  public:
-  PlannedStatement(StatementDescription description, LogicalPlan plan, ExplainMode explain_mode)
-      : logical_plan_(std::move(plan)), explain_mode_(explain_mode) {
+  PlannedStatement(StatementDescription description, LogicalPlan plan, ExplainMode explain_mode,
+                   Rebinder rebind)
+      : logical_plan_(std::move(plan)), explain_mode_(explain_mode), rebind_(std::move(rebind)) {
     description_ = std::move(description);
   }
 
   Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
-    const std::shared_ptr<const ExecutablePlan> plan = get_plan(context);
-    Row copied_values;
-    if (plan->is_copy_from) copied_values.swap(parameters);
-    const auto execution = std::make_shared<Execution>(
-        plan, std::move(parameters), context,
-        [executable = plan.get()](Execution& running) { run_plan(*executable, running); });
-    execution->copied_values = std::move(copied_values);
-    execution->is_write = plan->is_write && !context.get_environment().is_read_only;
-    execution->reads_clock = plan->reads_clock;
-    execution->is_nested = plan->is_nested;
-    if (plan->is_nested) execution->continuation = Continuation::more_rounds;
-    if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
-    execution->pauses_before_rows =
-        plan->has_side_effects && !plan->is_write && context.has_cursor();
-    if (const std::size_t row_limit =
-            description_.writes_for_each_row ? context.take_row_limit() : 0) {
-      execution->max_row_count = row_limit;
-    }
-    co_await Execution::run(execution, context);
-    co_return std::move(execution->result);
+    return execute_attempt(context, std::move(parameters), 0);
   }
 
   SiteOperations build_counted_operations(StatementContext& context,
@@ -108,6 +92,73 @@ class PlannedStatement final : public Statement {
   }
 
  private:
+  Task<StatementResult> execute_attempt(StatementContext& context, Row parameters,
+                                        int repeat_count) const {
+    const std::shared_ptr<const ExecutablePlan> plan = get_plan(context);
+    constexpr int max_repeat_count = 32;
+    const bool can_repeat = rebind_ && repeat_count < max_repeat_count;
+    Row saved_parameters = can_repeat ? parameters : Row();
+    Row copied_values;
+    if (plan->is_copy_from) copied_values.swap(parameters);
+    const auto execution = std::make_shared<Execution>(
+        plan, std::move(parameters), context,
+        [executable = plan.get()](Execution& running) { run_plan(*executable, running); });
+    execution->copied_values = std::move(copied_values);
+    execution->is_write = plan->is_write && !context.get_environment().is_read_only;
+    execution->reads_clock = plan->reads_clock;
+    execution->is_nested = plan->is_nested;
+    if (plan->is_nested) execution->continuation = Continuation::more_rounds;
+    if (!plan->scope_changes || explain_mode_ == ExplainMode::plan)
+      return run_execution(*plan, execution, context);
+    SessionScope scope = context.get_session_scope();
+    execution->scope_tracker =
+        std::make_unique<ScopeTracker>(*execution, plan->scope_changes, scope, can_repeat);
+    return run_or_repeat(*plan, execution, context, std::move(scope), std::move(saved_parameters),
+                         repeat_count);
+  }
+
+  // `execution` has a ScopeTracker, and started in `scope`.
+  Task<StatementResult> run_or_repeat(const ExecutablePlan& plan,
+                                      std::shared_ptr<Execution> execution,
+                                      StatementContext& context, SessionScope scope, Row parameters,
+                                      int repeat_count) const {
+    try {
+      Task<StatementResult> attempt = run_execution(plan, execution, context);
+      co_return co_await attempt;
+    } catch (const Error& error) {
+      if (!execution->scope_tracker->needs_repetition() || error.code != error_code::internal_error)
+        throw;
+    }
+    scope.restore_settings();
+    std::shared_ptr<const Statement> statement;
+    {
+      const ScopedWorkLimit limit(1s, context.get_environment(), context.get_query_resources());
+      statement = rebind_(execution->scope_tracker->get_observations());
+    }
+    execution.reset();
+    refuse_if(statement->get_description().effect > description_.effect,
+              "a write that only a changed search_path reveals");
+    Task<StatementResult> repetition =
+        static_cast<const PlannedStatement&>(*statement)
+            .execute_attempt(context, std::move(parameters), repeat_count + 1);
+    co_return co_await repetition;
+  }
+
+  // `execution` owns `plan`.
+  Task<StatementResult> run_execution(const ExecutablePlan& plan,
+                                      std::shared_ptr<Execution> execution,
+                                      StatementContext& context) const {
+    if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
+    execution->pauses_before_rows = plan.has_side_effects && !plan.is_write && context.has_cursor();
+    if (const std::size_t row_limit =
+            description_.writes_for_each_row ? context.take_row_limit() : 0) {
+      execution->max_row_count = row_limit;
+      execution->record_effect();
+    }
+    co_await Execution::run(execution, context);
+    co_return std::move(execution->result);
+  }
+
   const std::shared_ptr<const ExecutablePlan>& get_plan(const StatementContext& context) const {
     if (!logical_plan_) return plan_;
     const ClusterVersion version = context.get_cluster_version();
@@ -129,6 +180,7 @@ class PlannedStatement final : public Statement {
     for (const auto& [key, row] : logical.definitions) {
       plan->definition_checks.push_back(make_check_operation(key, row));
     }
+    plan->scope_changes = logical.scope_changes;
     plan->late_reads = predict_late_reads(logical);
     plan->returns_rows = description_.returns_rows;
     plan->is_nested = logical.is_nested;
@@ -175,6 +227,7 @@ class PlannedStatement final : public Statement {
   mutable std::optional<LogicalPlan> logical_plan_;
   mutable std::shared_ptr<const ExecutablePlan> plan_;
   ExplainMode explain_mode_;
+  Rebinder rebind_;
 };
 
 class ReadOnlyStatement final : public Statement {
@@ -201,9 +254,10 @@ std::shared_ptr<const Statement> make_read_only_statement(
 }
 
 std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
-                                                        LogicalPlan plan,
-                                                        ExplainMode explain_mode) {
-  return std::make_shared<PlannedStatement>(std::move(description), std::move(plan), explain_mode);
+                                                        LogicalPlan plan, ExplainMode explain_mode,
+                                                        Rebinder rebind) {
+  return std::make_shared<PlannedStatement>(std::move(description), std::move(plan), explain_mode,
+                                            std::move(rebind));
 }
 
 }  // namespace interlock::sql

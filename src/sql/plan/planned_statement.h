@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "sql/logical/logical_plan.h"
+#include "sql/logical/scope_changes.h"
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
@@ -15,8 +17,12 @@ enum class ExplainMode {
   analyze,  // The plan runs, and the rows describe its rounds.
 };
 
+// Prepares a statement again, for the scope changes that an execution has observed.
+using Rebinder = std::function<std::shared_ptr<const Statement>(ObservedScopes)>;
+
 std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
-                                                        LogicalPlan plan, ExplainMode explain_mode);
+                                                        LogicalPlan plan, ExplainMode explain_mode,
+                                                        Rebinder rebind = {});
 
 // Returns `statement`, which has writes_only_in_routines, as a read for a read-only transaction.
 std::shared_ptr<const Statement> make_read_only_statement(

@@ -67,8 +67,7 @@ class ProcedureRun {
     rows_.clear();
     last_assignment_ = nullptr;
     protected_depth_ = 0;
-    for (const auto& [id, value] : call_.arguments)
-      execution_.values[id] = execution_.evaluate(value);
+    execution_.begin_routine(call_);
     for (const Variable variable : procedure_.variables) execution_.values[variable] = Value();
     if (std::optional<Error> error = catch_error([&] { run_steps(procedure_.block.body); })) {
       // An error of an earlier statement, which has only been queued, takes precedence.
@@ -230,6 +229,7 @@ class ProcedureRun {
     --protected_depth_;
     execution_.end_savepoint(savepoint, error.has_value());
     if (!error) return jump;
+    if (execution_.scope_tracker && execution_.scope_tracker->has_failed()) throw std::move(*error);
     const auto handler = std::ranges::find_if(block.alternatives, [&](const Step& candidate) {
       return handles_error(candidate, *error);
     });
@@ -261,6 +261,7 @@ class ProcedureRun {
   void raise_message(const Step& step) {
     if (step.kind == StepKind::raise_error) throw make_error(step);
     std::string message = make_error(step).message;
+    execution_.record_effect();
     execution_.wait_for_queue();
     execution_.use_context([&](StatementContext& context) {
       return send_message(context, step.kind == StepKind::send_warning, message);
@@ -380,7 +381,7 @@ class ProcedureRun {
   // Returns what start() returns.
   Continuation start_statement(const Step& step) {
     const ProcedureStatement& statement = statements_[step.index];
-    if (call_.statements[step.index].is_write) execution_.check_writable();
+    execution_.begin_routine_statement(call_.statements[step.index]);
     for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
     execution_.clear_subquery_results(statement.subqueries);
     return statement.root->start(execution_);

@@ -85,27 +85,35 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
   return description;
 }
 
+bool has_scope_changes(const BindContext& context) {
+  return context.shared->has_routine && !context.shared->scopes.get_changes().changes.empty();
+}
+
 std::shared_ptr<const Statement> finish_plan(BindContext& context,
                                              const PrepareEnvironment& environment,
                                              BoundQuery query, StatementDescription description,
-                                             ExplainMode mode = ExplainMode::none) {
+                                             ExplainMode mode = ExplainMode::none,
+                                             Rebinder rebind = {}) {
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
   LogicalPlan plan = std::move(context.get_plan());
   plan.root = std::move(query.node);
   plan.catalog = environment.catalog;
   plan.is_nested = environment.is_nested;
+  if (has_scope_changes(context))
+    plan.scope_changes =
+        std::make_shared<ScopeChanges>(std::move(context.shared->scopes.get_changes()));
   rewrite_plan(plan, environment.estimate_row_count);
-  return make_planned_statement(std::move(description), std::move(plan), mode);
+  return make_planned_statement(std::move(description), std::move(plan), mode, std::move(rebind));
 }
 
-}  // namespace
-
-std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,
+std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment,
-                                                   std::span<const Type> declared_types) {
+                                                   std::span<const Type> declared_types,
+                                                   ObservedScopes observed) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.shared->privileges.set_role(environment.role);
+  context.shared->scopes.get_changes().observed = std::move(observed);
   if (environment.literal_environment != nullptr)
     context.literal_environment = *environment.literal_environment;
   if (parsed.node->node_case == PG_QUERY__NODE__NODE_LOCK_STMT)
@@ -138,7 +146,29 @@ std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed
         .returns_rows = true,
         .columns = {{"QUERY PLAN", TypeId::text}}};
   }
-  return finish_plan(context, environment, std::move(query), std::move(description), mode);
+  Rebinder rebind;
+  if (has_scope_changes(context)) {
+    rebind = [parsed, catalog = environment.catalog, system_objects = environment.system_objects,
+              is_nested = environment.is_nested, literals = context.literal_environment,
+              types = description.parameter_types](ObservedScopes scopes) {
+      return prepare_in_scopes(parsed,
+                               {.catalog = catalog,
+                                .system_objects = system_objects,
+                                .is_nested = is_nested,
+                                .literal_environment = literals ? &*literals : nullptr},
+                               types, std::move(scopes));
+    };
+  }
+  return finish_plan(context, environment, std::move(query), std::move(description), mode,
+                     std::move(rebind));
+}
+
+}  // namespace
+
+std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,
+                                                   const PrepareEnvironment& environment,
+                                                   std::span<const Type> declared_types) {
+  return prepare_in_scopes(parsed, environment, declared_types, {});
 }
 
 std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy,

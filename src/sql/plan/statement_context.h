@@ -34,6 +34,14 @@ using SiteOperations = std::vector<SiteOperation>;
 using OperationResults = std::vector<proto::OperationResult>;
 using AutonomousResults = std::vector<Result<OperationResults>>;  // One for each transaction.
 
+// The part of a session's state on which names and privileges depend.
+struct SessionScope {
+  std::shared_ptr<const Catalog> catalog;
+  std::string role;
+  std::string search_path;                 // The value of that setting.
+  std::function<void()> restore_settings;  // Undoes later changes. For the gateway's thread.
+};
+
 // Runs operations in one transaction.
 class RoundRunner {
  public:
@@ -93,6 +101,7 @@ class StatementContext : public RoundRunner {
   virtual Task<> run_on_worker(std::function<void()> slice) = 0;
   virtual kv::QueryResources& get_query_resources() = 0;
 
+  virtual SessionScope get_session_scope() = 0;
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
   virtual Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) = 0;
 

@@ -99,7 +99,7 @@ Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
       const SessionFunction* function = plan.subqueries[expression.index].function;
       if (function == nullptr) return;
       effects.calls_volatile_function |= !function->is_stable;
-      effects.reads_settings |= function->name == "current_setting";
+      effects.reads_settings |= function->is_stable;
       effects.changes_settings |= function->name == "set_config";
       effects.reads_sequence_state |= function->name == "currval" || function->name == "lastval";
     } else if (expression.function != nullptr) {
@@ -113,6 +113,7 @@ Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
     } else if (const TableColumns* target = find_written_table(member)) {
       ++effects.write_counts[target->table->id];
     } else if (const auto* call = member.get_if<logical::Call>()) {
+      effects.reads_settings |= plan.scope_changes != nullptr;
       effects.calls_volatile_function |=
           call->procedure && procedure::has_side_effects(*call->procedure);
       for (const LogicalNode& statement : member.inputs) {

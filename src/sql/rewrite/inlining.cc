@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/scope_changes.h"
 #include "sql/parse/nodes.h"
 #include "sql/rewrite/effects.h"
 
@@ -31,6 +32,13 @@ void inline_call(LogicalPlan& plan, Expression& expression) {
   // A subquery reads the parameters of its routine directly.
   if (result == nullptr || contains_kind(result->value, ExpressionKind::subquery) ||
       count_nodes(result->value) > max_inlined_node_count) {
+    return;
+  }
+  // Only a statement that runs has its names and privileges verified after a scope change.
+  if (const auto& assumptions = call->statements.front().assumptions;
+      plan.scope_changes &&
+      (!assumptions->privileges.empty() ||
+       std::ranges::count(assumptions->names, NameKind::type, &ResolvedName::kind) != 0)) {
     return;
   }
   ColumnValues arguments;

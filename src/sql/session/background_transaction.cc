@@ -103,6 +103,7 @@ class BackgroundTransaction final : public JobTransaction {
   Task<std::uint64_t> add_savepoint() override { throw_session_required(); }
   Task<> end_savepoint(std::uint64_t, bool) override { throw_session_required(); }
   Task<> send_rows(RowPage) override { throw_session_required(); }
+  SessionScope get_session_scope() override { throw_session_required(); }
   Task<Value> call_session_function(const SessionFunction&, Row) override {
     throw_session_required();
   }

@@ -242,6 +242,14 @@ void PendingStatement::set_suspended_bytes(std::size_t byte_count) {
   cursor_->set_statement_bytes(byte_count);
 }
 
+SessionScope PendingStatement::get_session_scope() {
+  Settings& settings = session_.get_settings();
+  return {session_.get_catalog(), session_.get_authorization().get_current_role(),
+          settings.get_search_path(), [&settings, snapshot = settings.take_snapshot()] {
+            settings.restore_snapshot(snapshot);
+          }};
+}
+
 Task<Value> PendingStatement::call_session_function(const SessionFunction& function,
                                                     Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);

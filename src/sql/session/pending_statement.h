@@ -85,6 +85,7 @@ class PendingStatement final : public StatementContext {
   std::size_t get_round_count() const override { return round_count_; }
   Task<> run_on_worker(std::function<void()> slice) override;
   kv::QueryResources& get_query_resources() override;
+  SessionScope get_session_scope() override;
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;
   Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) override;
   void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override;

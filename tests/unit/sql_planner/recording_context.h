@@ -57,6 +57,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   Task<> send_rows(RowPage) override { co_return; }
   Task<> run_on_worker(std::function<void()> slice) override { co_return slice(); }
   kv::QueryResources& get_query_resources() override { return kv::get_unlimited_resources(); }
+  SessionScope get_session_scope() override { return {}; }
   Task<Value> call_session_function(const SessionFunction&, Row) override { co_return Value(); }
   Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {
     co_return std::vector<Row>();
