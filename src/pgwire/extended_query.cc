@@ -134,9 +134,7 @@ Task<> CommandProcessor::run_messages() {
         const auto step = [&] {
           message.type == frontend::parse ? parse_statement(reader) : bind_portal(reader);
         };
-        if (message.body.size() <= max_unsliced_bytes) {
-          step();
-        } else {
+        if (message.body.size() > max_unsliced_bytes || !session_.try_short_step(step)) {
           Task<> sliced = session_.run_large_step(step);
           co_await sliced;
         }

@@ -30,7 +30,14 @@ Task<> CommandProcessor::run_query() {
   statements_.assign("", nullptr);
   portals_.assign("", nullptr);
   advance_checkpoint(take_checkpoint());
-  if (query_.text.empty()) split_query();  // Otherwise the steps are being repeated.
+  const bool is_repeated = !query_.text.empty();
+  if (!is_repeated && stream_.get_batch().back().body.size() <= max_unsliced_bytes) {
+    split_query();
+  } else if (!is_repeated) {
+    begin_step();
+    Task<> sliced = session_.run_large_step([this] { split_query(); });
+    co_await sliced;
+  }
   const std::size_t statement_count = std::max(query_.cached.size(), query_.original.size());
   if (statement_count == 0) write_empty_message(deferred_output_, Backend::empty_query_response);
   while (next_step_ < statement_count) {
@@ -42,9 +49,7 @@ Task<> CommandProcessor::run_query() {
         query_.cached.empty() ? query_.original[index] : *query_.cached[index];
     if (session_.needs_catalog_check() && next.uses_catalog()) co_await check_catalog();
     const auto step = [&] { bound = &bind_query_statement(index, parameters); };
-    if (get_statement_bytes(index) <= max_unsliced_bytes) {
-      step();
-    } else {
+    if (get_statement_bytes(index) > max_unsliced_bytes || !session_.try_short_step(step)) {
       const std::uint64_t catalog_version = session_.get_catalog()->get_version();
       Task<> sliced = session_.run_large_step(step);
       co_await sliced;

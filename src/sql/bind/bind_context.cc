@@ -7,6 +7,7 @@
 #include "kv/query_meter.h"
 #include "sql/bind/text_references.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/parser.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -50,6 +51,14 @@ void BindBudget::count_statement() {
   throw_error(error_code::statement_too_complex,
               "statement has more than {} subqueries, tables, calls and routine statements",
               max_statement_count);
+}
+
+void BindBudget::count_definition(std::string_view text) {
+  definition_bytes_ += text.size();
+  if (definition_bytes_ <= max_query_bytes) return;
+  throw_error(error_code::statement_too_complex,
+              "the views and routines that the statement uses exceed max_query_bytes={}",
+              max_query_bytes);
 }
 
 std::size_t BindBudget::measure_expression(const Expression& expression) const {

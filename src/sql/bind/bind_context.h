@@ -31,6 +31,8 @@ class BindBudget {
 
   // Counts a subquery, a FROM item, a call, a window, or a statement of a routine.
   void count_statement();
+  // Counts the text of a view or routine, which each use parses.
+  void count_definition(std::string_view text);
   // Counts an expression that is duplicated, such as the operand of BETWEEN.
   void count_copy(const Expression& expression);
   // Makes each later copy of `subquery`, which is at `index`, count all that it contains.
@@ -42,6 +44,7 @@ class BindBudget {
   absl::flat_hash_map<std::uint32_t, std::size_t> subquery_sizes_;
   std::size_t statement_count_ = 0;
   std::size_t copied_node_count_ = 0;
+  std::size_t definition_bytes_ = 0;
 };
 
 // A query, or a write with RETURNING. `outputs` are not computed yet, so that their consumer can

@@ -209,6 +209,7 @@ ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, Logi
 BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const Routine>& routine,
                              std::vector<std::optional<Expression>> arguments,
                              const Signature* trigger) {
+  context.budget.count_definition(routine->definition);
   context.require_definition(make_routine_key(routine->name), encode_routine(*routine));
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);

@@ -50,6 +50,7 @@ void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& 
 }  // namespace
 
 BoundQuery bind_view(BindContext& context, const View& view, NameBindings* completed_bindings) {
+  context.budget.count_definition(view.definition);
   context.require_definition(make_view_key(view.name), encode_view(view));
   const ParsedStatement parsed = parse_bound_text(view.definition, context.catalog, view.bindings);
   BindContext nested = context.make_nested("view " + view.name, &view.bindings);

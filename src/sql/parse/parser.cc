@@ -4,12 +4,16 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <future>
 #include <memory_resource>
 #include <string>
 #include <utility>
 
 #include "base/error.h"
+#include "kv/query_meter.h"
 #include "sql/parse/complexity.h"
+#include "sql/parse/large_parse.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/nodes.h"
 
@@ -103,9 +107,21 @@ std::vector<ParsedStatement> parse_statements(std::string_view query) {
 }  // namespace
 
 std::vector<ParsedStatement> parse_query(std::string_view query) {
-  check_complexity(query);
-  check_interval_parameters(query);
-  return parse_statements(query);
+  constexpr std::size_t min_large_bytes = std::size_t{64} << 10;
+  constexpr std::size_t tree_bytes_per_byte =
+      32;  // A typical ratio of a tree's size to its text's.
+  kv::QueryMeter::count_value(tree_bytes_per_byte * query.size());
+  const auto parse = [](std::string_view text) {
+    check_complexity(text);
+    check_interval_parameters(text);
+    return parse_statements(text);
+  };
+  if (query.size() < min_large_bytes) return parse(query);
+  const auto task = std::make_shared<std::packaged_task<std::vector<ParsedStatement>()>>(
+      std::bind_front(parse, std::string(query)));
+  std::future<std::vector<ParsedStatement>> result = task->get_future();
+  LargeParseScope::run_work([task] { (*task)(); });
+  return result.get();
 }
 
 // The text was printed from a tree of bounded depth. Its added parentheses must not count as

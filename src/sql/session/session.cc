@@ -9,6 +9,7 @@
 #include "sql/bind/privilege_collector.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_statement.h"
+#include "sql/parse/large_parse.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/work_limit.h"
@@ -22,6 +23,12 @@ namespace {
 
 constexpr int max_repeat_count = 5;
 constexpr kv::Work max_planning_work = 5s;
+constexpr kv::Work max_short_planning_work = 50ms;
+
+// Ends a step of try_short_step(). It is no Error, which the step might handle.
+struct SlowPlanning {};
+
+[[noreturn]] void refuse_large_parse(const std::function<void()>&) { throw SlowPlanning(); }
 constexpr Duration catalog_check_timeout = 4s;
 
 bool is_unknown_name(const Error& error) {
@@ -101,12 +108,23 @@ const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
+  if (is_in_large_step_) return select_plan(statement);
+  ScopedWorkLimit limit(is_in_short_step_ ? max_short_planning_work : max_planning_work,
+                        environment_, engine_.environment.get_query_resources());
+  if (!is_in_short_step_) return select_plan(statement);
+  const LargeParseScope parse_scope(refuse_large_parse);
+  try {
+    return select_plan(statement);
+  } catch (const Error&) {
+    if (limit.is_exceeded()) throw SlowPlanning();
+    throw;
+  }
+}
+
+const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& statement) {
   // Only a checked catalog may be pinned.
   const std::shared_ptr<const Catalog>& catalog =
       statement.uses_catalog() ? get_planning_catalog() : get_catalog();
-  std::optional<ScopedWorkLimit> limit;
-  if (!is_in_large_step_)
-    limit.emplace(max_planning_work, environment_, engine_.environment.get_query_resources());
   const std::shared_ptr<const Statement>& plan =
       statement.get_plan(catalog, [this](const Table& table) {
         return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
@@ -116,6 +134,17 @@ const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& state
       authorization_.find_missing_privilege(*privileges) == nullptr)
     return plan;
   return statement.get_role_plan(catalog, authorization_.get_current_role());
+}
+
+bool Session::try_short_step(absl::FunctionRef<void()> step) {
+  is_in_short_step_ = true;
+  const absl::Cleanup end_step = [this] { is_in_short_step_ = false; };
+  try {
+    step();
+    return true;
+  } catch (const SlowPlanning&) {
+    return false;
+  }
 }
 
 Task<> Session::run_large_step(std::function<void()> step) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <functional>
@@ -103,6 +104,9 @@ class Session {
   // Runs `step`, which prepares a large statement or converts large parameters, without blocking
   // other sessions. See run_sliced_step().
   Task<> run_large_step(std::function<void()> step);
+  // Runs `step` at once. Returns false if its get_plan() took too long and ended it: the caller
+  // must then repeat it with run_large_step().
+  bool try_short_step(absl::FunctionRef<void()> step);
 
   // Executes any statement but an empty one, COPY or a client command. `ends_batch` is true if
   // finish_batch() is the next call. `statement` outlives the task.
@@ -193,6 +197,7 @@ class Session {
  private:
   static inline const RoutineScope empty_scope;
 
+  const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
   void set_routine_scope(const RoutineScope& scope);
   Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
@@ -222,6 +227,7 @@ class Session {
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;
   bool is_in_large_step_ = false;
+  bool is_in_short_step_ = false;
   std::size_t row_limit_ = 0;
   bool is_catalog_checked_ = false;
   std::unique_ptr<Error> in_doubt_error_;  // Of this batch's last check.

@@ -192,6 +192,7 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
   }
   if (!statement) {
     validate_utf8(text);
+    std::string key = std::move(key_);  // Other sessions run while a large text is parsed.
     std::vector<ParsedStatement> parsed = parse_query(text);
     if (parsed.size() > 1) {
       throw Error(error_code::syntax_error,
@@ -199,6 +200,7 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
     }
     statement = std::make_shared<CachedStatement>(
         parsed.empty() ? ParsedStatement() : std::move(parsed.front()), declared_types);
+    key_ = std::move(key);
   }
   if (is_cacheable) {
     if (current_text_bytes_ > max_generation_text_bytes) {
