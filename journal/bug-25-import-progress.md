@@ -8,7 +8,8 @@
 Two more of the kind: `import_progress` itself followed the search path, and another `--date-order` or `--decimal-mark` was accepted.
 
 **Fix.** A table keeps its `relfilenode` through a rewrite, so recorded progress stays valid. Keying by OID could not tell a rewrite from TRUNCATE. The table is resolved as
-COPY resolves it, and the log is in its schema. Each chunk records a hash of the column numbers and of the conventions that its cells depend on. A hash of the
+COPY resolves it, and the log is in its schema. A second tester showed that this refused
+loaders without `CREATE` there, so those use the search path. Each chunk records a hash of the column numbers and of the conventions that its cells depend on. A hash of the
 converted values was rejected: changing a column from integer to numeric turns `1` into `1.0`, which would refuse the usual repair.
 
 **Tests.** `tests/regression/test_import_resume.py` and `test_import_progress.py`.

@@ -13,40 +13,39 @@ namespace interlock::cli {
 ImportLog::ImportLog(SqlConnection& connection, const std::string& table_name,
                      std::string file_path)
     : file_path_(std::move(file_path)) {
-  const std::vector<std::string> table =
-      connection
-          .execute(
-              "SELECT relfilenode, nspname FROM pg_class JOIN pg_namespace "
-              "ON pg_namespace.oid = relnamespace WHERE pg_class.oid = to_regclass($1)",
-              std::array{SqlConnection::quote_identifier(table_name)})
-          .at(0);
-  table_key_ = "relfilenode " + table[0];
+  const SqlConnection::Rows tables = connection.execute(
+      "SELECT relfilenode, nspname, has_schema_privilege(nspname, 'CREATE') FROM pg_class "
+      "JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = to_regclass($1)",
+      std::array{SqlConnection::quote_identifier(table_name)});
+  const std::string& schema = tables.at(0)[1];
+  table_key_ = "relfilenode " + tables[0][0];
   conversion_key_ = "conversion of " + table_key_;
-  quoted_log_name_ = SqlConnection::quote_identifier(table[1]) + ".import_progress";
-  // Release 0.3.0 created the log in the first schema of its search path.
+  // An earlier run may have had another search path.
   bool has_own_log = false;
   for (const auto& row : connection.execute(
            "SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace "
            "WHERE relname = 'import_progress' AND (nspname IN ($1, 'public') OR "
            "pg_table_is_visible(pg_class.oid) OR pg_get_userbyid(relowner) = current_user) "
            "ORDER BY nspname <> $1, nspname",
-           std::array{table[1]})) {
-    has_own_log = has_own_log || row[0] == table[1];
-    const std::string name = SqlConnection::quote_identifier(row[0]) + ".import_progress";
-    if (!has_chunks(connection, name)) continue;
-    quoted_log_name_ = name;
-    return;
+           std::array{schema})) {
+    has_own_log = has_own_log || row[0] == schema;
+    quoted_log_name_ = SqlConnection::quote_identifier(row[0]) + ".import_progress";
+    if (has_chunks(connection, quoted_log_name_)) return;
   }
-  if (!has_own_log) {
+  quoted_log_name_ = has_own_log || tables[0][2] == "t"
+                         ? SqlConnection::quote_identifier(schema) + ".import_progress"
+                         : "import_progress";
+  if (connection.execute("SELECT to_regclass($1)", std::array{quoted_log_name_})[0][0].empty()) {
     connection.execute(fmt::format(
         "CREATE TABLE IF NOT EXISTS {} (table_name text, file_path text, line bigint, "
         "content_hash bigint, first_record_hash bigint NOT NULL, row_count bigint NOT NULL, "
         "PRIMARY KEY (table_name, file_path, line, content_hash))",
         quoted_log_name_));
-  } else if (table[1] == "public") {
+  } else if (schema == "public") {
     // Version 0.2.0 recorded chunks under the table's name.
-    connection.execute("UPDATE public.import_progress SET table_name = $1 WHERE table_name = $2",
-                       std::array{table_key_, table_name});
+    connection.execute(
+        fmt::format("UPDATE {} SET table_name = $1 WHERE table_name = $2", quoted_log_name_),
+        std::array{table_key_, table_name});
   }
 }
 

@@ -9,7 +9,7 @@
 namespace interlock::cli {
 
 // The chunks of one file that have been imported into one table. They are rows of the table
-// import_progress in that table's schema, written by the transaction that imports the chunk. A
+// import_progress, each written by the transaction that imports the chunk. A
 // second row of each chunk has its conversion_hash, in the column first_record_hash.
 class ImportLog {
  public:
