@@ -123,11 +123,14 @@ class ClientConnection final : public Connection {
     start_shutdown_timer(is_idle ? idle_shutdown_timeout : transaction_shutdown_timeout);
   }
 
-  // Its transaction has already failed, so it needs only the time to report that.
+  // Its statement fails at once, so it needs only the time to report that.
   void shut_down_isolated() {
     is_isolated_ = true;
     is_shutting_down_ = true;
     start_shutdown_timer(idle_shutdown_timeout);
+    if (processor_)
+      processor_->get_session().get_scheduler().cancel(
+          make_isolation_error(error_code::serialization_failure));
   }
 
   void cancel_statement(std::uint32_t secret) {
@@ -172,7 +175,6 @@ class ClientConnection final : public Connection {
   }
 
   void interrupt_session(Error fatal_error) {
-    if (processor_ && is_isolated_) processor_->terminate(fatal_error);
     if (processor_) processor_->get_session().cancel_statement();
     stream_.interrupt(std::move(fatal_error));
   }

@@ -131,9 +131,14 @@ TEST_F(SilentSiteTest, ClientsOfEveryNodeLearnTheirOutcomeRightAfterAnElection) 
   while (clients.back()->get_node() == clients.front()->get_node()) {
     clients.push_back(&connect_client(3));
   }
+  // The leader confirms their catalog, and is paused before their rounds.
+  const auto make_delayed_update = [](int id) {
+    return make_update("3", id) + " AND (SELECT pg_sleep(0.05)) = ''";
+  };
+  const auto& first = cluster.start_query(*clients.front(), make_delayed_update(1));
+  const auto& second = cluster.start_query(*clients.back(), make_delayed_update(2));
+  run_for(40ms);
   pause_leader(3);
-  const auto& first = cluster.start_query(*clients.front(), make_update("3", 1));
-  const auto& second = cluster.start_query(*clients.back(), make_update("3", 2));
   wait_for_election(3);
   run_for(30ms);
   ASSERT_TRUE(first && second);

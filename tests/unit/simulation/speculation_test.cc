@@ -16,7 +16,8 @@ constexpr std::string_view locking_read =
 
 Scenario make_scenario() {
   Scenario scenario = make_healthy_scenario(3, 3, round_trip);
-  scenario.has_mirrors = true;
+  // A client connects to a random node.
+  scenario.has_mirrors = scenario.has_mirrors_on_followers = true;
   return scenario;
 }
 
@@ -242,7 +243,7 @@ TEST_F(SpeculationTest, ServerRepeatsFunctionAfterFailedValidation) {
               ElementsAre(Row{"1"}));
 }
 
-TEST_F(SpeculationTest, ServerDoesNotRepeatFunctionThatChangedSetting) {
+TEST_F(SpeculationTest, RepeatedFunctionChangesSettingOnce) {
   for (const char* text : {"ROLLBACK", "SET application_name = 'a'"}) run_query(client, text);
   run_query(
       client,
@@ -253,9 +254,8 @@ TEST_F(SpeculationTest, ServerDoesNotRepeatFunctionThatChangedSetting) {
       "UPDATE items SET amount = v WHERE site = 3 AND id = 1; RETURN v; END$$");
   cluster.get_context().loop.run_for(1s);
   run_query(remote_client, "UPDATE items SET amount = 7 WHERE site = 2 AND id = 1");
-  EXPECT_EQ(cluster.run_query(client, "SELECT copy_amount()").error_code,
-            error_code::serialization_failure);
-  EXPECT_THAT(run_query(client, "SHOW application_name").rows, ElementsAre(Row{"a"}));
+  EXPECT_EQ(cluster.run_query(client, "SELECT copy_amount()").error_code, "");
+  EXPECT_THAT(run_query(client, "SHOW application_name").rows, ElementsAre(Row{"ab"}));
 }
 
 TEST_F(SpeculationTest, ForUpdateLocksRowThatWasUpdatedAtHome) {
