@@ -2,7 +2,7 @@
 
 **Found by** a generator of schemas, during [the unreleased work](unreleased_work.md).
 
-**How it showed.** `UPDATE badges SET site = site + 1` got 23505 if a generated column was a global key.
+**How it showed.** A routine got 23505 at a write that followed `UPDATE badges SET site = site + 1`, if a generated column was a global key.
 
 **Cause.** Only a site knows a generated value, so the new site reported the moved row's insert as a second change, and its entry was inserted twice.
 

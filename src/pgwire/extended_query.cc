@@ -363,13 +363,16 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
     return {};
   }
   // A read with a row limit produces rows only as the client asks for them. That ends the round,
-  // so if other statements follow, its whole result is buffered instead.
+  // so if other statements follow, its whole result is buffered instead, unless that could be
+  // noticed.
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
-  const bool is_lazy = row_limit != 0 &&
-                       portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
-                       portal.get_description().effect == sql::StatementEffect::read &&
-                       portal.get_description().returns_rows &&
-                       std::ranges::find(unread, frontend::execute, &Message::type) == unread.end();
+  const bool is_lazy =
+      row_limit != 0 && portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
+      portal.get_description().effect == sql::StatementEffect::read &&
+      portal.get_description().returns_rows &&
+      (portal.get_description().pauses_before_rows ||
+       portal.get_description().has_fallible_outputs ||
+       std::ranges::find(unread, frontend::execute, &Message::type) == unread.end());
   return portal.was_executed || is_lazy ? continue_portal(portal, name, row_limit)
                                         : start_portal(portal, row_limit);
 }

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "kv/transaction_service.h"
+#include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -19,7 +20,7 @@ void append_environment(std::string& output, Environment& environment) {
   append_varint(output, environment.draw_random_bits());
   append_varint(output, environment.draw_random_bits());
   append_bytes(output, {environment.secret_key.data(), environment.secret_key.size()});
-  append_varint(output, environment.row_id_count);
+  append_varint(output, environment.row_id_run_count);
 }
 
 void consume_environment(std::string_view& input, Environment& environment) {
@@ -35,7 +36,8 @@ void consume_environment(std::string_view& input, Environment& environment) {
   environment.statement_timestamp = static_cast<std::int64_t>(consume_varint(input));
   for (std::uint64_t& word : environment.random_state) word = consume_varint(input);
   consume_bytes(input).copy(environment.secret_key.data(), environment.secret_key.size());
-  environment.row_id_count = consume_varint(input);
+  environment.row_id_run_count = consume_varint(input);
+  begin_row_id_run(environment, environment.random_state[0]);  // See predict_site_row_id().
 }
 
 }  // namespace

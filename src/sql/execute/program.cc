@@ -215,7 +215,7 @@ std::optional<KeySpan> Program::find_bulk_insert_span(const Arguments& arguments
     for (const std::uint32_t column : table_->get_primary_key().columns) {
       const Expression& expression = definition_.series_columns[column];
       if (is_row_id_generator(expression)) {
-        row[column] = get_row_id_bound(environment, /*is_upper=*/index > 0);
+        row[column] = predict_site_row_id(environment, index);
         continue;
       }
       if (is_volatile(expression)) return std::nullopt;

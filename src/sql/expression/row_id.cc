@@ -9,19 +9,26 @@
 namespace interlock::sql {
 namespace {
 
-Value make_row_id(const Environment& environment, std::uint32_t counter,
-                  std::uint64_t random_bits) {
+Value make_row_id(const Environment& environment, std::uint64_t suffix) {
   std::string bytes;
   append_big_endian(bytes, environment.statement_timestamp, 7);
-  append_big_endian(bytes, counter, 3);
-  append_big_endian(bytes, random_bits, 6);
+  append_big_endian(bytes, environment.row_id_run_count, 3);
+  append_big_endian(bytes, suffix, 6);
   return Value(std::move(bytes));
 }
 
 }  // namespace
 
+void begin_row_id_run(Environment& environment, std::uint64_t random_bits) {
+  ++environment.row_id_run_count;
+  // The 47 bits leave the run room to count in 6 bytes.
+  environment.next_row_id_suffix = 1 + (random_bits >> 17);
+}
+
 Value generate_row_id(Environment& environment) {
-  return make_row_id(environment, environment.row_id_count++, environment.draw_random_bits());
+  if (environment.next_row_id_suffix == 0)
+    begin_row_id_run(environment, environment.draw_random_bits());
+  return make_row_id(environment, environment.next_row_id_suffix++);
 }
 
 bool is_row_id_generator(const Expression& expression) {
@@ -29,9 +36,9 @@ bool is_row_id_generator(const Expression& expression) {
          expression.function->name == row_id_function_name;
 }
 
-Value get_row_id_bound(const Environment& environment, bool is_upper) {
-  return is_upper ? make_row_id(environment, UINT32_MAX, UINT64_MAX)
-                  : make_row_id(environment, 0, 0);
+Value predict_site_row_id(Environment environment, std::uint64_t index) {
+  begin_row_id_run(environment, environment.draw_random_bits());
+  return make_row_id(environment, environment.next_row_id_suffix + index);
 }
 
 }  // namespace interlock::sql

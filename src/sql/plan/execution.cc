@@ -64,6 +64,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
   environment = context.get_environment();
   environment.work_meter = &self;
   environment.reads_clock = self.reads_clock;
+  environment.next_row_id_suffix = 0;
   // Statements that share a round overlap, so each has its own random numbers.
   for (std::uint64_t& word : environment.random_state) {
     word = context.get_environment().draw_random_bits();
@@ -79,8 +80,8 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
       // A task is often followed by another, which the gateway's thread then serves at once.
       if (self.make_task_ != nullptr) gateway_work = max_gateway_work / 8;
     }
-    std::uint32_t& row_id_count = context.get_environment().row_id_count;
-    row_id_count = std::max(row_id_count, environment.row_id_count);
+    std::uint32_t& row_id_run_count = context.get_environment().row_id_run_count;
+    row_id_run_count = std::max(row_id_run_count, environment.row_id_run_count);
     if (self.exception_) std::rethrow_exception(self.exception_);
     if (self.fiber_.is_done()) co_return;
     if (self.make_task_ == nullptr) continue;
@@ -153,10 +154,10 @@ void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
 }
 
 bool Execution::can_defer_error(const Error& error) const {
-  // Classes 40, 53, 54 and 57 are aborts, exceeded limits and cancellation.
+  // These classes are aborts, exceeded limits, cancellation and internal errors.
   const std::string_view error_class = std::string_view(error.code).substr(0, 2);
   return !needs_rollback_ && error.code != error_code::stale_catalog && error_class != "40" &&
-         error_class != "53" && error_class != "54" && error_class != "57";
+         error_class != "53" && error_class != "54" && error_class != "57" && error_class != "XX";
 }
 
 proto::Operation* Execution::find_only_operation(std::size_t previous_count) {

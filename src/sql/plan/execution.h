@@ -130,8 +130,6 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_nested = false;  // Its rows are not for the client.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
-  // For a cursor with side effects: no row is computed before the client fetches it.
-  bool pauses_before_rows = false;
   std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.
   std::unique_ptr<PlanTrace> trace;             // Only for EXPLAIN.
   std::unique_ptr<ScopeTracker> scope_tracker;  // Only for a plan with scope changes.

@@ -91,6 +91,11 @@ ColumnIds list_partial_row(const logical::Group& group, const ColumnIds& partial
 
 }  // namespace
 
+bool is_fallible_projection(const LogicalNode& node) {
+  const auto* project = node.get_if<logical::Project>();
+  return project != nullptr && classify_work(project->columns) != Continuation::cannot_fail;
+}
+
 bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression) {
   return has_subquery(expression) &&
          summarize_tree(plan, LogicalNode{logical::Filter{{expression}}}).has_side_effects;
@@ -105,15 +110,21 @@ bool must_run_to_end(const LogicalNode& statement) {
          statement.get_if<logical::AfterTriggers>() != nullptr;
 }
 
-GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count)
+GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count,
+                                 bool is_for_cursor)
     : PlanCompiler(plan),
       version_(version),
       site_count_(site_count),
       allows_paging_(!has_interleaved_write(plan)),
+      is_for_cursor_(is_for_cursor),
       statements_{&plan.root} {}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   check_stack_depth();
+  if (&node == paused_node_) {
+    paused_node_ = nullptr;
+    return make_pause(compile(node, demand));
+  }
   return statements_.contains(&node) ? compile_statement(node, demand)
                                      : compile_query(node, demand);
 }
@@ -126,8 +137,11 @@ OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, cons
 }
 
 OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
-  OperatorPointer fragment = place_fragment(node, demand);
-  OperatorPointer placed = fragment ? std::move(fragment) : compile_in_parts(node, demand);
+  const bool stays_at_gateway =
+      is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0]);
+  OperatorPointer placed =
+      stays_at_gateway ? compile_node(node, demand) : place_fragment(node, demand);
+  if (!placed) placed = compile_in_parts(node, demand);
   MaterializationPlan plan;
   if (const auto* call = node.get_if<logical::Call>(); call != nullptr && call->is_cacheable) {
     const ColumnSet arguments = summarize(node).free_columns;

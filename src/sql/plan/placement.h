@@ -20,7 +20,13 @@ namespace interlock::sql {
 // some values of the parameters, so it has an alternative that is placed in smaller parts.
 class GatewayCompiler final : public PlanCompiler {
  public:
-  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count);
+  // A site computes a page at a time, and its error ends the transaction. So if `is_for_cursor`,
+  // the gateway computes the outputs that may fail.
+  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count,
+                  bool is_for_cursor = false);
+
+  // Makes the statement wait for its client's first FETCH before it starts `node`.
+  void pause_before(const LogicalNode& node) { paused_node_ = &node; }
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
   ClusterVersion get_cluster_version() const { return version_; }
@@ -83,6 +89,8 @@ class GatewayCompiler final : public PlanCompiler {
   ClusterVersion version_;
   SiteId site_count_;
   bool allows_paging_;
+  bool is_for_cursor_;
+  const LogicalNode* paused_node_ = nullptr;
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
@@ -91,6 +99,9 @@ class GatewayCompiler final : public PlanCompiler {
   absl::flat_hash_set<const LogicalNode*> statements_;  // The root, and the inputs of calls.
   std::optional<StatementScope> scope_;                 // Of the statement that is being compiled.
 };
+
+// True for a Project with an expression that may fail.
+bool is_fallible_projection(const LogicalNode& node);
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.
 bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression);

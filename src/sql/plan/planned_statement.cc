@@ -7,6 +7,7 @@
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
 #include "sql/plan/work_limit.h"
+#include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
 namespace {
@@ -21,7 +22,7 @@ struct ExecutablePlan : CompiledPlan {
   bool is_copy_from = false;
   bool is_write = false;
   bool has_write = false;  // Unlike is_write, also under EXPLAIN.
-  bool has_side_effects = false;
+  bool pauses_before_rows = false;
   bool reads_clock = false;
   bool is_nested = false;
   LateReads late_reads{};
@@ -40,8 +41,7 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
-  if (execution.pauses_before_rows) execution.send_page();
-  plan.root->start_and_run(execution, [&] {
+  const auto add_row = [&] {
     if (++result.row_count > execution.max_row_count) {
       throw_error(error_code::feature_not_supported,
                   "fetching only {} rows of a query that writes for each row is not supported",
@@ -52,9 +52,15 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     const std::size_t size = result.rows.get_bytes().size();
     result.rows.add_row(execution.values, plan.result_columns);
     execution.charge_row(result.rows.get_bytes().size() - size);
-    if (execution.pauses_before_rows) execution.send_page();
+    if (plan.pauses_before_rows) execution.send_page();
     return true;
-  });
+  };
+  try {
+    plan.root->start_and_run(execution, add_row);
+  } catch (const Error& error) {
+    if (!execution.has_cursor || plan.has_write || !execution.can_defer_error(error)) throw;
+    result.next_row_error = std::make_shared<const Error>(error);
+  }
 }
 
 // Not thread-safe: it compiles the plan on first use, when the cluster's version is known.
@@ -75,6 +81,7 @@ class PlannedStatement final : public Statement {
     const CountedWrite* write = get_plan(context)->counted_write;
     if (write == nullptr) return {};
     Environment& environment = context.get_environment();
+    environment.next_row_id_suffix = 0;
     const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
     try {
       SiteOperations operations = write->build_operations(
@@ -109,21 +116,20 @@ class PlannedStatement final : public Statement {
     execution->is_nested = plan->is_nested;
     if (plan->is_nested) execution->continuation = Continuation::more_rounds;
     if (!plan->scope_changes || explain_mode_ == ExplainMode::plan)
-      return run_execution(*plan, execution, context);
+      return run_execution(execution, context);
     SessionScope scope = context.get_session_scope();
     execution->scope_tracker =
         std::make_unique<ScopeTracker>(*execution, plan->scope_changes, scope, can_repeat);
-    return run_or_repeat(*plan, execution, context, std::move(scope), std::move(saved_parameters),
+    return run_or_repeat(execution, context, std::move(scope), std::move(saved_parameters),
                          repeat_count);
   }
 
   // `execution` has a ScopeTracker, and started in `scope`.
-  Task<StatementResult> run_or_repeat(const ExecutablePlan& plan,
-                                      std::shared_ptr<Execution> execution,
+  Task<StatementResult> run_or_repeat(std::shared_ptr<Execution> execution,
                                       StatementContext& context, SessionScope scope, Row parameters,
                                       int repeat_count) const {
     try {
-      Task<StatementResult> attempt = run_execution(plan, execution, context);
+      Task<StatementResult> attempt = run_execution(execution, context);
       co_return co_await attempt;
     } catch (const Error& error) {
       if (!execution->scope_tracker->needs_repetition() || error.code != error_code::internal_error)
@@ -144,12 +150,9 @@ class PlannedStatement final : public Statement {
     co_return co_await repetition;
   }
 
-  // `execution` owns `plan`.
-  Task<StatementResult> run_execution(const ExecutablePlan& plan,
-                                      std::shared_ptr<Execution> execution,
+  Task<StatementResult> run_execution(std::shared_ptr<Execution> execution,
                                       StatementContext& context) const {
     if (explain_mode_ != ExplainMode::none) co_return co_await explain(execution, context);
-    execution->pauses_before_rows = plan.has_side_effects && !plan.is_write && context.has_cursor();
     if (const std::size_t row_limit =
             description_.writes_for_each_row ? context.take_row_limit() : 0) {
       execution->max_row_count = row_limit;
@@ -162,17 +165,28 @@ class PlannedStatement final : public Statement {
   const std::shared_ptr<const ExecutablePlan>& get_plan(const StatementContext& context) const {
     if (!logical_plan_) return plan_;
     const ClusterVersion version = context.get_cluster_version();
-    if (!plan_ || plan_->version != version)
-      plan_ = compile_plan(version, context.get_site_count());
+    const bool has_cursor_plan =
+        description_.pauses_before_rows || description_.has_fallible_outputs;
+    const bool is_for_cursor = has_cursor_plan && context.has_cursor();
+    std::shared_ptr<const ExecutablePlan>& plan = is_for_cursor ? cursor_plan_ : plan_;
+    if (!plan || plan->version != version)
+      plan = compile_plan(version, context.get_site_count(), is_for_cursor);
     // The version never decreases, and placement knows no later one.
-    if (version == latest_cluster_version) logical_plan_.reset();
-    return plan_;
+    if (version == latest_cluster_version && !has_cursor_plan) logical_plan_.reset();
+    return plan;
   }
 
-  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version,
-                                                     SiteId site_count) const {
-    const LogicalPlan& logical = *logical_plan_;
-    GatewayCompiler compiler(logical, version, site_count);
+  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version, SiteId site_count,
+                                                     bool is_for_cursor) const {
+    // A cursor with side effects cannot be completed before its transaction writes, as others are.
+    // So it reads its tables when it is opened.
+    const bool pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
+    std::optional<LogicalPlan> copy;
+    if (pauses_before_rows) copy = logical_plan_;
+    const LogicalNode* paused_node = copy ? &hoist_all_reads(*copy) : nullptr;
+    const LogicalPlan& logical = copy ? *copy : *logical_plan_;
+    GatewayCompiler compiler(logical, version, site_count, is_for_cursor);
+    if (paused_node != nullptr) compiler.pause_before(*paused_node);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
@@ -191,7 +205,7 @@ class PlannedStatement final : public Statement {
     });
     const TreeSummary summary = summarize_tree(logical, logical.root);
     plan->has_write = summary.has_write;
-    plan->has_side_effects = summary.has_side_effects;
+    plan->pauses_before_rows = pauses_before_rows;
     plan->reads_clock = summary.reads_clock;
     if (!plan->returns_rows && logical.definitions.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
@@ -226,6 +240,7 @@ class PlannedStatement final : public Statement {
 
   mutable std::optional<LogicalPlan> logical_plan_;
   mutable std::shared_ptr<const ExecutablePlan> plan_;
+  mutable std::shared_ptr<const ExecutablePlan> cursor_plan_;
   ExplainMode explain_mode_;
   Rebinder rebind_;
 };

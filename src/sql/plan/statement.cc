@@ -2,13 +2,16 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
 #include "sql/plan/lock_statement.h"
+#include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/rewrite/rewrite.h"
 
@@ -78,6 +81,13 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
     for (const logical::Scan* scan : summary.scans)
       description.read_table_ids.push_back(scan->table->id);
     description.changes_rows = summary.has_write;
+    // Reading in advance would make SKIP LOCKED claim every row.
+    description.pauses_before_rows =
+        summary.has_side_effects && !summary.has_write &&
+        std::ranges::count(summary.scans, LockWait::skip, &logical::Scan::lock_wait) == 0;
+    visit_tree(std::as_const(query.node), [&](const LogicalNode& member) {
+      description.has_fallible_outputs |= !summary.has_write && is_fallible_projection(member);
+    });
     description.writes_for_each_row =
         summary.has_write && writes_for_each_row(context.get_plan(), query.node);
   }

@@ -43,12 +43,18 @@ struct StatementDescription {
   // A read-only transaction may run it, and gets an error only if it reaches a write.
   bool writes_only_in_routines = false;
   bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
-  bool is_internal = false;          // The client did not send it, and gets no result.
+  // A query with side effects but no write. Its cursor reads the tables when it is opened, and
+  // computes no row before the client fetches it.
+  bool pauses_before_rows = false;
+  bool has_fallible_outputs = false;  // Of a query without a write.
+  bool is_internal = false;           // The client did not send it, and gets no result.
 };
 
 struct StatementResult {
   std::uint64_t row_count = 0;
   RowPage rows;
+  // For a cursor: the error of the row after `rows`, which only fetching that row reports.
+  std::shared_ptr<const Error> next_row_error;
 };
 
 // A prepared statement. Any number of sessions of one gateway thread may execute it at once.

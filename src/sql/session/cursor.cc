@@ -30,9 +30,10 @@ Cursor::Cursor(Session& session, CursorOptions options)
       memory_(session.get_engine().environment.get_query_resources().get_cursor_memory(),
               session_bytes_.get()) {}
 
-void Cursor::add_page(const RowPage& rows, std::unique_ptr<PendingStatement> rest) {
+void Cursor::add_page(const StatementResult& page, std::unique_ptr<PendingStatement> rest) {
   statement_bytes_ = rest ? statement_bytes_ + stack_bytes : 0;
-  add_rows(rows, false);
+  add_rows(page.rows, false);
+  next_row_error_ = page.next_row_error;
   statement_ = std::move(rest);
   is_complete_ = statement_ == nullptr;
   deadline_timer_ = {};
@@ -91,9 +92,16 @@ Task<> Cursor::run_to_end() {
   while (!is_complete_) co_await fetch_page();
 }
 
+void Cursor::report_row_error() {
+  if (!next_row_error_) return;
+  is_complete_ = false;  // So fetch_page() refuses any further read.
+  throw Error(*std::exchange(next_row_error_, nullptr));
+}
+
 Task<RowPage> Cursor::read_forward(std::uint64_t max_count) {
   session_.get_scheduler().check_not_canceled();
   while (position_ >= get_known_row_count() && !is_complete_) co_await fetch_page();
+  if (position_ >= get_known_row_count()) report_row_error();
   co_return read_buffered_rows(max_count);
 }
 
@@ -132,6 +140,7 @@ void Cursor::close() {
   is_closed_ = true;
   deadline_timer_ = {};
   statement_.reset();
+  next_row_error_.reset();
   rows_.clear();
   row_bytes_ = statement_bytes_ = 0;
   memory_.resize(0);

@@ -17,8 +17,9 @@ namespace interlock::sql {
 class Session;
 
 struct CursorOptions {
-  bool is_scrollable = false;  // It keeps the rows that it has passed, and so can move backward.
-  bool is_holdable = false;    // It outlives its transaction's commit.
+  bool is_scrollable = false;     // It keeps the rows that it has passed, and so can move backward.
+  bool is_holdable = false;       // It outlives its transaction's commit.
+  bool has_side_effects = false;  // It has read its tables, and computes only the fetched rows.
 };
 
 // A result that the client reads at its own pace, between other statements. Its statement stays
@@ -32,7 +33,7 @@ class Cursor {
   Cursor(Session& session, CursorOptions options);
 
   // Takes rows of the result. `rest` is the suspended statement, or null after the last rows.
-  void add_page(const RowPage& rows, std::unique_ptr<PendingStatement> rest);
+  void add_page(const StatementResult& page, std::unique_ptr<PendingStatement> rest);
   // Takes rows of a statement that runs to its end by itself. Throws Error (53200) if the node
   // lacks the memory, unless `must_succeed`.
   void add_rows(const RowPage& rows, bool must_succeed);
@@ -40,8 +41,13 @@ class Cursor {
   void set_statement_bytes(std::size_t byte_count) { statement_bytes_ = byte_count; }
   void mark_complete() { is_complete_ = true; }
 
-  bool is_suspended() const { return statement_ != nullptr; }
+  bool needs_completion_before_write() const { return statement_ && !options_.has_side_effects; }
+  bool needs_completion_before_commit() const {
+    return options_.is_holdable && (statement_ || next_row_error_);
+  }
   Task<> run_to_end();
+  // Throws the error that follows the rows that it holds, if there is one.
+  void report_row_error();
 
   // Return up to `max_count` rows, which is not 0, after or before the position, and move to the
   // last of them. If there is none, they move past that end of the result.
@@ -72,6 +78,7 @@ class Cursor {
   std::shared_ptr<std::size_t> session_bytes_;
   MemoryReservation memory_;
   std::unique_ptr<PendingStatement> statement_;
+  std::shared_ptr<const Error> next_row_error_;
   TimerQueue::Timer deadline_timer_;
   bool is_complete_ = false;
   bool is_expired_ = false;

@@ -41,7 +41,7 @@ bool may_write(const PendingStatement& statement) {
 // True for an error, or a write that changed no row. A client may act on it without a COMMIT, so it
 // must not rest on speculative results, even if only the gateway's part of a plan derived it.
 bool has_negative_result(PendingStatement& statement) {
-  return statement.get_state() == State::failed ||
+  return statement.get_state() == State::failed || statement.get_result().next_row_error ||
          (statement.get_state() == State::succeeded && statement.counts_written_rows() &&
           statement.get_result().row_count == 0 && statement.get_result().rows.size() == 0);
 }
@@ -331,11 +331,11 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
     if (Cursor* cursor = first.get_cursor()) {
-      const RowPage rows = std::move(first.get_result().rows);
+      const StatementResult page = std::move(first.get_result());
       const bool is_suspended = first.is_suspended();
       std::unique_ptr<PendingStatement> statement = std::move(statements_.front());
       statements_.pop_front();
-      cursor->add_page(rows, is_suspended ? std::move(statement) : nullptr);
+      cursor->add_page(page, is_suspended ? std::move(statement) : nullptr);
       continue;
     }
     try {

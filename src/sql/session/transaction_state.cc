@@ -163,7 +163,8 @@ void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
 std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {
   for (const OpenCursor& open : cursors_) {
     std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (cursor && cursor->is_suspended() && (cursor->is_holdable() || !must_be_holdable))
+    if (cursor && (must_be_holdable ? cursor->needs_completion_before_commit()
+                                    : cursor->needs_completion_before_write()))
       return cursor;
   }
   return nullptr;

@@ -54,7 +54,9 @@ struct Environment {
   std::array<std::uint64_t, 2> random_state = {1, 2};
   // Fill it from a secure source once for each session.
   std::array<char, 16> secret_key{};
-  std::uint32_t row_id_count = 0;  // The number of hidden keys generated.
+  // See expression/row_id.h. A suffix of 0 makes the next hidden key begin a run.
+  std::uint32_t row_id_run_count = 0;
+  std::uint64_t next_row_id_suffix = 0;
 
   bool is_read_only = false;            // Set only at a gateway.
   bool reads_clock = false;             // The statement calls clock_timestamp().

@@ -4,6 +4,8 @@
 #include <bit>
 
 #include "base/random.h"
+#include "sql/execute/operation_format.h"
+#include "sql/expression/row_id.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
@@ -165,6 +167,28 @@ TEST(TimeZoneTest, AcceptsItsOwnNamesAndRefusesPaths) {
   for (const char* name : {"", "/usr/share/zoneinfo/UTC", "../zoneinfo/UTC", "localtime", "nan"}) {
     EXPECT_FALSE(find_time_zone(name)) << name;
   }
+}
+
+TEST(RowIdTest, SimultaneousStatementsGenerateDisjointAscendingRanges) {
+  std::vector<std::vector<std::string>> runs;
+  for (const std::uint64_t seed : {0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f}) {
+    Environment environment{.statement_timestamp = 1'000'000, .random_state = {seed, 1}};
+    std::vector<std::string>& ids = runs.emplace_back();
+    while (ids.size() < 50'000) ids.push_back(generate_row_id(environment).get_string());
+    EXPECT_EQ(std::ranges::adjacent_find(ids, std::greater_equal()), ids.end());
+  }
+  EXPECT_TRUE(runs[0].back() < runs[1].front() || runs[1].back() < runs[0].front());
+}
+
+TEST(RowIdTest, GatewayPredictsTheIdsOfASite) {
+  Environment environment{.statement_timestamp = 1'000'000};
+  const Value first = predict_site_row_id(environment, 0);
+  const Value second = predict_site_row_id(environment, 1);
+  std::string encoded;
+  encode_arguments({}, {}, &environment, encoded);
+  DecodedArguments arguments = decode_arguments(encoded, {});
+  EXPECT_EQ(generate_row_id(arguments.environment).get_string(), first.get_string());
+  EXPECT_EQ(generate_row_id(arguments.environment).get_string(), second.get_string());
 }
 
 }  // namespace
