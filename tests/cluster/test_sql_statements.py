@@ -127,7 +127,8 @@ def comparison(private_cluster, postgresql, table_name):
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
 @pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "routine_binding",
                                   "array", "literal", "query", "evaluation", "plpgsql",
-                                  "plpgsql_state", "plpgsql_values", "volatility"])
+                                  "plpgsql_state", "plpgsql_layouts", "plpgsql_values",
+                                  "volatility"])
 def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_cache_warm):
     comparison.run_script(f"{name}.sql", is_simple, is_cache_warm)
     comparison.assert_no_differences()

@@ -185,7 +185,9 @@ const std::vector<ScopeColumn>* ExpressionBinder::find_record_columns(const Node
     return scope->find_range(record->name) != nullptr ||
            scope->find_column("", record->name) != nullptr;
   };
-  return std::ranges::any_of(list_scopes(), hides_record) ? nullptr : &record->list_columns();
+  return std::ranges::any_of(list_scopes(), hides_record)
+             ? nullptr
+             : &context_.variables->list_columns(*record);
 }
 
 std::vector<const Scope*> ExpressionBinder::list_scopes() const {
@@ -375,9 +377,7 @@ std::optional<Expression> ExpressionBinder::bind_variable(NodeList fields) const
         std::ranges::any_of(list_scopes(), has_range)) {
       return std::nullopt;
     }
-    record->check_assigned();
-    throw_error(error_code::undefined_column, "record \"{}\" has no field \"{}\"", name,
-                parts.back());
+    record->throw_missing_field(parts.back());
   }
   const std::string& rule = context_.variables->conflict_rule;
   const auto has_column = [&](const Scope* scope) {
@@ -392,8 +392,6 @@ std::optional<Expression> ExpressionBinder::bind_variable(NodeList fields) const
     throw std::move(error);
   }
   refuse_if(variable->kind != Variable::Kind::scalar, "a whole record in this expression");
-  refuse_if(variable->is_ambiguous,
-            "a record field whose type depends on the branch that was taken");
   return variable->value;
 }
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 
 #include "sql/bind/expression_binder.h"
@@ -154,7 +155,7 @@ class ProcedureBinder {
 
   // Until the result is destroyed, jumps can refer to `step`, and declarations are local.
   auto enter_scope(const Statement& statement, Step& step) {
-    step.label = ++label_count_;
+    step.label = builder_.allocate_label();
     labels_.push_back({statement.label, step.label, statement.kind != StatementKind::block});
     return absl::Cleanup([this, size = builder_.scope.variables.size()] {
       labels_.pop_back();
@@ -162,32 +163,22 @@ class ProcedureBinder {
     });
   }
 
-  // Binds statements that may not run, or not to their end. So afterwards a record has the fields
-  // that it had before any of them.
   void bind_statements(std::span<const Statement> statements, Steps& steps) {
     // A loop must not check the records of its body before it starts.
     builder_.scope.unchecked_records = nullptr;
-    std::vector<std::pair<Variable*, Variable>> earlier_records;
-    for (const Statement& statement : statements) {
-      for (Variable& variable : builder_.scope.variables) {
-        if (variable.kind == Variable::Kind::record)
-          earlier_records.emplace_back(&variable, variable);
-      }
-      bind_statement(statement, steps);
-    }
-    for (const auto& [record, earlier] : earlier_records) {
-      record->merge_fields(earlier.fields);
-      record->is_ambiguous |= earlier.is_ambiguous;
-      record->may_be_unassigned |= earlier.may_be_unassigned;
-    }
+    for (const Statement& statement : statements) bind_statement(statement, steps);
   }
 
   void bind_statement(const Statement& statement, Steps& steps) {
+    builder_.bind_variants(steps, [&](Steps& variant) { bind_variant(statement, variant); });
+  }
+
+  void bind_variant(const Statement& statement, Steps& steps) {
     switch (statement.kind) {
       case StatementKind::assignment:
-        return builder_.check_records(steps, [&] { builder_.bind_assignment(statement, steps); });
+        return builder_.defer_errors(steps, [&] { builder_.bind_assignment(statement, steps); });
       case StatementKind::cursor:
-        return builder_.check_records(steps, [&] { bind_cursor_statement(statement, steps); });
+        return builder_.defer_errors(steps, [&] { bind_cursor_statement(statement, steps); });
       case StatementKind::conditional:
         return bind_conditional(statement, steps);
       case StatementKind::loop:
@@ -203,11 +194,12 @@ class ProcedureBinder {
       case StatementKind::return_value:
         return builder_.defer_errors(steps, [&] { bind_return(statement, steps); });
       case StatementKind::raise:
-        if (!statement.word.empty()) return builder_.bind_raise(statement, steps);
+        if (!statement.word.empty())
+          return builder_.defer_errors(steps, [&] { builder_.bind_raise(statement, steps); });
         return steps.push_back(
             {StepKind::raise_error, {}, get_current_error("RAISE without parameters")});
       case StatementKind::diagnostics:
-        return builder_.check_records(steps, [&] { bind_diagnostics(statement, steps); });
+        return builder_.defer_errors(steps, [&] { bind_diagnostics(statement, steps); });
       default:
         return bind_block(statement, steps);
     }
@@ -215,28 +207,21 @@ class ProcedureBinder {
 
   // The handlers of a block do not cover its declarations.
   void bind_block(const Statement& statement, Steps& steps) {
-    std::vector<const Variable*> assigned_records;
-    for (const Variable& variable : builder_.scope.variables) {
-      if (!variable.fields.empty() && !variable.may_be_unassigned)
-        assigned_records.push_back(&variable);
-    }
+    const RecordTracker::Region region = builder_.records.begin_region();
     Step block{StepKind::block};
     const auto scope = enter_scope(statement, block);
     for (const Statement& member : statement.body) {
       if (member.kind == StatementKind::declaration) {
-        builder_.check_records(steps,
-                               [&] { builder_.bind_declaration(member, statement.label, steps); });
+        builder_.bind_declaration(member, statement.label, steps);
       } else {
         bind_statement(member, block.body);
       }
     }
+    // An error or an EXIT can skip the rest of the body.
+    if (!statement.alternatives.empty() || !statement.label.empty())
+      builder_.records.merge_region(region);
     if (statement.alternatives.empty()) return steps.push_back(std::move(block));
 
-    // An error may have skipped any assignment of the body.
-    for (Variable& variable : builder_.scope.variables) {
-      variable.may_be_unassigned |= variable.kind == Variable::Kind::record &&
-                                    std::ranges::count(assigned_records, &variable) == 0;
-    }
     const std::vector<Expression> outer_error = std::exchange(current_error_, {});
     while (current_error_.size() < procedure::error_fields.size()) {
       block.targets.push_back(
@@ -255,6 +240,7 @@ class ProcedureBinder {
         alternative.conditions.push_back(*code);
       }
       bind_statements(handler.body, alternative.body);
+      builder_.records.merge_region(region);
     }
     current_error_ = outer_error;
     steps.push_back(std::move(block));
@@ -269,13 +255,15 @@ class ProcedureBinder {
     const std::vector<Statement>& alternatives = statement.alternatives;
     const bool has_else = !alternatives.back().sql[0];
     const bool is_single = alternatives.size() == (has_else ? 2 : 1);
-    Step chain{.kind = StepKind::block, .label = ++label_count_};
+    Step chain{.kind = StepKind::block, .label = builder_.allocate_label()};
+    RecordTracker::Layouts branch_layouts;
     Steps* otherwise = is_single ? &steps : &chain.body;
     for (const Statement& alternative :
          std::span(alternatives).first(alternatives.size() - (has_else ? 1 : 0))) {
       Step branch =
           make_branch(builder_.bind_value(alternative.sql[0], TypeId::boolean, *otherwise), {});
-      bind_statements(alternative.body, branch.body);
+      builder_.records.bind_branch(branch_layouts,
+                                   [&] { bind_statements(alternative.body, branch.body); });
       if (!is_single) branch.body.push_back({.kind = StepKind::exit, .label = chain.label});
       otherwise->push_back(std::move(branch));
     }
@@ -285,21 +273,31 @@ class ProcedureBinder {
     } else if (statement.word == "case") {
       otherwise->push_back(make_failure(error_code::case_not_found, "case not found"));
     }
+    builder_.records.add_layouts(branch_layouts);
     if (!is_single) steps.push_back(std::move(chain));
     if (statement.sql[0]) builder_.scope.variables.pop_front();
   }
 
-  static void exit_unless(Expression condition, Step& loop) {
-    loop.body.push_back(make_branch(std::move(condition), {}));
-    loop.body.back().alternatives.push_back({.kind = StepKind::exit, .label = loop.label});
+  static void exit_unless(Expression condition, std::uint32_t label, Steps& steps) {
+    steps.push_back(make_branch(std::move(condition), {}));
+    steps.back().alternatives.push_back({.kind = StepKind::exit, .label = label});
+  }
+
+  // Appends the steps of `bind` to the body of `loop`.
+  void bind_iterations(Step& loop, absl::FunctionRef<void(Steps&)> bind) {
+    std::ranges::move(builder_.records.bind_iterations(bind), std::back_inserter(loop.body));
   }
 
   void bind_loop(const Statement& statement, Steps& steps) {
     Step loop{StepKind::loop};
     const auto scope = enter_scope(statement, loop);
-    if (statement.sql[0])
-      exit_unless(builder_.bind_value(statement.sql[0], TypeId::boolean, loop.body), loop);
-    bind_statements(statement.body, loop.body);
+    const auto bind_condition = [&](Steps& body) {
+      exit_unless(builder_.bind_value(statement.sql[0], TypeId::boolean, body), loop.label, body);
+    };
+    bind_iterations(loop, [&](Steps& body) {
+      if (statement.sql[0]) builder_.bind_variants(body, bind_condition);
+      bind_statements(statement.body, body);
+    });
     steps.push_back(std::move(loop));
   }
 
@@ -320,14 +318,14 @@ class ProcedureBinder {
     const Expression has_next = make_call(is_reverse ? ">=" : "<=", bounds[0], bounds[1]);
     Step loop{StepKind::loop};
     const auto scope = enter_scope(statement, loop);
-    exit_unless(has_next, loop);
+    exit_unless(has_next, loop.label, loop.body);
     builder_.assign_value(
         builder_.declare_variable(statement.targets[0][0],
                                   builder_.allocate_variable(TypeId::integer), statement.label),
         bounds[0], loop.body);
     loop.body.push_back(
         make_assignment(bounds[0], make_call(is_reverse ? "-" : "+", bounds[0], bounds[2])));
-    bind_statements(statement.body, loop.body);
+    bind_iterations(loop, [&](Steps& body) { bind_statements(statement.body, body); });
     const Expression has_run = builder_.allocate_variable(TypeId::boolean);
     steps.push_back(make_assignment(has_run, has_next));
     loop.alternatives.push_back(make_assignment(found_, has_run));
@@ -393,18 +391,23 @@ class ProcedureBinder {
       compute_outputs(context_, query);
       refuse_if(summarize_tree(context_.get_plan(), query.node).has_side_effects,
                 "a PL/pgSQL cursor whose query has side effects");
-      const std::vector<Variable> earlier_fields = cursor.fields;
-      builder_.define_fields(cursor, query);
-      cursor.merge_fields(earlier_fields);
-      refuse_if(cursor.is_ambiguous, "opening one cursor for queries with different columns");
-      step = builder_.add_query(std::move(query), cursor.fields);
+      const std::vector<Variable> fields = builder_.define_fields(cursor, query);
+      step = builder_.add_query(std::move(query), fields);
       step.kind = StepKind::open_cursor;
+    } else if (!cursor.declaration->sql[1]) {
+      steps.push_back(
+          make_branch(make_is_null(cursor.value),
+                      {make_failure(error_code::null_value_not_allowed,
+                                    fmt::format("cursor variable \"{}\" is null", cursor.name))}));
     }
     step.cursor = cursor.value.index;
     steps.push_back(std::move(step));
+    if (statement.word == "open") builder_.mark_assigned(cursor, steps);
+    if (statement.word == "close")
+      steps.push_back(make_assignment(cursor.value, make_boolean(false)));
     if (statement.targets.empty()) return;
     BoundQuery row{make_single_row()};
-    for (const Variable& field : cursor.fields) {
+    for (const Variable& field : cursor.read_fields()) {
       row.outputs.push_back(field.value);
       row.names.push_back(field.name);
     }
@@ -412,23 +415,6 @@ class ProcedureBinder {
     builder_.assign_row(targets, std::move(row), steps);
     for (const Variable& target : targets) builder_.check_not_null(target, steps);
     builder_.mark_assigned(statement.targets, steps);
-  }
-
-  // A loop can read `previous` above its statement `previous := current`.
-  void predict_record_copies(std::span<const Statement> statements) {
-    for (const Statement& statement : statements) {
-      predict_record_copies(statement.body);
-      predict_record_copies(statement.alternatives);
-      if (statement.kind != StatementKind::assignment || statement.words.empty()) continue;
-      Variable* target = builder_.scope.find_variable(statement.targets[0]);
-      const Variable* source = builder_.scope.find_variable(statement.words);
-      if (target != nullptr && target->kind == Variable::Kind::record && target->fields.empty() &&
-          source != nullptr && !source->fields.empty()) {
-        BoundQuery row = builder_.bind_row(statement.sql[0]);
-        builder_.define_fields(*target, row);
-        target->may_be_unassigned = true;
-      }
-    }
   }
 
   void bind_query_loop(const Statement& statement, Steps& steps) {
@@ -439,9 +425,9 @@ class ProcedureBinder {
     Step labeled;
     const auto scope = enter_scope(statement, labeled);
     if (statement.word == "cursor") {
-      builder_
-          .declare_variable(statement.targets[0][0], builder_.allocate_variable(TypeId::boolean))
-          .kind = Variable::Kind::record;
+      builder_.scope.variables
+          .emplace_front(builder_.make_record(statement, Variable::Kind::record, steps))
+          .name = statement.targets[0][0];
     }
     const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, query);
     Step loop = builder_.add_query(std::move(query), targets);
@@ -450,10 +436,13 @@ class ProcedureBinder {
     loop.keeps_targets = statement.word == "array";
     for (const Variable& target : targets) builder_.check_not_null(target, loop.body);
     // A query without rows assigns a row of NULLs.
-    if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, steps);
+    if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, loop.alternatives);
     builder_.mark_assigned(statement.targets, loop.body);
-    predict_record_copies(statement.body);
-    bind_statements(statement.body, loop.body);
+    TrackedRecord* record = builder_.get_target(statement.targets[0]).record;
+    bind_iterations(loop, [&](Steps& body) {
+      if (record != nullptr) builder_.records.assign_fields(*record, targets);
+      bind_statements(statement.body, body);
+    });
     steps.push_back(std::move(loop));
   }
 
@@ -595,7 +584,6 @@ class ProcedureBinder {
   Expression row_count_;
   std::vector<Expression> current_error_;  // The error_fields, inside a handler.
   std::vector<Label> labels_;
-  std::uint32_t label_count_ = 0;
 };
 
 }  // namespace

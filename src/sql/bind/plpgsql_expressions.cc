@@ -31,6 +31,11 @@ const Node& get_only_target(const plpgsql::Sql& sql) {
   throw_error(error_code::syntax_error, "query returned {} columns", select.n_target_list);
 }
 
+void check_not_constant(const Variable& target) {
+  if (!target.is_constant) return;
+  throw_error(error_code::error_in_assignment, "variable \"{}\" is declared CONSTANT", target.name);
+}
+
 }  // namespace
 
 Step make_assignment(const Expression& variable, Expression value) {
@@ -97,27 +102,31 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
   if (statement.word == "alias") {
     variable = get_target(statement.words);
   } else if (statement.word == "cursor") {
-    variable = {.value = allocate_variable(TypeId::boolean),
-                .kind = Variable::Kind::cursor,
-                .declaration = &statement};
+    variable = make_record(statement, Variable::Kind::cursor, steps);
   } else if (const std::vector<ResultColumn> columns = resolve_row_type(statement);
              !columns.empty() || statement.word == "record") {
-    variable.kind = columns.empty() ? Variable::Kind::record : Variable::Kind::row;
-    variable.value = allocate_variable(TypeId::boolean);
+    if (columns.empty()) {
+      variable = make_record(statement, Variable::Kind::record, steps);
+    } else {
+      variable.kind = Variable::Kind::row;
+      variable.value = allocate_variable(TypeId::boolean);
+    }
     for (const auto& [name, type] : columns)
       variable.fields.push_back({name, allocate_variable(type)});
-    BoundQuery row = statement.sql[1] ? bind_row(statement.sql[1]) : BoundQuery{make_single_row()};
-    if (columns.empty()) define_fields(variable, row);
-    assign_row(variable.fields, std::move(row), steps);
-    steps.push_back(make_assignment(variable.value, bind_record_state(statement.sql[1], variable)));
+    bind_variants(steps, [&](Steps& variant) {
+      defer_errors(variant, [&] { assign_record(variable, statement.sql[1], variant); });
+    });
   } else {
-    const Type type = resolve_declared_type(statement);
+    Type type;
+    bind_variants(steps, [&](Steps&) { type = resolve_declared_type(statement); });
     variable.name = statement.targets[0][0];
     variable.value = allocate_variable(type);
-    assign_value(
-        variable,
-        statement.sql[1] ? bind_value(statement.sql[1], type, steps) : make_constant({}, type),
-        steps);
+    bind_variants(steps, [&](Steps& variant) {
+      assign_value(
+          variable,
+          statement.sql[1] ? bind_value(statement.sql[1], type, variant) : make_constant({}, type),
+          variant);
+    });
   }
   variable.name = statement.targets[0][0];
   variable.label = label;
@@ -125,8 +134,33 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
   scope.variables.push_front(std::move(variable));
 }
 
+Variable ProcedureBuilder::make_record(const plpgsql::Statement& declaration, Variable::Kind kind,
+                                       Steps& steps) {
+  Variable variable{
+      .value = allocate_variable(TypeId::boolean),
+      .kind = kind,
+      .record = &records.declare_record(declaration, allocate_variable(TypeId::integer)),
+      .declaration = &declaration};
+  const bool is_cursor = kind == Variable::Kind::cursor;
+  // A cursor with a query has a fixed name, so it stays open when its block is entered again.
+  if (is_cursor && declaration.sql[1]) return variable;
+  if (is_cursor) {
+    steps.push_back(make_branch(
+        variable.value, {{.kind = StepKind::close_cursor, .cursor = variable.value.index}}));
+  }
+  records.assign_fields(*variable.record, {});
+  steps.push_back(records.make_layout_assignment(*variable.record));
+  steps.push_back(make_assignment(variable.value, make_constant({}, TypeId::boolean)));
+  return variable;
+}
+
 Variable& ProcedureBuilder::get_target(const plpgsql::Name& name) {
   if (Variable* variable = scope.find_variable(name)) return *variable;
+  if (name.size() > 1) {
+    const Variable* record = scope.find_variable(std::span(name).first(name.size() - 1));
+    if (record != nullptr && record->kind == Variable::Kind::record)
+      record->throw_missing_field(name.back());
+  }
   throw_error(error_code::syntax_error, "\"{}\" is not a known variable", fmt::join(name, "."));
 }
 
@@ -168,16 +202,19 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
   try {
     check_records(steps, bind);
   } catch (const Error& error) {
+    const bool depends_on_layout = records.is_layout_uncertain() &&
+                                   (error.code.starts_with("42") ||
+                                    error.code == error_code::object_not_in_prerequisite_state);
     if (error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
         error.code == error_code::undefined_function) {
       // Another node may have created the object, so the plan is valid only for this catalog.
       const std::uint64_t version = context_.catalog.get_version();
       if (version == 0) throw;
       context_.require_definition(make_catalog_version_key(), encode_version(version));
-    } else if (!error.code.starts_with("22")) {
+    } else if (!error.code.starts_with("22") && !depends_on_layout) {
       throw;
     }
-    if (!first_deferred_error) first_deferred_error = error;
+    if (!first_deferred_error && !depends_on_layout) first_deferred_error = error;
     refuse_query();  // The query never runs, so its privileges must not count for the next one.
     context_.common_tables.clear();
     context_.subquery_depth = 0;
@@ -189,19 +226,23 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
 
 void ProcedureBuilder::check_records(Steps& steps, absl::FunctionRef<void()> bind) {
   const std::ptrdiff_t first_step_index = std::ssize(steps);
-  std::vector<Variable> unchecked_records;
+  std::vector<UncheckedRecord> unchecked_records;
   const absl::Cleanup restore_collector =
       [this, outer = std::exchange(scope.unchecked_records, &unchecked_records)] {
         scope.unchecked_records = outer;
       };
   bind();
-  // As in PostgreSQL, the statement fails even if its evaluation would not reach the field.
-  for (const Variable& record : unchecked_records) {
-    steps.insert(
-        steps.begin() + first_step_index,
-        make_branch(make_is_null(record.value),
-                    {make_failure(error_code::object_not_in_prerequisite_state,
-                                  fmt::format("record \"{}\" is not assigned yet", record.name))}));
+  for (const auto& [record, needs_assignment] : unchecked_records) {
+    Steps body;
+    if (needs_assignment) {
+      // As in PostgreSQL, the statement fails even if its evaluation would not reach the field.
+      body.push_back(make_failure(error_code::object_not_in_prerequisite_state,
+                                  fmt::format("record \"{}\" is not assigned yet", record.name)));
+    } else {
+      assign_row(record.fields, {make_single_row()}, body);  // They may hold an earlier row.
+    }
+    steps.insert(steps.begin() + first_step_index,
+                 make_branch(make_is_null(record.value), std::move(body)));
   }
 }
 
@@ -222,10 +263,7 @@ Expression ProcedureBuilder::materialize_value(BoundQuery query, Steps& steps) {
 
 void ProcedureBuilder::assign_value(const Variable& target, Expression value, Steps& steps) {
   refuse_if(target.kind != Variable::Kind::scalar, "assigning an expression to a record");
-  if (target.is_constant) {
-    throw_error(error_code::error_in_assignment, "variable \"{}\" is declared CONSTANT",
-                target.name);
-  }
+  check_not_constant(target);
   value = convert_value(std::move(value), target.value.type);
   check_not_null({.name = target.name, .value = value, .is_not_null = target.is_not_null}, steps);
   steps.push_back(make_assignment(target.value, std::move(value)));
@@ -234,12 +272,9 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
 void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Steps& steps) {
   Variable& target = get_target(statement.targets[0]);
   if (target.kind != Variable::Kind::scalar) {
-    BoundQuery row = bind_row(statement.sql[0]);
-    const std::vector<Variable> fields =
-        row.outputs.empty() ? target.fields : resolve_targets(statement.targets, row);
-    assign_row(fields, std::move(row), steps);
-    return steps.push_back(
-        make_assignment(target.value, bind_record_state(statement.sql[0], target)));
+    check_not_constant(target);
+    refuse_if(target.kind == Variable::Kind::cursor, "assigning to a cursor");
+    return assign_record(target, statement.sql[0], steps);
   }
   assign_value(target,
                statement.sql[1] ? bind_changed_array(statement, target, steps)
@@ -281,18 +316,24 @@ Expression ProcedureBuilder::make_row_test(const plpgsql::Sql& sql,
   return make_not(make_and(std::move(null_tests)));
 }
 
-Expression ProcedureBuilder::bind_record_state(const plpgsql::Sql& source, Variable& target) {
-  const bool is_record = target.kind == Variable::Kind::record;
-  const Expression is_no_row = make_constant(Value(false), TypeId::boolean);
-  if (!source || get_only_target(source).node_case == PG_QUERY__NODE__NODE_A_CONST) {
-    target.may_be_unassigned = is_record;
-    return is_record ? make_constant({}, TypeId::boolean) : is_no_row;
+// An absent `source` stands for NULL.
+void ProcedureBuilder::assign_record(Variable& target, const plpgsql::Sql& source, Steps& steps) {
+  BoundQuery row = source ? bind_row(source) : BoundQuery{make_single_row()};
+  const Variable* original = source ? find_record(get_only_target(source)) : nullptr;
+  const bool is_null = row.outputs.empty();
+  const bool may_be_unassigned = is_null || (original != nullptr && original->may_be_unassigned());
+  const bool defines_fields = target.kind == Variable::Kind::record && !is_null;
+  const std::vector<Variable> fields = defines_fields ? define_fields(target, row) : target.fields;
+  assign_row(fields, std::move(row), steps);
+  if (defines_fields) steps.push_back(records.make_layout_assignment(*target.record));
+  Expression state = is_null ? make_constant({}, TypeId::boolean) : make_row_test(source, fields);
+  if (may_be_unassigned && target.kind == Variable::Kind::record) {
+    records.allow_unassigned(*target.record);
+  } else if (may_be_unassigned) {
+    const Expression is_no_row = make_constant(Value(false), TypeId::boolean);
+    state = is_null ? is_no_row : make_coalesce({std::move(state), is_no_row});
   }
-  const Variable* original = find_record(get_only_target(source));
-  if (original == nullptr || !original->may_be_unassigned)
-    return make_row_test(source, target.fields);
-  target.may_be_unassigned = is_record;
-  return is_record ? original->value : make_coalesce({original->value, is_no_row});
+  steps.push_back(make_assignment(target.value, std::move(state)));
 }
 
 BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
@@ -304,9 +345,9 @@ BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
   refuse_if(select.n_from_clause != 0 || select.where_clause != nullptr,
             "a query as the value of a record");
   if (Variable* record = find_record(node)) {
-    for (const ScopeColumn& column : record->list_columns()) {
-      row.outputs.push_back(column.value);
-      row.names.push_back(column.name);
+    for (const Variable& field : scope.read_record(*record)) {
+      row.outputs.push_back(field.value);
+      row.names.push_back(field.name);
     }
   } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
     row.outputs = binder.bind_fields(node);
@@ -339,21 +380,21 @@ void ProcedureBuilder::assign_row(std::span<const Variable> targets, BoundQuery 
   steps.push_back(std::move(step));
 }
 
-void ProcedureBuilder::define_fields(Variable& record, BoundQuery& query) {
-  record.fields.clear();
-  record.is_ambiguous = false;
-  record.may_be_unassigned = false;
+std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, BoundQuery& query) {
+  std::vector<Variable> fields;
   for (Expression& output : query.outputs) {
     if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
-    const std::string& name = query.names[record.fields.size()];
+    const std::string& name = query.names[fields.size()];
     // A reference finds the first of several columns of one name.
     const std::string key =
-        fmt::format("{} {}", std::ranges::count(record.fields, name, &Variable::name), name);
+        fmt::format("{} {}", std::ranges::count(fields, name, &Variable::name), name);
     const auto [entry, is_new] =
-        field_values_.try_emplace({record.value.index, key, output.type.id});
+        field_values_.try_emplace({record.record->id, key, output.type.id});
     if (is_new) entry->second = allocate_variable(output.type.id);
-    record.fields.push_back({name, entry->second});
+    fields.push_back({name, entry->second});
   }
+  records.assign_fields(*record.record, fields);
+  return fields;
 }
 
 void ProcedureBuilder::check_not_null(const Variable& target, Steps& steps) {
@@ -371,16 +412,13 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
   std::vector<Variable> targets;
   for (const plpgsql::Name& name : names) {
     Variable& variable = get_target(name);
-    if (variable.is_constant) {
-      throw_error(error_code::error_in_assignment, "variable \"{}\" is declared CONSTANT",
-                  variable.name);
-    }
+    check_not_constant(variable);
     if (variable.kind != Variable::Kind::scalar && names.size() > 1) {
       throw_error(error_code::syntax_error,
                   "record variable cannot be part of multiple-item INTO list");
     }
     refuse_if(variable.kind == Variable::Kind::cursor, "assigning to a cursor");
-    if (variable.kind == Variable::Kind::record) define_fields(variable, query);
+    if (variable.kind == Variable::Kind::record) return define_fields(variable, query);
     if (variable.kind != Variable::Kind::scalar) return variable.fields;
     targets.push_back(variable);
   }
@@ -392,9 +430,13 @@ void ProcedureBuilder::mark_assigned(std::span<const plpgsql::Name> names, Steps
     const Variable* record = scope.find_variable(name);
     if (record != nullptr && record->kind == Variable::Kind::scalar && name.size() > 1)
       record = scope.find_variable(name.first(name.size() - 1));
-    if (record == nullptr || record->kind == Variable::Kind::scalar) continue;
-    steps.push_back(make_assignment(record->value, make_constant(Value(true), TypeId::boolean)));
+    if (record != nullptr && record->kind != Variable::Kind::scalar) mark_assigned(*record, steps);
   }
+}
+
+void ProcedureBuilder::mark_assigned(const Variable& record, Steps& steps) const {
+  steps.push_back(make_assignment(record.value, make_constant(Value(true), TypeId::boolean)));
+  if (record.record != nullptr) steps.push_back(records.make_layout_assignment(*record.record));
 }
 
 Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> targets) {
@@ -430,7 +472,9 @@ void ProcedureBuilder::replace_refused_queries() {
 Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps& steps) {
   const Variable* record = find_record(get_only_target(sql));
   if (record == nullptr) return bind_value(sql, {}, steps);
-  return record->guard_null(make_call(record_text_function_name, bind_row(sql).outputs));
+  std::vector<Expression> fields = bind_row(sql).outputs;
+  if (fields.empty()) return make_constant({}, TypeId::text);
+  return record->guard_null(make_call(record_text_function_name, std::move(fields)));
 }
 
 // Each % of the format takes one argument, and %% stands for itself.

@@ -8,13 +8,12 @@
 
 #include "base/error.h"
 #include "sql/bind/bind_context.h"
+#include "sql/bind/plpgsql_records.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/logical/procedure.h"
 #include "sql/parse/plpgsql_parser.h"
 
 namespace interlock::sql {
-
-using Steps = std::vector<procedure::Step>;
 
 // The parts of a PL/pgSQL routine that have no control flow: its variables, expressions, queries
 // and RAISE. Methods append what must run to their `steps`, and throw Error.
@@ -27,6 +26,13 @@ class ProcedureBuilder {
   Variable& declare_variable(std::string name, Expression value, std::string label = {});
   void bind_declaration(const plpgsql::Statement& statement, const std::string& label,
                         Steps& steps);
+  // Returns an unassigned variable of the `kind` record or cursor.
+  Variable make_record(const plpgsql::Statement& declaration, Variable::Kind kind, Steps& steps);
+  std::uint32_t allocate_label() { return ++label_count_; }
+  // See RecordTracker::bind_variants().
+  void bind_variants(Steps& steps, absl::FunctionRef<void(Steps&)> bind) {
+    records.bind_variants(steps, allocate_label(), bind);
+  }
   Variable& get_target(const plpgsql::Name& name);
 
   // Returns an expression that has no subquery and is not volatile.
@@ -46,10 +52,11 @@ class ProcedureBuilder {
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
   // A record that receives a query's row or a field is not NULL, even if all its fields are.
   void mark_assigned(std::span<const plpgsql::Name> names, Steps& steps);
-  // Makes the outputs of `query` the fields of `record`.
-  void define_fields(Variable& record, BoundQuery& query);
-  // Calls `bind`. If that fails on an invalid literal or an unknown name, the error is raised only
-  // when `steps` run, where a handler can catch it.
+  void mark_assigned(const Variable& record, Steps& steps) const;
+  // Makes the outputs of `query` the fields of `record`, and returns them.
+  std::vector<Variable> define_fields(const Variable& record, BoundQuery& query);
+  // Calls `bind`. If that fails on an invalid literal, an unknown name or a record's layout, the
+  // error is raised only when `steps` run, where a handler can catch it.
   void defer_errors(Steps& steps, absl::FunctionRef<void()> bind);
   // Calls `bind`, and precedes its steps by a check of each record whose field it uses and that may
   // be unassigned.
@@ -64,6 +71,7 @@ class ProcedureBuilder {
 
   std::optional<Error> first_deferred_error;
   VariableScope scope;
+  RecordTracker records;
   procedure::Procedure& procedure;
 
  private:
@@ -75,8 +83,7 @@ class ProcedureBuilder {
   Expression materialize_value(BoundQuery query, Steps& steps);
   Expression bind_changed_array(const plpgsql::Statement& statement, const Variable& target,
                                 Steps& steps);
-  // Returns the Variable::value of `target` after `source`, if any, is assigned to it.
-  Expression bind_record_state(const plpgsql::Sql& source, Variable& target);
+  void assign_record(Variable& target, const plpgsql::Sql& source, Steps& steps);
   // Returns nullptr unless `node` names a variable that is no scalar.
   Variable* find_record(const Node& node);
   Expression bind_raise_argument(const plpgsql::Sql& sql, Steps& steps);
@@ -84,10 +91,11 @@ class ProcedureBuilder {
 
   BindContext& context_;
   LogicalNode& node_;
+  std::uint32_t label_count_ = 0;
   std::size_t first_privilege_ = context_.shared->privileges.get_count();  // Of the next query.
   absl::flat_hash_map<std::size_t, Error> refusals_;                       // By Step::index.
   // A record's field is the same variable in every query that gives it the same type.
-  absl::flat_hash_map<std::tuple<ColumnId, std::string, TypeId>, Expression> field_values_;
+  absl::flat_hash_map<std::tuple<std::size_t, std::string, TypeId>, Expression> field_values_;
 };
 
 procedure::Step make_assignment(const Expression& variable, Expression value);

@@ -3,21 +3,26 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "sql/bind/plpgsql_records.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
 
-void Variable::check_assigned() const {
-  refuse_if(kind == Kind::cursor, "a cursor as a value");
-  refuse_if(fields.empty(), "reading a record above its first assignment");
+std::vector<Variable>& Variable::read_fields() {
+  return record != nullptr ? record->tracker->read_fields(*record) : fields;
 }
 
-const std::vector<ScopeColumn>& Variable::list_columns() {
-  check_assigned();
-  refuse_if(is_ambiguous, "a whole record whose fields depend on the branch that was taken");
-  columns.clear();
-  for (const Variable& field : fields) columns.push_back({field.name, field.value});
-  return columns;
+void Variable::throw_missing_field(std::string_view field_name) const {
+  refuse_if(kind == Kind::cursor, "a cursor as a value");
+  if (record != nullptr && record->tracker->read_fields(*record).empty()) {
+    throw_error(error_code::object_not_in_prerequisite_state, "record \"{}\" is not assigned yet",
+                name);
+  }
+  throw_error(error_code::undefined_column, "record \"{}\" has no field \"{}\"", name, field_name);
+}
+
+bool Variable::may_be_unassigned() const {
+  return kind == Kind::record && record->tracker->may_be_unassigned(*record);
 }
 
 Expression Variable::guard_null(Expression result) const {
@@ -25,20 +30,20 @@ Expression Variable::guard_null(Expression result) const {
   return make_case(make_list(Expression(value), std::move(result), std::move(null)));
 }
 
-void Variable::merge_fields(const std::vector<Variable>& other_fields) {
-  may_be_unassigned |= other_fields.empty();
-  if (other_fields.empty() ||
-      std::ranges::equal(fields, other_fields, {}, &Variable::value, &Variable::value))
-    return;
-  is_ambiguous = true;
-  for (const Variable& other : other_fields) {
-    const auto field = std::ranges::find(fields, other.name, &Variable::name);
-    if (field == fields.end()) {
-      fields.push_back(other);
-    } else {
-      field->is_ambiguous |= other.is_ambiguous || field->value != other.value;
-    }
-  }
+const std::vector<Variable>& VariableScope::read_record(Variable& variable) const {
+  refuse_if(variable.kind == Variable::Kind::cursor, "a cursor as a value");
+  const std::vector<Variable>& fields = variable.read_fields();
+  if (variable.may_be_unassigned() && unchecked_records != nullptr)
+    unchecked_records->push_back({{.value = variable.value, .fields = fields}});
+  return fields;
+}
+
+const std::vector<ScopeColumn>& VariableScope::list_columns(Variable& variable) const {
+  std::vector<ScopeColumn>& columns = variable.columns;
+  columns.clear();
+  for (const Variable& field : read_record(variable)) columns.push_back({field.name, field.value});
+  if (columns.empty()) columns.push_back({variable.name, make_constant({}, TypeId::text)});
+  return columns;
 }
 
 Variable* VariableScope::find_reference(const PgQuery__ColumnRef& reference) {
@@ -55,10 +60,12 @@ Variable* VariableScope::find_variable(std::span<const std::string> name) {
     const std::span<const std::string> path = name.subspan(has_label ? 1 : 0);
     if (path.front() != variable.name || path.size() > 2) continue;
     if (path.size() == 1) return &variable;
-    const auto field = std::ranges::find(variable.fields, path.back(), &Variable::name);
-    if (field == variable.fields.end()) continue;
-    if (variable.may_be_unassigned && unchecked_records != nullptr)
-      unchecked_records->push_back({variable.name, variable.value});
+    if (variable.kind == Variable::Kind::cursor) continue;
+    std::vector<Variable>& fields = variable.read_fields();
+    const auto field = std::ranges::find(fields, path.back(), &Variable::name);
+    if (field == fields.end()) continue;
+    if (variable.may_be_unassigned() && unchecked_records != nullptr)
+      unchecked_records->push_back({{variable.name, variable.value}, true});
     return &*field;
   }
   return nullptr;

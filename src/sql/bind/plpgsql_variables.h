@@ -14,6 +14,8 @@
 
 namespace interlock::sql {
 
+struct TrackedRecord;
+
 struct Variable {
   enum class Kind {
     scalar,
@@ -22,28 +24,31 @@ struct Variable {
     cursor,  // Its fields hold the row that was last fetched.
   };
 
-  // These are for a row or record, and throw Error unless its fields are known.
-  void check_assigned() const;
-  const std::vector<ScopeColumn>& list_columns();
+  // These are for a variable that is no scalar.
+  std::vector<Variable>& read_fields();
+  [[noreturn]] void throw_missing_field(std::string_view field_name) const;
+  // True if some path to the current statement does not assign this record.
+  bool may_be_unassigned() const;
   // Returns `result`, a function of the whole record, or NULL if the record is NULL.
   Expression guard_null(Expression result) const;
 
-  // For a record after a branch or loop, before which it had `other_fields`.
-  void merge_fields(const std::vector<Variable>& other_fields);
-
   std::string name;
   // A parameter. A row or record is NULL unless this is true, and a record is unassigned while this
-  // is NULL. A cursor uses only its id.
+  // is NULL. That of a cursor is true while it is open, and NULL until it is opened.
   Expression value;
   Kind kind = Kind::scalar;
-  std::vector<Variable> fields;
-  std::string label;  // Of its block.
+  std::vector<Variable> fields;     // Of a row.
+  TrackedRecord* record = nullptr;  // Of a record or cursor.
+  std::string label;                // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
-  bool is_ambiguous = false;       // The type of this record or field depends on the control flow.
-  bool may_be_unassigned = false;  // Some paths to the current statement do not assign this record.
   const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
+};
+
+struct UncheckedRecord {
+  Variable record;                // With its current fields.
+  bool needs_assignment = false;  // A field is read, not the whole record.
 };
 
 // The variables that a statement of a PL/pgSQL routine can see.
@@ -52,12 +57,16 @@ struct VariableScope {
   Variable* find_variable(std::span<const std::string> name);
   // As find_variable(), and ignores a final ".*".
   Variable* find_reference(const PgQuery__ColumnRef& reference);
+  // Returns the fields of a variable that is read as a whole.
+  const std::vector<Variable>& read_record(Variable& variable) const;
+  // As read_record(), but a record that no path assigns has one NULL column.
+  const std::vector<ScopeColumn>& list_columns(Variable& variable) const;
 
   std::list<Variable> variables;  // The innermost first.
   // For a name that is also a column's: "error", "use_variable" or "use_column".
   std::string conflict_rule;
-  // Unless null, it collects the records that may_be_unassigned when one of their fields is bound.
-  std::vector<Variable>* unchecked_records = nullptr;
+  // Unless null, it collects the records that may_be_unassigned() when they are bound.
+  std::vector<UncheckedRecord>* unchecked_records = nullptr;
   int bound_subquery_count = 0;
 };
 

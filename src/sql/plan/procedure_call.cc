@@ -530,6 +530,7 @@ class ProcedureRun {
     read_all_rows(loop, rows);
     if (rows.get_record_count() == 0 && !loop.keeps_targets) {
       for (const Variable target : loop.targets) set_variable(target, Value());
+      run_steps(loop.alternatives);
     }
     const Step* jump = nullptr;
     if (execution_.is_dry_run && execution_.get_submitted_count() != previous_count) {
