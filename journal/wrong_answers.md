@@ -53,13 +53,8 @@ a condition through a window or `DISTINCT ON` although that can change the resul
 
 | Input | Interlock | PostgreSQL |
 |---|---|---|
-| A cursor on a query that fails at a later row | Computes a page ahead, so the error is early. Once the transaction writes, it computes all rows, `nextval()` included | Computes the fetched row |
 | `WITH c AS (SELECT w(n) FROM t) SELECT * FROM c LIMIT 1`, if `c` is MATERIALIZED, joined or read twice | 0A000 | Writes for the rows read |
-| A failing subquery or call in `ON CONFLICT DO UPDATE` without a conflict, or in a join's condition that has no column | May fail | Succeeds if it is not reached |
 | A failing expression, not volatile, in a row that `OFFSET` or `LIMIT` discards | Succeeds | Fails, with some plans |
 | `WITH c AS (UPDATE t SET n = 1) UPDATE t SET n = n` | The WITH query updates the unchanged rows | The outer one wins; its manual calls this unpredictable |
 | A batch with `SELECT nextval('s')` after a statement that fails | A value is skipped | None is |
-| `SELECT w(1) IN (a, b) FROM t`; `SELECT nextval('s'), generate_series(1, 3)` | One call fewer | A call for each item; one after the last row |
-| `UPDATE t SET at = clock_timestamp()` | One value for a site's rows | One for each row |
-| A field of a PL/pgSQL record that was never assigned | NULL | 55000 |
-| `ROW_COUNT` after `x := (SELECT ...)` | Unchanged | 1 |
+| `SELECT nextval('s'), generate_series(1, 3)` | One call fewer | One after the last row |
