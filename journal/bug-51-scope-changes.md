@@ -18,7 +18,8 @@ at the start of a routine, and a constant one, or a role, anywhere.
 
 ## Open
 
-A loop over several paths, and a computed path after a write, a sequence call, a row or a notice, get 0A000 if a name would
+A loop over several paths, and a computed path after a write, a sequence call, a row or a notice, or in a cursor,
+get 0A000 if a name would
 change. Two designs for them were considered and not built:
 
 - Binding each statement when it runs. The calling statement's plan depends on the tables that its routines write, so it

@@ -12,7 +12,7 @@ so a short query over large views did not. libpg_query has no checkpoints.
 
 - A repeated group key is wrapped once, and plain keys join the grouping sets last. Element assignments obey
   `max_expression_depth`. An inlined trigger has a size limit. Named windows, and the text of views and routines, are limited.
-- The walks over expressions are checkpoints, so rewriting yields and can be canceled.
+- The walks over expressions are checkpoints, so rewriting and compiling yield and can be canceled.
 - Planning that exceeds 50 ms is abandoned, and repeated in slices. Running every statement on a fiber was rejected, because
   short statements would pay for it.
 - A worker parses any text above 64 KiB.

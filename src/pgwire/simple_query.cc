@@ -144,7 +144,9 @@ sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
         }
         return statement;
       }
-    } catch (const Error&) {
+    } catch (Error& error) {
+      error.position = 0;
+      if (error.code == error_code::statement_too_complex) throw;  // So is the original text.
       // The original text may be valid, and otherwise gives the right error position.
       parameters.clear();
     }

@@ -68,7 +68,9 @@ class PlannedStatement final : public Statement {
  public:
   PlannedStatement(StatementDescription description, LogicalPlan plan, ExplainMode explain_mode,
                    Rebinder rebind)
-      : logical_plan_(std::move(plan)), explain_mode_(explain_mode), rebind_(std::move(rebind)) {
+      : logical_plan_(std::make_shared<LogicalPlan>(std::move(plan))),
+        explain_mode_(explain_mode),
+        rebind_(std::move(rebind)) {
     description_ = std::move(description);
   }
 
@@ -96,6 +98,10 @@ class PlannedStatement final : public Statement {
       if (!limit.is_exceeded()) throw;
       return {};  // execute() starts again, and can move to a worker.
     }
+  }
+
+  void precompile_plan(ClusterVersion version, SiteId site_count) const override {
+    if (!plan_) plan_ = compile_plan(version, site_count, false);
   }
 
  private:
@@ -181,10 +187,12 @@ class PlannedStatement final : public Statement {
     // A cursor with side effects cannot be completed before its transaction writes, as others are.
     // So it reads its tables when it is opened.
     const bool pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may reset it.
+    const std::shared_ptr<const LogicalPlan> original = logical_plan_;
     std::optional<LogicalPlan> copy;
-    if (pauses_before_rows) copy = logical_plan_;
+    if (pauses_before_rows) copy = *original;
     const LogicalNode* paused_node = copy ? &hoist_all_reads(*copy) : nullptr;
-    const LogicalPlan& logical = copy ? *copy : *logical_plan_;
+    const LogicalPlan& logical = copy ? *copy : *original;
     GatewayCompiler compiler(logical, version, site_count, is_for_cursor);
     if (paused_node != nullptr) compiler.pause_before(*paused_node);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
@@ -238,7 +246,7 @@ class PlannedStatement final : public Statement {
     co_return result;
   }
 
-  mutable std::optional<LogicalPlan> logical_plan_;
+  mutable std::shared_ptr<const LogicalPlan> logical_plan_;
   mutable std::shared_ptr<const ExecutablePlan> plan_;
   mutable std::shared_ptr<const ExecutablePlan> cursor_plan_;
   ExplainMode explain_mode_;

@@ -76,6 +76,10 @@ class Statement {
     return {};
   }
 
+  // Does the work that the first execution would otherwise do without a pause. Other sessions may
+  // use the statement at its checkpoints. Throws Error.
+  virtual void precompile_plan(ClusterVersion /*version*/, SiteId /*site_count*/) const {}
+
  protected:
   StatementDescription description_;
 };

@@ -108,7 +108,13 @@ const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
-  if (is_in_large_step_) return select_plan(statement);
+  if (is_in_large_step_) {
+    // The copy keeps the plan, which another session may replace meanwhile.
+    std::shared_ptr(select_plan(statement))
+        ->precompile_plan(engine_.transactions.get_cluster_version(),
+                          engine_.transactions.get_site_count());
+    return select_plan(statement);
+  }
   ScopedWorkLimit limit(is_in_short_step_ ? max_short_planning_work : max_planning_work,
                         environment_, engine_.environment.get_query_resources());
   if (!is_in_short_step_) return select_plan(statement);
