@@ -60,7 +60,7 @@ The schema generator no longer changes `replicated`, and tolerates only one kind
 | `CREATE TABLE AS` read the new table instead of one in a later schema | With BUG-30 |
 | A view on a table function showed other columns | BUG-34 |
 | Foreign keys were checked, and `AFTER` triggers ran, before the end of their statement | BUG-39 |
-| A `BEFORE` trigger missed its statement's earlier rows | BUG-41 |
+| A `BEFORE` trigger missed its statement's earlier rows. A row-by-row upsert missed 21000, which that work left open | BUG-41 |
 | A follower read half of a transaction after a snapshot | BUG-77 |
 | A statement on an isolated node got 57014 | BUG-81 |
 | Retries in a pool or on new connections starved | BUG-62 |
@@ -75,7 +75,6 @@ The tests of that work for the SQL bugs in this table pass with those fixes. The
 |---|---|---|
 | Stale reads of a new site's partial copy; stuck or unsafe changes of nodes; log readers without a `--url`; `setval` at an added site; an in-doubt step that blocks all tables; elections by removed nodes | No | They need changes of the topology |
 | `SKIP LOCKED` applied a decided update twice | No, by reading | It needs the participant's own thread |
-| A row-by-row upsert missed 21000 | No | It belongs to that work's own fix of BUG-41 |
 | `(a, b) IN (...)` with over 100,000 keys scans, and can reach the deadline; three quadratic shapes; joins planned without sizes; updates of a popular row that exclude each other | Yes | Speed |
 | The tuner takes unequal sites for noise, and misjudges a growing backlog | Yes | Speed |
 | The demo ends at a 40001, and starves on 2 cores | Yes, by reading | Not reproduced, and that work has no test for it |
