@@ -7,6 +7,7 @@ The copy has the columns, types and keys of the source, and none of its other co
 Enums become text.
 """
 import json
+import re
 import subprocess
 import sys
 
@@ -30,6 +31,18 @@ def get_type(column):
     if "labels" not in column:
         return column["type"]
     return "text[]" if column["type"].endswith("[]") else "text"
+
+
+def rename_elements(array_text, new_labels):
+    """Edits the text of an array, and so keeps its dimensions and bounds."""
+    def rename_element(match):
+        if match[0] == "NULL":
+            return match[0]
+        label = match[0] if match[1] is None else re.sub(r"\\(.)", r"\1", match[1])
+        return '"' + re.sub(r'["\\]', r"\\\g<0>", new_labels[label]) + '"'
+
+    bounds, brace, elements = array_text.partition("{")
+    return bounds + brace + re.sub(r'"((?:[^"\\]|\\.)*)"|[^{},]+', rename_element, elements)
 
 
 class Replica:
@@ -79,8 +92,10 @@ class Replica:
         if change["previous_name"]:
             self.execute("ALTER TABLE {} RENAME TO {}", Identifier(table_id), table)
         else:
-            self.execute("CREATE TABLE {} ({})", table,
-                         SQL(f"{ROW_ID} text PRIMARY KEY" if change["has_row_id"] else ""))
+            self.execute("CREATE TABLE {} ()", table)
+        if change["has_row_id"] != previous.get("has_row_id", False):  # The table is empty.
+            self.execute("ALTER TABLE {} ADD {} text PRIMARY KEY" if change["has_row_id"]
+                         else "ALTER TABLE {} DROP {}", table, Identifier(ROW_ID))
         self.alter_columns(table, previous["columns"], change["columns"])
         if change["key_columns"] != previous["key_columns"]:
             index = Identifier(f"key_{table_id}")
@@ -109,17 +124,23 @@ class Replica:
             if get_type(column) == get_type(previous):
                 self.rename_labels(table, previous, column)
             else:
-                self.execute("ALTER TABLE {0} ALTER {1} TYPE {2} USING {1}::{2}", table, name,
-                             column_type)
+                # Every type has a cast to and from text. A change of values empties the table.
+                self.execute("ALTER TABLE {0} ALTER {1} DROP DEFAULT, "
+                             "ALTER {1} TYPE {2} USING {1}::text::{2}", table, name, column_type)
 
     def rename_labels(self, table, previous, column):
         new_labels = {label: column.get("labels", {}).get(label_id, label)
                       for label_id, label in previous.get("labels", {}).items()}
-        if any(old != new for old, new in new_labels.items()):
-            value = ("{2} ->> {1}" if get_type(column) == "text"
-                     else "ARRAY(SELECT {2} ->> label FROM unnest({1}) label)")
-            self.execute("UPDATE {0} SET {1} = " + value + " WHERE {1} IS NOT NULL", table,
-                         Identifier(column["name"]), Jsonb(new_labels))
+        if all(old == new for old, new in new_labels.items()):
+            return
+        name = Identifier(column["name"])
+        new_values = new_labels
+        if get_type(column) != "text":
+            arrays = self.execute("SELECT DISTINCT {1}::text FROM {0} WHERE {1} IS NOT NULL",
+                                  table, name)
+            new_values = {text: rename_elements(text, new_labels) for text, in arrays}
+        self.execute("UPDATE {0} SET {1} = ({2} ->> {1}::text)::{3} WHERE {1} IS NOT NULL", table,
+                     name, Jsonb(new_values), SQL(get_type(column)))
 
     @staticmethod
     def get_key(change):
@@ -148,8 +169,12 @@ def main():
         replica = Replica(connection)
         with subprocess.Popen(sys.argv[2:] + replica.get_feed_options(),
                               stdout=subprocess.PIPE) as feed:
-            for text in feed.stdout:
-                replica.apply_line(json.loads(text))
+            try:
+                for text in feed.stdout:
+                    replica.apply_line(json.loads(text))
+            except BaseException:
+                feed.terminate()
+                raise
         sys.exit(feed.returncode)  # This rolls back an unfinished initial scan.
 
 

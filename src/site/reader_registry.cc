@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <string>
+#include <tuple>
 
 #include "kv/text_table.h"
 
@@ -18,6 +19,8 @@ constexpr Duration reader_timeout = 24h;
 // A program of cluster version 2 has no id that outlasts its process.
 constexpr Duration anonymous_reader_timeout = 15min;
 constexpr int max_reader_count = 64;
+// Stands for all readers that the list has no room for. Their own ids are odd.
+constexpr std::uint32_t overflow_reader_id = UINT32_MAX - 1;
 
 bool erase_readers(proto::LogReaders& list, absl::FunctionRef<bool(const LogReader&)> predicate) {
   auto& readers = *list.mutable_readers();
@@ -28,6 +31,24 @@ bool erase_readers(proto::LogReaders& list, absl::FunctionRef<bool(const LogRead
 
 Duration get_age(std::int64_t time_us, WallTime now) {
   return std::max(now - WallTime(Duration(time_us)), Duration::zero());
+}
+
+// Moves what one reader needs to the overflow entry, so that a full list costs no reader its log.
+void merge_idlest_reader(proto::LogReaders& list) {
+  auto& readers = *list.mutable_readers();
+  const auto idlest = std::ranges::min_element(readers, {}, [](const LogReader& reader) {
+    return std::tuple(reader.id() == overflow_reader_id, reader.kind(), reader.heard_time_us());
+  });
+  const auto overflow = std::ranges::find(readers, overflow_reader_id, &LogReader::id);
+  if (overflow == readers.end()) return idlest->set_id(overflow_reader_id);
+  if (idlest->retains_log()) {
+    if (!overflow->retains_log() || idlest->needed_index() < overflow->needed_index())
+      overflow->set_needed_index(idlest->needed_index());
+    overflow->set_retains_log(true);
+    overflow->set_kind(std::max(overflow->kind(), idlest->kind()));
+    overflow->set_heard_time_us(std::max(overflow->heard_time_us(), idlest->heard_time_us()));
+  }
+  readers.erase(idlest);
 }
 
 }  // namespace
@@ -52,11 +73,7 @@ void ReaderRegistry::update_reader(LogReader reader, WallTime now) {
     known = std::move(reader);
     return;
   }
-  if (readers.size() == max_reader_count) {
-    readers.erase(std::ranges::min_element(readers, {}, [](const LogReader& known) {
-      return std::pair(known.kind(), known.heard_time_us());
-    }));
-  }
+  while (readers.size() >= max_reader_count) merge_idlest_reader(readers_);
   if (reader.processed_time_us() == 0) reader.set_processed_time_us(reader.heard_time_us());
   *readers.Add() = std::move(reader);
   record_time_ = {};

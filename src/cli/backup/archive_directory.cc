@@ -202,6 +202,24 @@ void visit_archived_pages(const fs::path& directory, SiteId site, PagePredicate 
   }
 }
 
+void visit_readable_pages(const fs::path& directory, SiteId site,
+                          absl::FunctionRef<void(const proto::LogPage&)> visitor) {
+  read_archive_manifest(directory);
+  for (const fs::path& path : list_segments(get_site_directory(directory, site))) {
+    try {
+      visit_segment(path, [&](const proto::LogPage& page) {
+        visitor(page);
+        return true;
+      });
+    } catch (const Error& error) {
+      // A later release may have written the end of the archive.
+      if (error.code != error_code::data_corrupted &&
+          error.code != error_code::feature_not_supported)
+        throw;
+    }
+  }
+}
+
 ArchiveWriter::ArchiveWriter(const fs::path& directory, SiteId site)
     : site_directory_(get_site_directory(directory, site)) {
   storage::create_durable_directory(site_directory_);

@@ -24,6 +24,10 @@ std::uint32_t open_archive_manifest(const std::filesystem::path& directory, Site
 void visit_archived_pages(const std::filesystem::path& directory, SiteId site,
                           PagePredicate can_start_at, PagePredicate visitor);
 
+// Visits all pages of `site` in order, except those that follow damage in their file.
+void visit_readable_pages(const std::filesystem::path& directory, SiteId site,
+                          absl::FunctionRef<void(const proto::LogPage&)> visitor);
+
 // Appends one site's pages. It never changes an existing file.
 class ArchiveWriter {
  public:

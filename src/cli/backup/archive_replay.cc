@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cli/backup/archive_directory.h"
+#include "cli/common/log_follower.h"
 #include "kv/reservation.h"
 #include "kv/write_batch.h"
 #include "site/log_page.h"
@@ -30,6 +31,20 @@ void check_histories(const RecoveryTarget& target, SiteId site, const proto::Sit
                 "the archive \"{}\" has another history of site {} than the backup: it is of "
                 "another cluster, or a restore lies between them",
                 target.archive_directory.native(), index + 1);
+  }
+}
+
+// A site that lost a decision in a forced recovery logs it again without its timestamp.
+void fill_decision_timestamps(const RecoveryTarget& target, proto::EntryPayload& entry) {
+  for (proto::Record& record : *entry.mutable_records()) {
+    if (!record.decision().is_committed() || record.decision().timestamp() != 0) continue;
+    const TransactionId id{record.decision().transaction_id()};
+    // A commit that is not in the archive precedes it, and so the target.
+    visit_readable_pages(
+        target.archive_directory, get_home_site(id), [&](const proto::LogPage& page) {
+          if (const LogicalTime timestamp = find_commit_timestamp(page, id); timestamp != 0)
+            record.mutable_decision()->set_timestamp(timestamp);
+        });
   }
 }
 
@@ -138,6 +153,7 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
             if (!has_passed_backup) return false;
             continue;
           }
+          fill_decision_timestamps(target, entry);
           replay.apply_entry(entry);
           check_histories(target, site, replay.get_state().get_lineage());
           checkpoint.index = position.index();

@@ -3,6 +3,8 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "base/error.h"
 #include "cli/backup/archive_directory.h"
@@ -17,6 +19,9 @@
 namespace interlock::cli {
 namespace {
 
+// Orders one site's events: a log index, and the closed timestamp of a page that ends there.
+using EventPosition = std::pair<std::uint64_t, std::uint64_t>;
+
 // A commit record, or a closed timestamp. Each later commit of the site has a larger timestamp.
 struct Event {
   bool is_commit = false;
@@ -24,6 +29,7 @@ struct Event {
   // It happened between these times, which are equal since cluster version 3.
   WallTime earliest_time;
   WallTime latest_time;
+  EventPosition position;
 };
 using EventPredicate = absl::FunctionRef<bool(const Event&)>;
 
@@ -33,13 +39,15 @@ class EventReader {
   // Returns false if `visitor` did.
   bool visit_events(const proto::LogPage& page, EventPredicate visitor) {
     const WallTime received_time{Duration(page.received_time_us())};
+    EventPosition position{page.start().index(), 0};
     const auto visit = [&](bool is_commit, LogicalTime timestamp, std::int64_t time_us) {
       if (time_us != 0) earliest_time_ = WallTime(Duration(time_us));
       return timestamp == 0 || visitor({is_commit, timestamp, earliest_time_,
-                                        time_us != 0 ? earliest_time_ : received_time});
+                                        time_us != 0 ? earliest_time_ : received_time, position});
     };
     if (page.start().history_id() != 0) history_id_ = page.start().history_id();
     for (const proto::LogPage::Entry& archived : page.entries()) {
+      position.first = archived.position().index();
       if (archived.payload().empty()) continue;
       google::protobuf::Arena arena;
       const auto& entry = *site::ReplicatedState::parse_entry(archived.payload(), arena);
@@ -53,6 +61,7 @@ class EventReader {
     // bound: it was requested after the previous one had arrived.
     if (!page.has_more()) earliest_time_ = std::max(earliest_time_, previous_received_time_);
     previous_received_time_ = received_time;
+    position.second = page.closed_timestamp();
     return visit(false, page.closed_timestamp(), page.closed_time_us());
   }
 
@@ -64,11 +73,89 @@ class EventReader {
   std::uint32_t history_id_ = 0;
 };
 
-// One site's part of the search. Each step reads only the files around the target.
+// Finds where a site's clock passed a time. A correction or a failover can set the clock back, so
+// it may pass that time more than once.
+class ClockHistory {
+ public:
+  explicit ClockHistory(WallTime time) : time_(time) {}
+
+  // Takes all events of the site, in order.
+  void add_event(const Event& event) {
+    if (event.earliest_time > time_) {
+      if (!crossing_) crossing_ = event.position;
+      max_time_ = std::max(max_time_, event.earliest_time);
+      return;
+    }
+    if (crossing_) {
+      if (event.earliest_time != event.latest_time) return;
+      max_backward_step_ = std::max(max_backward_step_, max_time_ - event.latest_time);
+      if (event.latest_time < previous_time_) {
+        // The later clock may be the wrong one, so its commits may have followed the time.
+        if (event.is_commit) complete_time_ = std::min(complete_time_, event.latest_time - 1us);
+        return;
+      }
+      // The times rise without the events since the crossing, so their clock was ahead.
+      corrections_.push_back({*crossing_, event.position, previous_time_, event.latest_time});
+      crossing_.reset();
+    }
+    previous_time_ = event.earliest_time;
+  }
+
+  // Gives an event whose clock was ahead the times of the events around that period.
+  Event correct_times(Event event) const {
+    for (const Correction& correction : corrections_) {
+      if (event.earliest_time <= time_ || event.position < correction.first_position ||
+          event.position > correction.last_position || !precedes_crossing(event)) {
+        continue;
+      }
+      event.earliest_time = correction.earliest_time;
+      event.latest_time = correction.latest_time;
+    }
+    return event;
+  }
+
+  bool precedes_crossing(const Event& event) const {
+    return !crossing_ || event.position < *crossing_;
+  }
+  // No commit after the crossing has a time up to the result.
+  WallTime get_complete_time() const { return complete_time_; }
+  Duration get_max_backward_step() const { return max_backward_step_; }
+
+ private:
+  struct Correction {
+    EventPosition first_position;
+    EventPosition last_position;
+    WallTime earliest_time;
+    WallTime latest_time;
+  };
+
+  const WallTime time_;
+  std::optional<EventPosition> crossing_;  // Of the first uncorrected event after the time.
+  WallTime previous_time_;                 // Of the last event before the crossing.
+  WallTime max_time_;
+  WallTime complete_time_ = time_;
+  Duration max_backward_step_{};
+  std::vector<Correction> corrections_;
+};
+
+// One site's part of the search. Each step after the first reads only the files around the target.
 class SiteSearch {
  public:
   SiteSearch(const std::filesystem::path& directory, SiteId site, WallTime time)
-      : directory_(directory), site_(site), time_(time) {}
+      : directory_(directory), site_(site), time_(time), clock_(time) {}
+
+  // Returns how far the clock went back across the time. The later steps report the damage that
+  // matters to them.
+  Duration read_clock_history() {
+    EventReader reader;
+    visit_readable_pages(directory_, site_, [&](const proto::LogPage& page) {
+      reader.visit_events(page, [&](const Event& event) {
+        clock_.add_event(event);
+        return true;
+      });
+    });
+    return clock_.get_max_backward_step();
+  }
 
   // Returns the first closed timestamp after the time, or else the last one.
   Event find_closing() {
@@ -96,11 +183,15 @@ class SiteSearch {
   // Returns a time up to which no commit of the site has a timestamp above `timestamp`.
   WallTime find_complete_time(LogicalTime timestamp) {
     WallTime complete_time;
+    bool has_omitted_commit = false;
     visit_events(timestamp, [&](const Event& event) {
-      complete_time = event.earliest_time - 1us;
-      return complete_time < time_ && (!event.is_commit || event.timestamp <= timestamp);
+      const bool is_omitted = event.is_commit && event.timestamp > timestamp;
+      if (!has_omitted_commit || (is_omitted && event.earliest_time <= complete_time))
+        complete_time = event.earliest_time - 1us;
+      has_omitted_commit = has_omitted_commit || is_omitted;
+      return event.earliest_time <= time_;
     });
-    return std::min(complete_time, time_);
+    return std::min(complete_time, clock_.get_complete_time());
   }
 
   std::uint32_t get_history_id() const { return history_id_; }
@@ -112,14 +203,16 @@ class SiteSearch {
       bool is_early = false;
       EventReader().visit_events(page, [&](const Event& event) {
         is_early = event.earliest_time == event.latest_time && event.latest_time <= time_ &&
-                   event.timestamp <= timestamp && !event.is_commit;
+                   event.timestamp <= timestamp && !event.is_commit &&
+                   clock_.precedes_crossing(event);
         return event.is_commit;
       });
       return is_early;
     };
     EventReader reader;
     visit_archived_pages(directory_, site_, can_start_at, [&](const proto::LogPage& page) {
-      return reader.visit_events(page, visitor);
+      return reader.visit_events(
+          page, [&](const Event& event) { return visitor(clock_.correct_times(event)); });
     });
     history_id_ = reader.get_history_id();
   }
@@ -127,6 +220,7 @@ class SiteSearch {
   const std::filesystem::path& directory_;
   const SiteId site_;
   const WallTime time_;
+  ClockHistory clock_;
   std::uint32_t history_id_ = 0;
 };
 
@@ -164,6 +258,8 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
     return results;
   };
 
+  RecoveryTarget target{archive_directory};
+  target.backward_clock_steps = search_sites(&SiteSearch::read_clock_history);
   const std::vector<Event> closings = search_sites(&SiteSearch::find_closing);
   const auto earliest = std::ranges::min_element(closings, {}, &Event::earliest_time);
   const std::size_t earliest_site = earliest - closings.begin() + 1;
@@ -180,7 +276,6 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
     error.hint = "Let the archive catch up, or restore its last state with --to-time latest.";
     throw error;
   }
-  RecoveryTarget target{archive_directory};
   const std::vector<LogicalTime> limits = search_sites(
       &SiteSearch::limit_timestamp, std::ranges::max(closings, {}, &Event::timestamp).timestamp);
   const auto lowest_limit = std::ranges::min_element(limits);

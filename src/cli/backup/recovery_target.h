@@ -19,6 +19,8 @@ struct RecoveryTarget {
   WallTime time;  // Those include every transaction that had committed by then.
   std::vector<std::uint32_t> history_ids;  // Of each site's archive, or 0 if it names none.
   SiteId shortest_site = 0;  // For "latest": the site whose archive ends at `timestamp`.
+  // For each site: how far its clock went back across the requested time.
+  std::vector<Duration> backward_clock_steps;
 };
 
 // `text` has a UTC offset, or is "latest", which gives WallTime::max().

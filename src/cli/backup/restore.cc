@@ -69,6 +69,14 @@ std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteId site_count) co
                "consistent and certain to lack all commits after --to-time.\n",
                (requested_time - target.time) / 1s);
   }
+  for (SiteId site = 1; site <= site_count; ++site) {
+    if (const Duration step = target.backward_clock_steps[site - 1]; step >= 1s) {
+      fmt::print(stderr,
+                 "warning: the clock of site {} went back by {} s, from after --to-time to before "
+                 "it. Check that the restored state is the expected one.\n",
+                 site, step / 1s);
+    }
+  }
   return target;
 }
 

@@ -6,8 +6,11 @@
 #include <utility>
 
 #include "base/big_endian.h"
+#include "base/error.h"
 #include "cli/changes/schema_description.h"
 #include "kv/key_space_set.h"
+#include "site/log_page.h"
+#include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 
 namespace interlock::cli {
@@ -101,7 +104,27 @@ void ChangeEncoder::start_change(const kv::CommitStamp& stamp) {
                  stamp.timestamp.get_value(), to_integer(stamp.id));
 }
 
+void ChangeEncoder::check_history(std::string_view writes) {
+  if (!rolled_back_version_) return;
+  if (!sql::Catalog::is_later_version(*rolled_back_version_, catalog_version_))
+    return rolled_back_version_.reset();
+  const kv::KeyRange history = sql::get_catalog_history_range();
+  bool changes_table = false;
+  bool has_history = false;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (sql::is_table_key(write.key)) return;
+    changes_table |= sql::get_catalog_row_kind(write.key) == sql::CatalogRowKind::table;
+    has_history |= write.key >= history.begin && write.key < history.end;
+  });
+  if (changes_table && !has_history) {
+    throw Error(site::invalid_position,
+                "a table was changed after --cursor, and its earlier definition is unknown: the "
+                "change precedes cluster version 3, or repairs a forced recovery");
+  }
+}
+
 bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
+  check_history(transaction.sites.front().writes);
   // Every site has the same catalog writes.
   const Json schema = apply_catalog_writes(transaction.sites.front().writes);
   if (!schema.is_null()) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,9 @@ class ChangeEncoder {
   // The catalog rows of the write batch `writes` take effect. Returns an object that describes them
   // in the arrays `changes` and `definitions`, or null if the batch has none.
   nlohmann::ordered_json apply_catalog_writes(std::string_view writes);
+  // The tables were rolled back from catalog version `version`. So start_line() throws Error for a
+  // change of a table up to it that has no history row: what the table was before is unknown.
+  void require_history_through(std::uint64_t version) { rolled_back_version_ = version; }
   const TablesById& get_tables() const { return tables_; }
   std::uint64_t get_catalog_version() const { return catalog_version_; }
 
@@ -47,6 +51,7 @@ class ChangeEncoder {
     bool has_deletes;  // It is `key_index`.
   };
 
+  void check_history(std::string_view writes);
   // A table whose key differs in `previous_tables` gets its hidden key.
   void map_key_spaces(const TablesById& previous_tables);
   // Appends what precedes an element of `changes`.
@@ -58,6 +63,7 @@ class ChangeEncoder {
   std::string output_;
   bool has_open_line_ = false;
   std::uint64_t catalog_version_ = 0;
+  std::optional<std::uint64_t> rolled_back_version_;
   TablesById tables_;
   absl::flat_hash_map<std::uint64_t, KeySpaceUse> key_spaces_;
 };

@@ -91,6 +91,7 @@ class ChangeFeed {
                   "the reader fell too far behind: the catalog has changed too often since");
     }
     apply_catalog_rows(kv::WriteKind::put, rows);
+    encoder_.require_history_through(current_version);
   }
 
   // Starts at a new timestamp, and prints the tables as of it if `has_initial_scan`.
@@ -204,6 +205,22 @@ class ChangeFeed {
     return encoder_.apply_catalog_writes(batch);
   }
 
+  // Searches the home site's whole log, because the commit may precede the cursor's position there.
+  LogicalTime fetch_commit_timestamp(TransactionId id) const {
+    LogFollower follower = create_follower_(get_home_site(id), {});
+    proto::LogPage page = follower.find_start(true);
+    const ReaderProgress progress{page.start().index(), 0, held_timestamp_};
+    do {
+      page = follower.read_entries(make_end_position(page), progress);
+      if (const LogicalTime timestamp = find_commit_timestamp(page, id); timestamp != 0)
+        return timestamp;
+    } while (page.has_more());
+    throw_error(site::invalid_position,
+                "a forced recovery lost the timestamp of transaction {}, and the log of site {} "
+                "does not have its commit",
+                to_integer(id), get_home_site(id));
+  }
+
   // Returns false if no page arrives soon.
   bool read_page(absl::FunctionRef<bool(SiteId)> is_needed) {
     const auto fetched = fetcher_->take_page(is_needed, progress_interval);
@@ -211,7 +228,7 @@ class ChangeFeed {
     const auto& [site, page] = *fetched;
     const SiteCommits& commits = merger_->get_site(site);
     const LogicalTime closed_timestamp = commits.get_closed_timestamp();
-    merger_->add_page(site, page);
+    merger_->add_page(site, page, [this](TransactionId id) { return fetch_commit_timestamp(id); });
     fetcher_->seek_position(site, commits.get_read_position());
     if (commits.get_closed_timestamp() > closed_timestamp) {
       sites_[site - 1].closed_times.emplace_back(commits.get_closed_timestamp(),

@@ -47,7 +47,7 @@ void SiteCommits::add_start_page(const proto::LogPage& page) {
   for (const std::uint64_t id : page.prepared_ids()) unread_prepares_.insert(TransactionId{id});
 }
 
-void SiteCommits::add_page(const proto::LogPage& page) {
+void SiteCommits::add_page(const proto::LogPage& page, const TimestampFinder& find_timestamp) {
   CHECK(page.start().index() == get_read_position().index());
   position_.set_history_id(page.start().history_id());
   google::protobuf::Arena arena;
@@ -55,6 +55,12 @@ void SiteCommits::add_page(const proto::LogPage& page) {
     if (!entry.payload().empty()) {
       proto::EntryPayload& payload = *site::ReplicatedState::parse_entry(entry.payload(), arena);
       for (proto::Record& record : *payload.mutable_records()) {
+        const TransactionId id{record.decision().transaction_id()};
+        // Before start_now(), every commit is omitted whatever its timestamp.
+        if (record.decision().is_committed() && record.decision().timestamp() == 0 &&
+            prepares_.contains(id) && last_stamp_.timestamp != UINT64_MAX) {
+          record.mutable_decision()->set_timestamp(find_timestamp(id));
+        }
         search_ ? search_record(record) : add_record(record);
       }
       if (!search_) {

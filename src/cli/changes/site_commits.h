@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstddef>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +31,10 @@ struct SiteChanges {
   std::vector<Addition> additions;
 };
 
+// Returns the timestamp of a committed transaction from the log of its home site. A site that lost
+// a decision in a forced recovery learns only the outcome again, and logs it without a timestamp.
+using TimestampFinder = std::function<LogicalTime(TransactionId)>;
+
 // Sorts the commits of one site's log by their stamps, and computes each updated row as of its
 // commit's stamp. Not thread-safe. Performs no I/O.
 //
@@ -51,7 +56,7 @@ class SiteCommits {
     return search_ ? search_->position : position_;
   }
   // Throws Error if an entry is malformed.
-  void add_page(const proto::LogPage& page);
+  void add_page(const proto::LogPage& page, const TimestampFinder& find_timestamp);
   // Uses the next pages only to find the decisions of the undecided prepares, and then needs them
   // again. Otherwise all that the site commits while one is in doubt would have to be buffered.
   void start_decision_search();

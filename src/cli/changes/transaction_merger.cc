@@ -54,9 +54,10 @@ bool TransactionMerger::needs_page(SiteId site) const {
                                           get_resolved_timestamp() + max_site_lead.count();
 }
 
-void TransactionMerger::add_page(SiteId site_id, const proto::LogPage& page) {
+void TransactionMerger::add_page(SiteId site_id, const proto::LogPage& page,
+                                 const TimestampFinder& find_timestamp) {
   SiteCommits& site = sites_[site_id - 1];
-  site.add_page(page);
+  site.add_page(page, find_timestamp);
   if (site.get_buffered_bytes() > search_bytes_ &&
       site.get_closed_timestamp() > site.get_resolved_timestamp() + max_site_lead.count()) {
     site.start_decision_search();

@@ -30,7 +30,8 @@ class TransactionMerger {
   const SiteCommits& get_site(SiteId site) const { return sites_[site - 1]; }
   // False while the site is so far ahead of another that more of it would only fill the memory.
   bool needs_page(SiteId site) const;
-  void add_page(SiteId site, const proto::LogPage& page);
+  void add_page(SiteId site, const proto::LogPage& page,
+                const TimestampFinder& find_timestamp = {});
 
   // False until the transactions that were prepared in the start pages are decided.
   bool can_start() const;

@@ -11,6 +11,7 @@
 #include "net/event_loop.h"
 #include "node/threads.h"
 #include "site/log_page.h"
+#include "site/replicated_state.h"
 
 namespace interlock::cli {
 namespace {
@@ -119,6 +120,18 @@ std::int64_t find_end_time_us(const proto::LogPage& page) {
     return page.closed_time_us();
   }
   return entry.proposal_time_us();
+}
+
+LogicalTime find_commit_timestamp(const proto::LogPage& page, TransactionId id) {
+  for (const proto::LogPage::Entry& entry : page.entries()) {
+    if (entry.payload().empty()) continue;
+    google::protobuf::Arena arena;
+    for (const proto::Record& record :
+         site::ReplicatedState::parse_entry(entry.payload(), arena)->records()) {
+      if (record.commit().transaction_id() == to_integer(id)) return record.commit().timestamp();
+    }
+  }
+  return 0;
 }
 
 std::uint32_t generate_reader_id() { return static_cast<std::uint32_t>(node::generate_seed()) | 1; }

@@ -48,6 +48,8 @@ proto::LogPosition make_position(const proto::LogPage& page, const proto::LogPag
 proto::LogPosition make_end_position(const proto::LogPage& page);
 // Returns the site's Unix time at the end of `page`, or 0 if the page does not have it.
 std::int64_t find_end_time_us(const proto::LogPage& page);
+// Returns 0 unless `page` has the commit record of `id`.
+LogicalTime find_commit_timestamp(const proto::LogPage& page, TransactionId id);
 std::uint32_t generate_reader_id();
 
 }  // namespace interlock::cli

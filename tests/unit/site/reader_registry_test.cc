@@ -41,5 +41,15 @@ TEST(ReaderRegistry, ManyFeedsDoNotEvictAnArchive) {
   EXPECT_EQ(get_needed_index(registry.get_readers()), 10U);
 }
 
+TEST(ReaderRegistry, KeepsTheLogForReadersBeyondTheListUntilTheirTimeout) {
+  ReaderRegistry registry{proto::LogReaders()};
+  registry.update_reader(make_reader(proto::LogReader::FEED, 1, 10), start_time);
+  for (std::uint32_t id = 2; id < 200; ++id) {
+    registry.update_reader(make_reader(proto::LogReader::FEED, id, 20), start_time + 1s);
+  }
+  EXPECT_EQ(get_needed_index(registry.take_record(start_time + 23h).value()), 10U);
+  EXPECT_EQ(get_needed_index(registry.take_record(start_time + 25h).value()), UINT64_MAX);
+}
+
 }  // namespace
 }  // namespace interlock::site

@@ -1,0 +1,16 @@
+# BUG-91: a resumed feed misreported schema changes of cluster version 2
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** A TRUNCATE or DROP TABLE made while the feed was stopped was omitted, and a rename had the wrong
+`previous_name`.
+
+**Cause.** Version 2 stores no earlier definitions, so the feed compared each change with its own result.
+
+**Fix.** The feed fails at a change of a table that it could not roll back, and asks for a new scan. It cannot print the
+change: the earlier name and columns are in neither the catalog nor the log after the cursor. The lines before it still
+have the later names.
+
+**Cost.** Such a copy must be made again.
+
+**Tests.** tests/unit/cli/change_encoder_test.cc.

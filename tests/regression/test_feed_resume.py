@@ -1,0 +1,51 @@
+"""A change feed that resumes at a cursor prints what an uninterrupted one prints."""
+
+import contextlib
+import json
+import subprocess
+
+import support
+from support import BY_SITE, fetch_value, wait_until
+from test_forced_recovery_repair import force_recovery, is_repaired
+
+
+@contextlib.contextmanager
+def follow_changes(cluster, *options):
+    """Yields an iterator over the feed's lines, which ends after at most 30 s."""
+    with subprocess.Popen(["timeout", "30", support.EXECUTABLE, "changes", "--data-dir",
+                           cluster.directory, *options], stdout=subprocess.PIPE) as process:
+        try:
+            yield map(json.loads, process.stdout)
+        finally:
+            process.terminate()
+
+
+def fetch_cursor(cluster):
+    with follow_changes(cluster) as lines:
+        return next(lines)["cursor"]
+
+
+def fetch_first_changes(cluster, cursor):
+    with follow_changes(cluster, "--cursor", cursor) as lines:
+        return next((line["changes"] for line in lines if "changes" in line), [])
+
+
+def test_feed_has_whole_transaction_whose_decision_was_lost(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="700:700")
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int PRIMARY KEY) {BY_SITE}")
+    survivor = cluster.find_node("follower", 2)
+    # Without the third node, the survivor must store the prepare.
+    third_node, = {1, 2, 3} - {survivor, cluster.find_node("leader", 2)}
+    cluster.kill_process(cluster.pids[2, third_node])
+    cursor = fetch_cursor(cluster)
+    # Site 2 logs the prepare 350 ms before this returns, and the decision 350 ms after.
+    connection.execute("INSERT INTO wagons VALUES (1), (2)")
+    cluster.kill_process(cluster.pids[2, survivor])
+    cluster.run_local("restart", "--site", 2, "--node", third_node)
+    assert len(fetch_first_changes(cluster, cursor)) == 2
+    connection.execute("TABLE wagons")  # Its round trip brings the acknowledgement to site 1.
+    force_recovery(cluster, survivor)
+    assert wait_until(lambda: is_repaired(cluster), 60)
+    assert fetch_value(connection, "SELECT count(*) FROM wagons") == 2
+    assert [change["site"] for change in fetch_first_changes(cluster, cursor)] == [1, 2]
