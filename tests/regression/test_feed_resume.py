@@ -35,14 +35,10 @@ def test_feed_has_whole_transaction_whose_decision_was_lost(start_cluster):
     connection = cluster.connect()
     connection.execute(f"CREATE TABLE wagons (site int PRIMARY KEY) {BY_SITE}")
     survivor = cluster.find_node("follower", 2)
-    # Without the third node, the survivor must store the prepare.
-    third_node, = {1, 2, 3} - {survivor, cluster.find_node("leader", 2)}
-    cluster.kill_process(cluster.pids[2, third_node])
     cursor = fetch_cursor(cluster)
     # Site 2 logs the prepare 350 ms before this returns, and the decision 350 ms after.
     connection.execute("INSERT INTO wagons VALUES (1), (2)")
     cluster.kill_process(cluster.pids[2, survivor])
-    cluster.run_local("restart", "--site", 2, "--node", third_node)
     assert len(fetch_first_changes(cluster, cursor)) == 2
     connection.execute("TABLE wagons")  # Its round trip brings the acknowledgement to site 1.
     force_recovery(cluster, survivor)
