@@ -214,7 +214,9 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
       if (!add_index_entry(index, key, new_row_)) throw_unique_violation(index, new_row_);
     }
   }
-  report_change(old_row, new_row_);
+  // An update that can reserve changes no key. COMMIT compares its result with a speculated one, so
+  // that must not depend on whether the reservation was granted.
+  if (!plan.reserving) report_change(old_row, new_row_);
   run_.add_result_row(new_row_);
   return new_key_;
 }
