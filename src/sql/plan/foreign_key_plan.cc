@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <ranges>
@@ -23,6 +24,8 @@
 
 namespace interlock::sql {
 namespace {
+
+bool has_null(const Row& key) { return std::ranges::any_of(key, &Value::is_null); }
 
 std::optional<KeyedProgram> make_action_program(const std::shared_ptr<const Table>& child,
                                                 const Table& parent, const ForeignKey& key,
@@ -95,8 +98,8 @@ std::optional<Row> ForeignKeyPlan::find_required_key(std::span<const Value> chil
   std::optional<Row> key = extract_key(child_row, definition.columns);
   const auto is_null = [&](std::uint32_t column) { return child_row[column].is_null(); };
   if (!key && definition.is_match_full && !std::ranges::all_of(definition.columns, is_null)) {
-    throw make_violation(child_message_,
-                         "MATCH FULL does not allow mixing of null and nonnull key values.");
+    key.emplace();
+    for (const std::uint32_t column : definition.columns) key->push_back(child_row[column]);
   }
   return key;
 }
@@ -153,14 +156,17 @@ Row ForeignKeyPlan::arrange_key(const Row& key) const {
 
 std::vector<RequestPointer> ForeignKeyPlan::submit_parent_lookup(Execution& execution,
                                                                  const KeySet& keys) const {
-  if (!entry_table_) return parent_lookup_.submit(execution, keys);
-  KeySet entry_keys;
-  for (const auto& [encoded, key] : keys) add_key(entry_keys, arrange_key(key));
-  return parent_lookup_.submit(execution, entry_keys);
+  if (!entry_table_ && !definition.is_match_full) return parent_lookup_.submit(execution, keys);
+  KeySet parent_keys;
+  for (const auto& [encoded, key] : keys) {
+    if (!has_null(key)) add_key(parent_keys, entry_table_ ? arrange_key(key) : key);
+  }
+  return parent_lookup_.submit(execution, parent_keys);
 }
 
 SiteOperation ForeignKeyPlan::build_check(const Row& key, Environment& environment,
                                           SiteId home_site, SiteId site_count) const {
+  if (has_null(key)) throw make_missing_parent_error(key, environment.time_zone);
   const Table& table = check_program_.get_table();
   const Index& index = table.indexes[check_program_.get_definition().index_position];
   const Row values = arrange_key(key);
@@ -199,11 +205,42 @@ void ForeignKeyPlan::submit_checks(Execution& execution, const KeySet& keys) con
 }
 
 void ForeignKeyPlan::verify_keys(Execution& execution, KeySet keys, bool is_removal) const {
+  if (definition.is_match_full) verify_partial_keys(execution, keys);
   if (keys.empty()) return;
   const std::vector<RequestPointer> requests = submit_parent_lookup(execution, keys);
   execution.wait_for_queue();
   for (const auto& [encoded, key] : get_found_keys(requests)) keys.erase(encoded);
   verify_unreferenced(execution, keys, is_removal);
+}
+
+void ForeignKeyPlan::verify_partial_keys(Execution& execution, KeySet& keys) const {
+  KeySet partial_keys;
+  std::map<std::vector<std::uint32_t>, KeySet> lookups;  // By the columns that are not NULL.
+  for (const auto& [encoded, key] : keys) {
+    if (!has_null(key)) continue;
+    partial_keys.emplace(encoded, key);
+    std::vector<std::uint32_t> columns;
+    Row values;
+    for (std::size_t index = 0; index < key.size(); ++index) {
+      if (key[index].is_null()) continue;
+      columns.push_back(definition.columns[index]);
+      values.push_back(key[index]);
+    }
+    add_key(lookups[columns], std::move(values));
+  }
+  for (const auto& [encoded, key] : partial_keys) keys.erase(encoded);
+  ProgramDefinition select{.is_aggregate = true};
+  for (const std::uint32_t column : definition.columns)
+    select.outputs.push_back(make_column(column, child->columns[column].type));
+  for (const auto& [columns, values] : lookups) {
+    const KeyedProgram lookup(child, columns, select);
+    const std::vector<RequestPointer> requests = lookup.submit(execution, values);
+    execution.wait_for_queue();
+    for (const auto& [encoded, key] : get_found_keys(requests)) {
+      if (partial_keys.contains(encoded))
+        throw make_missing_parent_error(key, execution.get_context().environment.time_zone);
+    }
+  }
 }
 
 void ForeignKeyPlan::verify_unreferenced(Execution& execution, const KeySet& keys,
@@ -234,6 +271,10 @@ Error ForeignKeyPlan::make_violation(std::string message, std::string detail) co
 }
 
 Error ForeignKeyPlan::make_missing_parent_error(const Row& key, const TimeZone& time_zone) const {
+  if (has_null(key)) {
+    return make_violation(child_message_,
+                          "MATCH FULL does not allow mixing of null and nonnull key values.");
+  }
   return make_violation(
       child_message_,
       fmt::format("{} is not present in table \"{}\".",

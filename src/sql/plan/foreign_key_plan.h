@@ -28,6 +28,7 @@ class ForeignKeyPlan {
                  const ForeignKey& key);
 
   // Returns the key that `child_row` refers to, or nullopt if it has a NULL and so needs no parent.
+  // With MATCH FULL it also returns a key that is only partly NULL, which fails every check.
   std::optional<Row> find_required_key(std::span<const Value> child_row) const;
 
   // Returns an operation that fails unless the parent has `key`. Nothing needs its result.
@@ -58,6 +59,8 @@ class ForeignKeyPlan {
   const std::optional<KeyedProgram> update_program;
 
  private:
+  // Removes the keys with a NULL from `keys`, and fails if a child has one.
+  void verify_partial_keys(Execution& execution, KeySet& keys) const;
   Error make_violation(std::string message, std::string detail) const;
   Error make_missing_parent_error(const Row& key, const TimeZone& time_zone) const;
 
