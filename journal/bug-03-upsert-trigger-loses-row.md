@@ -18,7 +18,7 @@ the stored scale is wrong. With four such updates of skewed keys in a transactio
 transaction, against 226, 215 and 218 in alternating runs of 0.3.0. The difference includes the other fixes of this release.
 
 **Cost.** One more round for such an upsert, and a test of each written value. If a later row of the upsert proposes the key to which an
-earlier one has moved, the error is 23505, where PostgreSQL gives 21000.
+earlier one has moved, the error was 23505 instead of 21000, until BUG-150.
 
 **Tests.** `tests/regression/test_write_completion.py`, `tests/regression/test_stored_rows.py`,
 `tests/cluster/statements/write_completion.sql` and `tests/unit/sql_site/write_guard_test.cc`.

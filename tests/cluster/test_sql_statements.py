@@ -74,12 +74,13 @@ class Comparison:
                 return describe_result(results[0], False)
         is_ordered = has_defined_order(statement)
         actual, expected = (describe_result(result, is_ordered) for result in results)
-        is_same_class = len(actual) == len(expected) == 2 and (
-            actual[0][:2] == expected[0][:2] == self.unordered_error_class)
-        if actual != expected and not is_same_class:
+        if actual != expected and not all(map(self.is_unordered_error, (actual, expected))):
             self.differences.append(f"{statement}\n  actual:   {actual} {results[0].error_message}"
                                     f"\n  expected: {expected} {results[1].error_message}")
         return expected
+
+    def is_unordered_error(self, result):
+        return len(result) == 2 and result[0][:2] == self.unordered_error_class
 
     def run_script(self, name, is_simple=True, is_cache_warm=False):
         for statement in read_statements(SCRIPT_DIRECTORY / name):
@@ -341,7 +342,7 @@ def test_defaults_of_many_rows_are_each_evaluated(comparison):
     comparison.assert_no_differences()
 
 
-def test_upsert_by_expression_after_writing_with_query_is_refused(comparison):
+def test_upsert_by_expression_after_writing_with_query_finds_its_row(comparison):
     results = [comparison.actual.exec_(statement.encode()) for statement in (
         "CREATE TABLE labels (id integer PRIMARY KEY, name text)",
         "CREATE UNIQUE INDEX ON labels (lower(name))",
@@ -349,7 +350,7 @@ def test_upsert_by_expression_after_writing_with_query_is_refused(comparison):
         "SELECT id + 1, 'A' FROM added ON CONFLICT (lower(name)) DO UPDATE SET id = 3",
         "DROP TABLE labels")]
     assert [bool(result.error_message) for result in results] == [False, False, True, False]
-    assert describe_result(results[2], False)[0] == b"0A000"
+    assert describe_result(results[2], False)[0] == b"21000"
 
 
 def test_unsupported_constructs_are_refused_by_name(comparison):

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/bind/query_binder.h"
-#include "sql/bind/repeated_upserts.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/expression/expression_builder.h"
 
@@ -159,7 +158,6 @@ BoundQuery bind_with_clause(BindContext& context, const PgQuery__WithClause* cla
     query.node = std::move(nodes.back());
     context.common_tables.pop_front();
   }
-  if (is_top_level) detect_repeated_upserts(context.get_plan(), query.node);
   return query;
 }
 

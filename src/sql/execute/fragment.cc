@@ -48,7 +48,8 @@ auto list_fields(T& value) {
     auto& [use, inputs, operand_count, query, result, function, is_call] = value;
     return std::tie(use, inputs, operand_count, query, result, is_call);
   } else {
-    static_assert(OneOf<T, ExternalScan, Insert, Modify, logical::Call, AfterTriggers>);
+    static_assert(
+        OneOf<T, ExternalScan, Insert, Modify, logical::Call, AfterTriggers, UnwrittenRows>);
     throw_malformed_encoding();
     return std::tie();
   }

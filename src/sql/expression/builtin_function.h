@@ -29,8 +29,6 @@ inline constexpr std::string_view array_assignment_name = "array_assign";
 inline constexpr std::string_view json_row_function_name = "json_build_row";
 // Formats its arguments as the fields of a composite value.
 inline constexpr std::string_view record_text_function_name = "format_record";
-// Throws the error of an ON CONFLICT DO UPDATE that affects a row twice.
-inline constexpr std::string_view repeated_upsert_function_name = "raise_repeated_upsert";
 // These compute the inputs of compound aggregates; see aggregate_functions.cc.
 inline constexpr std::string_view collect_function_name = "aggregate_record";
 inline constexpr std::string_view moments_function_name = "aggregate_moments";

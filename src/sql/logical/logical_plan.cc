@@ -84,6 +84,10 @@ void visit_read_columns(const LogicalNode& node, ColumnVisitor visitor) {
   const auto visit_keys = [&](const std::vector<SortKey>& keys) {
     std::ranges::for_each(keys, visitor, &SortKey::column);
   };
+  const auto visit_primary_key = [&](const TableColumns& target) {
+    for (const ColumnId position : target.table->get_primary_key().columns)
+      visitor(target.first_column + position);
+  };
   const auto visit_append = [&](const logical::Append& append) {
     std::ranges::for_each(append.input_columns, visit_list);
   };
@@ -97,11 +101,8 @@ void visit_read_columns(const LogicalNode& node, ColumnVisitor visitor) {
                           visit_keys(window.order);
                         },
                         [&](const logical::With& with) { visit_list(with.columns); },
-                        [&](const logical::Modify& modify) {
-                          for (const ColumnId position : modify.table->get_primary_key().columns) {
-                            visitor(modify.first_column + position);
-                          }
-                        },
+                        [&](const logical::Modify& modify) { visit_primary_key(modify); },
+                        [&](const logical::UnwrittenRows& rows) { visit_primary_key(rows); },
                         [](const auto&) {}},
              node.operation);
 }

@@ -262,6 +262,10 @@ struct Modify : TableColumns {
 // for each of those rows at the end of the statement, after its WITH queries and foreign keys.
 struct AfterTriggers {};
 
+// One input, with the rows of a Modify's table. Omits those that another write of the statement has
+// changed (sql/plan/written_keys.h).
+struct UnwrittenRows : TableColumns {};
+
 struct RoutineStatement {
   ColumnIds computed_outputs;  // They may fail, so they are computed even if nothing uses them.
   bool is_write = false;       // It writes or locks rows, other than through a routine.
@@ -302,7 +306,8 @@ struct LogicalNode {
                logical::ExternalScan, logical::Filter, logical::Project, logical::Join,
                logical::Group, logical::Sort, logical::Limit, logical::Unique, logical::Append,
                logical::Window, logical::With, logical::Recursion, logical::TableReference,
-               logical::Insert, logical::Modify, logical::Call, logical::AfterTriggers>
+               logical::Insert, logical::Modify, logical::Call, logical::AfterTriggers,
+               logical::UnwrittenRows>
       operation;
   std::vector<LogicalNode> inputs;
 };

@@ -28,8 +28,9 @@ class Summarizer {
     const auto* call = node.get_if<logical::Call>();
     summary_.has_side_effects |= is_write || (call != nullptr && call->procedure &&
                                               procedure::has_side_effects(*call->procedure));
-    summary_.needs_gateway |=
-        is_write || call != nullptr || node.get_if<logical::ExternalScan>() != nullptr;
+    summary_.needs_gateway |= is_write || call != nullptr ||
+                              node.get_if<logical::ExternalScan>() != nullptr ||
+                              node.get_if<logical::UnwrittenRows>() != nullptr;
     const bool was_in_first_source = is_in_first_source_;
     for (const LogicalNode& input : node.inputs) {
       add_node(input);

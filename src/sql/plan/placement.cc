@@ -177,6 +177,8 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
   if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
   if (node.get_if<logical::AfterTriggers>() != nullptr) return compile_after_triggers(node, demand);
+  if (const auto* rows = node.get_if<logical::UnwrittenRows>())
+    return add_written_row_filter(compile(node.inputs[0], make_input_demand(node, demand)), *rows);
   if (const auto* scan = node.get_if<logical::ExternalScan>())
     return make_external_scan(*scan, demand.columns);
   return compile_node(node, demand);

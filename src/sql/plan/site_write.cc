@@ -178,13 +178,13 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
  public:
   RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
             ColumnIds columns, const WriteCompletion::TablePlan* completion, WriteMode mode,
-            std::vector<ComputedColumn> row_parameters)
+            std::vector<ComputedColumn> row_parameters, bool has_other_write)
       : ProgramWrite(std::move(program), std::move(columns), {}, mode),
         input_(std::move(input)),
         templates_(std::move(templates)),
         row_parameters_(std::move(row_parameters)),
         completion_(reporter_.runs_at_site() ? nullptr : completion),
-        upsert_(program_, completion) {
+        upsert_(program_, completion, has_other_write) {
     for (const logical::RowTemplate& row : templates_) {
       for (const std::uint32_t column : row.identity_columns) identity_columns_.insert(column);
       has_subquery_ |= classify_work(row.columns) == Continuation::more_rounds;
@@ -311,7 +311,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       return true;
     };
     visit_rows(execution, add_row);
-    if (!upsert_.global_arbiters.empty() && !rows.empty()) {
+    if (upsert_.needs_batches() && !rows.empty()) {
       assign_identities(execution, rows);
       UpsertBatches batches(execution, upsert_);
       return propose_rows(execution, batches, rows, submissions);
@@ -526,6 +526,7 @@ class KeyedWrite final : public ProgramWrite {
     std::vector<Target> targets;
     visit_targets(execution, [&](Target target) {
       if (mode_ == WriteMode::batch) return targets.push_back(std::move(target));
+      if (changed_row_error_) get_written_keys(execution).add_old_key(target.span.begin);
       submit(target.site, {&target.span, 1}, std::move(target.input_row));
       complete_rows(execution);
       end_row();
@@ -567,10 +568,10 @@ class KeyedWrite final : public ProgramWrite {
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
                                 Program program, ColumnIds columns,
                                 const WriteCompletion::TablePlan* completion, WriteMode mode,
-                                std::vector<ComputedColumn> row_parameters) {
+                                std::vector<ComputedColumn> row_parameters, bool has_other_write) {
   return std::make_unique<RowInsert>(std::move(input), std::move(templates), std::move(program),
                                      std::move(columns), completion, mode,
-                                     std::move(row_parameters));
+                                     std::move(row_parameters), has_other_write);
 }
 
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,

@@ -18,11 +18,12 @@ SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, Si
 
 // `input` is null if each of `templates` is one row. `completion` is null if the rows need none.
 // `row_parameters` are computed for each row, and must be empty in WriteMode::batch.
+// `has_other_write` is true if the statement has another write of the table.
 OperatorPointer make_row_insert(OperatorPointer input, std::vector<logical::RowTemplate> templates,
                                 Program program, ColumnIds columns,
                                 const WriteCompletion::TablePlan* completion,
-                                logical::WriteMode mode,
-                                std::vector<ComputedColumn> row_parameters);
+                                logical::WriteMode mode, std::vector<ComputedColumn> row_parameters,
+                                bool has_other_write);
 
 // Has `site`, which is not used for a table with a fixed site, generate the rows.
 OperatorPointer make_series_insert(logical::Series series, Expression site, Program program,

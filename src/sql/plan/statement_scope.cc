@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <cstdint>
+#include <set>
 #include <vector>
 
 #include "sql/logical/tree_summary.h"
@@ -25,10 +27,34 @@ const LogicalNode& find_main_query(const LogicalNode& statement) {
 
 }  // namespace
 
+std::vector<std::uint32_t> StatementScope::list_recorded_indexes(const LogicalNode& write) const {
+  const auto* modify = write.get_if<logical::Modify>();
+  if (modify != nullptr && modify->assignments.empty()) return {};
+  std::set<std::uint32_t> positions;
+  for (const LogicalNode* other : list_other_writes(write)) {
+    const auto* insert = other->get_if<logical::Insert>();
+    if (insert == nullptr) {
+      positions.insert(0);
+    } else if (insert->conflict_action == ConflictAction::do_update) {
+      positions.insert(insert->conflict_index_position.value());
+    }
+  }
+  return {positions.begin(), positions.end()};
+}
+
+std::vector<const LogicalNode*> StatementScope::list_other_writes(const LogicalNode& write) const {
+  std::vector<const LogicalNode*> others = writes;
+  std::erase_if(others, [&](const LogicalNode* other) {
+    return other == &write ||
+           find_written_table(*other)->table->id != find_written_table(write)->table->id;
+  });
+  return others;
+}
+
 std::optional<StatementScope> find_statement_scope(const LogicalPlan& plan,
                                                    const LogicalNode& statement) {
   StatementScope scope;
-  std::vector<const LogicalNode*> writes;
+  std::vector<const LogicalNode*>& writes = scope.writes;
   TableIds action_tables;
   bool has_after_trigger = false;
   bool has_foreign_key = false;

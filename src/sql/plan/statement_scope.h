@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "sql/logical/logical_plan.h"
 
@@ -8,6 +10,12 @@ namespace interlock::sql {
 
 // A statement whose end (write_completion.h) cannot directly follow one write.
 struct StatementScope {
+  // Returns the indexes in which another write looks for the rows of `write` (written_keys.h).
+  std::vector<std::uint32_t> list_recorded_indexes(const LogicalNode& write) const;
+  // Returns the other writes of the table of `write`.
+  std::vector<const LogicalNode*> list_other_writes(const LogicalNode& write) const;
+
+  std::vector<const LogicalNode*> writes;
   // If not null, the main query, whose rows must be computed before the end. They also precede the
   // WITH queries that nothing reads.
   const LogicalNode* materialized_query = nullptr;

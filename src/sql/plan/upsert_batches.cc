@@ -51,8 +51,10 @@ class UpdateAnalysis {
 
 }  // namespace
 
-UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion)
-    : program(insert_program) {
+UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion,
+                       bool has_other_write)
+    : program(insert_program),
+      checks_other_writes(has_other_write && !program.get_definition().assignments.empty()) {
   const ProgramDefinition& definition = program.get_definition();
   if (completion == nullptr || definition.conflict_action == ConflictAction::fail) return;
   for (const GlobalKeyPlan& key : completion->global_keys) {
@@ -96,13 +98,27 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
   for (const GlobalKeyPlan* key : plan_.global_arbiters)
     find_conflicts(*key, rows.first(sites.size()), sites);
 
-  if (!last_request_ || plan_.program.get_definition().assignments.empty()) return sites;
-  add_written_keys(execution_.wait_for(*last_request_));
+  const ProgramDefinition& definition = plan_.program.get_definition();
+  if (definition.assignments.empty()) return sites;
+  if (last_request_) add_written_keys(execution_.wait_for(*last_request_));
+  const bool checks_moves =
+      definition.moves_conflicting_rows && plan_.global_arbiters.empty() && sites.size() > 1;
   for (const Row& row : rows.first(sites.size())) {
     const std::optional<std::string> key = encode_arbiter_key(row);
-    if (key && written_keys_.find_key(*key)) throw_repeated_upsert();
+    if (!key) continue;
+    if (written_keys_.find_key(*key) ||
+        (plan_.checks_other_writes && get_written_keys(execution_).has_new_key(*key))) {
+      throw_repeated_upsert();
+    }
+    if (checks_moves) proposed_keys_.insert_key(*key);
   }
+  grant_.grow(written_keys_.get_byte_count() + proposed_keys_.get_byte_count());
   return sites;
+}
+
+void UpsertBatches::end_batch(RequestPointer request) {
+  last_request_ = std::move(request);
+  if (proposed_keys_.size() > 1) check_moved_rows(execution_.wait_for(*last_request_));
 }
 
 void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
@@ -149,21 +165,57 @@ std::optional<std::string> UpsertBatches::encode_arbiter_key(const Row& row) con
   return key;
 }
 
-void UpsertBatches::add_written_keys(const OperationResults& results) {
+std::vector<std::optional<std::string>> UpsertBatches::list_written_keys(
+    const proto::OperationResult& result) const {
   const Table& table = plan_.program.get_table();
   const std::vector<std::uint32_t> columns =
       list_arbiter_columns(table, plan_.program.get_definition());
   std::vector<Row> outputs;
-  for (const proto::OperationResult& result : results) decode_result_rows(result, outputs);
+  decode_result_rows(result, outputs);
+  std::vector<std::optional<std::string>> keys;
   Row row(table.columns.size());
   for (Row& output : outputs) {
+    execution_.charge_row();
     const std::span<Value> values = std::span(output).last(columns.size());
     for (std::size_t index = 0; index < columns.size(); ++index)
       row[columns[index]] = std::move(values[index]);
-    if (const std::optional<std::string> key = encode_arbiter_key(row))
-      written_keys_.insert_key(*key);
+    keys.push_back(encode_arbiter_key(row));
+  }
+  return keys;
+}
+
+void UpsertBatches::add_written_keys(const OperationResults& results) {
+  for (const proto::OperationResult& result : results) {
+    for (const std::optional<std::string>& key : list_written_keys(result)) {
+      if (key) written_keys_.insert_key(*key);
+    }
   }
   grant_.grow(written_keys_.get_byte_count());
+}
+
+void UpsertBatches::check_moved_rows(const OperationResults& results) const {
+  const auto find_proposal = [&](const std::optional<std::string>& key) {
+    return key ? proposed_keys_.find_key(*key) : std::nullopt;
+  };
+  std::vector<bool> is_inserted(proposed_keys_.size());
+  std::vector<std::uint32_t> later_proposals;
+  ChangedRow change;
+  for (const proto::OperationResult& result : results) {
+    std::string_view changes = result.changed_rows();  // One for each written row.
+    for (const std::optional<std::string>& key : list_written_keys(result)) {
+      consume_changed_row(changes, change);
+      const std::optional<std::uint32_t> proposal = find_proposal(key);
+      if (!proposal) continue;
+      if (change.old_row.empty()) is_inserted[*proposal] = true;
+      if (is_moved(plan_.program.get_table(), change.old_row, change.new_row) &&
+          find_proposal(encode_arbiter_key(change.old_row)) < proposal) {
+        later_proposals.push_back(*proposal);
+      }
+    }
+  }
+  for (const std::uint32_t proposal : later_proposals) {
+    if (is_inserted[proposal]) throw_repeated_upsert();
+  }
 }
 
 }  // namespace interlock::sql

@@ -18,9 +18,17 @@ namespace interlock::sql {
 // Immutable. Its arguments must outlive it.
 struct UpsertPlan {
   // `completion` is null if the rows need none.
-  UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion);
+  UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion,
+             bool has_other_write);
+
+  // False if the sites can decide alone about the rows of one round.
+  bool needs_batches() const {
+    return !global_arbiters.empty() || checks_other_writes ||
+           program.get_definition().moves_conflicting_rows;
+  }
 
   const Program& program;
+  bool checks_other_writes;  // See written_keys.h.
   std::vector<const GlobalKeyPlan*> global_arbiters;
   // What DO UPDATE may do to the entry that the conflicting row has in the arbiter.
   bool may_change_entry = false;  // Remove it, or change its key or its row's site.
@@ -40,7 +48,7 @@ class UpsertBatches {
   // The next batch is the leading `rows`, at least one. Returns the site of each: the one that has
   // its global key, or else its own. The write of the previous batch must be complete.
   std::vector<SiteId> begin_batch(std::span<Row> rows);
-  void end_batch(RequestPointer request) { last_request_ = std::move(request); }
+  void end_batch(RequestPointer request);
 
  private:
   // Redirects the rows that conflict in `key`, and shortens `sites` to the end of the batch.
@@ -48,12 +56,19 @@ class UpsertBatches {
                       std::vector<SiteId>& sites);
   SiteId get_own_site(const Row& row) const;
   std::optional<std::string> encode_arbiter_key(const Row& row) const;
+  // Returns the arbiter key of each row that `result` has written.
+  std::vector<std::optional<std::string>> list_written_keys(
+      const proto::OperationResult& result) const;
   void add_written_keys(const OperationResults& results);
+  // Fails if a row of the batch has inserted the key to which an earlier one is moving.
+  void check_moved_rows(const OperationResults& results) const;
 
   Execution& execution_;
   const UpsertPlan& plan_;
   RequestPointer last_request_;
   KeyTable written_keys_;  // In the arbiter, of the rows that earlier batches have written.
+  // If rows can move between the sites' own arbiters: the keys of the batch, in its order.
+  KeyTable proposed_keys_;
   MemoryGrant grant_;
 };
 

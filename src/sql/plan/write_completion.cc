@@ -50,7 +50,12 @@ Task<> use_deferred_checks(StatementContext& context,
 class CompletionRun {
  public:
   CompletionRun(Execution& execution, const WriteCompletion& completion)
-      : execution_(execution), completion_(completion), grant_(execution) {}
+      : execution_(execution),
+        completion_(completion),
+        grant_(execution),
+        written_keys_(execution) {}
+
+  WrittenKeys& get_written_keys() { return written_keys_; }
 
   void complete_write(bool awaits_reports) {
     if (awaits_reports) execution_.wait_for_queue();
@@ -251,6 +256,7 @@ class CompletionRun {
   Execution& execution_;
   const WriteCompletion& completion_;
   MemoryGrant grant_;
+  WrittenKeys written_keys_;
   std::size_t byte_count_ = 0;
   std::vector<Work> work_;
   std::map<std::pair<std::uint64_t, SiteId>, Move> moves_;  // By table id and new site.
@@ -420,6 +426,10 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
 
 void complete_write(Execution& execution, bool awaits_reports) {
   get_completion_run(execution).complete_write(awaits_reports);
+}
+
+WrittenKeys& get_written_keys(const Execution& execution) {
+  return get_completion_run(execution).get_written_keys();
 }
 
 OperatorPointer add_write_completion(OperatorPointer write, bool awaits_reports) {

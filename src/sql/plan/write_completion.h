@@ -11,6 +11,7 @@
 #include "sql/operators/operator.h"
 #include "sql/plan/foreign_key_plan.h"
 #include "sql/plan/global_key_plan.h"
+#include "sql/plan/written_keys.h"
 
 namespace interlock::sql {
 
@@ -55,6 +56,9 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
 // Does step 1 for Execution::changed_rows, without waiting for the operations that it queues.
 // `awaits_reports` is true if a queued operation may report more changes. Throws Error.
 void complete_write(Execution& execution, bool awaits_reports);
+
+// Returns those of the innermost statement that has a completion.
+WrittenKeys& get_written_keys(const Execution& execution);
 
 // The inputs of the next two functions must queue all of their writes when they start.
 

@@ -6,6 +6,7 @@
 #include "sql/operators/row_operators.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/colocation.h"
+#include "sql/plan/gateway_operators.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/site_write.h"
 #include "sql/plan/upsert_batches.h"
@@ -123,10 +124,18 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
   if (table == nullptr) table = write.get_if<logical::Modify>();
   if (table == nullptr) return nullptr;
 
+  std::vector<std::uint32_t> recorded_indexes;
+  if (scope_) recorded_indexes = scope_->list_recorded_indexes(write);
+  ColumnSet needed_columns = demand.columns;
+  for (const std::uint32_t index_position : recorded_indexes) {
+    for (const std::uint32_t position : table->table->indexes[index_position].list_used_columns())
+      needed_columns.insert(table->first_column + position);
+  }
+
   FlatPipeline pipeline(node);
   Returning returning;
   ColumnSet used_columns;
-  for (const ColumnId column : select_output_columns(node, demand.columns)) {
+  for (const ColumnId column : select_output_columns(node, needed_columns)) {
     if (table->contains(column)) {
       returning.outputs.push_back(
           make_column(column, table->table->columns[column - table->first_column].type));
@@ -188,6 +197,13 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     placed = add_write_completion(std::move(placed), reporter.runs_at_site());
     if (!scope_) placed = add_statement_completion(std::move(placed), completion_);
   }
+  if (!recorded_indexes.empty()) {
+    placed = add_key_recording(std::move(placed), *table, std::move(recorded_indexes));
+    // The next write may start before anything has read these rows.
+    if (get_write_mode(write) != logical::WriteMode::streaming)
+      placed = add_materialization(std::move(placed),
+                                   {.columns = select_output_columns(node, demand.columns)});
+  }
   return subqueries.add_subqueries(std::move(placed));
 }
 
@@ -229,7 +245,8 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   const Table& table = *insert.table;
   if (insert.conflict_action == ConflictAction::do_update &&
       (!node.inputs.empty() || insert.templates.size() > 1) &&
-      (!is_batch || table.indexes[insert.conflict_index_position.value()].is_global())) {
+      (!is_batch || definition.moves_conflicting_rows ||
+       table.indexes[insert.conflict_index_position.value()].is_global())) {
     for (const std::uint32_t position : list_arbiter_columns(table, definition)) {
       definition.outputs.push_back(make_column(position, table.columns[position].type));
       returning.columns.push_back(allocate_column());
@@ -254,7 +271,8 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   }
   return make_row_insert(std::move(input), std::move(templates),
                          Program(insert.table, std::move(definition)), std::move(returning.columns),
-                         completion, insert.mode, std::move(row_parameters));
+                         completion, insert.mode, std::move(row_parameters),
+                         scope_ && !scope_->list_other_writes(node).empty());
 }
 
 // For rows that depend only on a series of integers, and all go to one site.

@@ -58,8 +58,10 @@ class ModeSelector {
     visit_statement_nodes(statement, [&](LogicalNode& node) {
       if (node.get_if<logical::Project>() == nullptr || !is_returning(node)) return;
       LogicalNode outputs{node.operation};
-      if (has_dependent_call(outputs) || find_effects(plan_, outputs).reads_sequence_state)
+      if (has_dependent_call(outputs) || find_effects(plan_, outputs).reads_sequence_state ||
+          depends_on_routine_write(outputs, write_) || depends_on_routine_write(write_, outputs)) {
         mode = WriteMode::streaming;
+      }
     });
     if (insert != nullptr) {
       insert->mode = mode;
@@ -81,19 +83,32 @@ class ModeSelector {
   }
 
   // True if `tree` calls a VOLATILE routine that depends on the write.
-  bool contains_dependent_call(LogicalNode& tree) {
+  bool contains_dependent_call(LogicalNode& tree) { return contains_dependent_call(tree, write_); }
+
+  bool contains_dependent_call(LogicalNode& tree, const LogicalNode& write) {
     bool is_found = false;
     visit_tree_and_subqueries(plan_, tree, [&](LogicalNode& node) {
       const auto* call = node.get_if<logical::Call>();
       if (is_found || call == nullptr || !call->is_volatile) return;
       visit_tree_and_subqueries(plan_, node, [&](const LogicalNode& inner) {
-        is_found = is_found || depends_on_write(plan_, inner, write_);
+        is_found = is_found || depends_on_write(plan_, inner, write);
       });
     });
     return is_found;
   }
 
-  // True if `node` itself makes such a call after it has produced a row.
+  // True if a VOLATILE routine of `reader` depends on a write in `writer`. So the calls of the two
+  // must alternate.
+  bool depends_on_routine_write(LogicalNode& reader, LogicalNode& writer) {
+    bool is_found = false;
+    visit_tree_and_subqueries(plan_, writer, [&](const LogicalNode& node) {
+      is_found = is_found || (&node != &write_ && find_written_table(node) != nullptr &&
+                              contains_dependent_call(reader, node));
+    });
+    return is_found;
+  }
+
+  // True if `node` itself makes a call that depends on the write after it has produced a row.
   bool has_dependent_call(LogicalNode& node) {
     const auto* values = node.get_if<logical::Values>();
     if (node.get_if<logical::Append>() != nullptr ||

@@ -81,6 +81,9 @@ class ReadHoister {
     if (writes.empty()) return;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
+      const auto* insert = node.get_if<logical::Insert>();
+      if (insert != nullptr && !insert->assignments.empty())
+        upsert_tables_.insert(insert->table->id);
     });
     visit_node(statement, writes);
     for (; !hoisted_.empty(); hoisted_.pop_back()) {
@@ -125,6 +128,9 @@ class ReadHoister {
     const auto& modify = *write.get_if<logical::Modify>();
     if (modify.mode == logical::WriteMode::batch || own_writes_[modify.table->id] > 1)
       targets_.insert(modify.first_column);
+    // An upsert does not report the keys that its rows had before it.
+    if (modify.verifies_rows && !upsert_tables_.contains(modify.table->id))
+      verified_targets_.insert(modify.first_column);
     if (modify.mode != logical::WriteMode::batch && precedes_first_row(modify, write))
       leading_targets_.insert(modify.first_column);
   }
@@ -155,7 +161,8 @@ class ReadHoister {
   void hoist_scan(LogicalNode& node, logical::Scan scan) {
     const logical::Scan original = scan;
     const bool is_target = targets_.contains(scan.first_column);
-    if (is_target) scan.first_column = plan_.allocate_columns(scan.table->columns.size());
+    const bool keeps_scan = is_target && !verified_targets_.contains(scan.first_column);
+    if (keeps_scan) scan.first_column = plan_.allocate_columns(scan.table->columns.size());
     Conditions is_unchanged;
     for (std::uint32_t position = 0; position < scan.table->columns.size(); ++position) {
       const Type type = scan.table->columns[position].type;
@@ -185,9 +192,12 @@ class ReadHoister {
     LogicalNode rows = make_filter(make_logical_node(scan), std::move(independent));
     hoist_tree(rows);
     // An UPDATE or DELETE needs its own Scan. It skips the rows that the statement has written.
-    node = is_target ? make_join(logical::JoinKind::semi, std::move(node), std::move(rows),
-                                 std::move(is_unchanged))
-                     : make_filter(std::move(rows), std::move(dependent));
+    node = keeps_scan ? make_join(logical::JoinKind::semi, std::move(node), std::move(rows),
+                                  std::move(is_unchanged))
+                      : make_filter(std::move(rows), std::move(dependent));
+    if (is_target && own_writes_[scan.table->id] > 1)
+      node = make_logical_node(logical::UnwrittenRows{{original.table, original.first_column}},
+                               std::move(node));
   }
 
   LogicalPlan& plan_;
@@ -196,8 +206,10 @@ class ReadHoister {
   // The first column of each Modify that keeps its Scan. Any other takes its rows as they were at
   // the start of the statement, so that it can tell whether a routine has changed them.
   ColumnSet targets_;
-  ColumnSet leading_targets_;  // Of the row-by-row writes that follow all of their own Scan.
-  WriteCounts own_writes_;     // Without those of routines.
+  ColumnSet leading_targets_;   // Of the row-by-row writes that follow all of their own Scan.
+  ColumnSet verified_targets_;  // These keep no Scan even if they are in `targets_`.
+  TableIds upsert_tables_;
+  WriteCounts own_writes_;  // Without those of routines.
   absl::flat_hash_set<std::uint32_t> visited_subqueries_;
 };
 
