@@ -1,0 +1,99 @@
+"""Compares the statements of write_generator.py, and the tables after them, with PostgreSQL.
+
+For a long run, set INTERLOCK_GENERATOR_COUNT, the number of schemas, and INTERLOCK_GENERATOR_SEED,
+the seed of the first. A failure names its schema's seed, which repeats it with a count of 1.
+"""
+import collections
+import os
+
+import psycopg
+import pytest
+
+import write_generator
+from local_cluster import wait_until
+from test_sql_statements import Comparison
+
+TRANSACTIONS_PER_SCHEMA = 20
+
+
+def copy_rows(connection, statement):
+    """Returns a result in the form of describe_result(), with only the class of an error."""
+    command, data = statement.split("\n", 1)
+    try:
+        with connection.cursor() as cursor:
+            with cursor.copy(command) as copy:
+                copy.write(data)
+            return f"COPY {cursor.rowcount}".encode(), [], []
+    except psycopg.DatabaseError as error:
+        return error.sqlstate[:2].encode(), None
+
+
+class WriteComparison(Comparison):
+    """Also runs COPY, and keeps the statements that lead to the first difference."""
+
+    def __init__(self, actual, expected, is_simple, outcome_counts):
+        super().__init__(actual, expected)
+        self.connections = actual, expected
+        self.is_simple = is_simple
+        self.outcome_counts = outcome_counts
+        self.script = []
+
+    def is_unordered_error(self, result):
+        return len(result) == 2 and (result[0] or b"").startswith((b"21", b"23"))
+
+    def run_statements(self, statements):
+        for statement in statements:
+            if self.differences:
+                return
+            self.script.append(statement)
+            if statement.startswith("COPY"):
+                actual, expected = (copy_rows(connection, statement)
+                                    for connection in self.connections)
+                if actual != expected:
+                    self.differences.append(f"{statement}  {actual=}\n  {expected=}")
+            else:
+                expected = self.run(statement, self.is_simple)
+            if not expected[0].endswith(b" 0"):
+                self.outcome_counts[expected[0].split()[0].decode()] += 1
+
+    def run_queries(self, queries):
+        for query in queries:
+            if not self.differences:
+                assert len(self.run(query)) == 3, query
+
+
+def compare_schema(comparison, generator):
+    comparison.run_statements(generator.draw_schema())
+    query = "SELECT coalesce(bool_and(is_ready), true) FROM interlock_mirrors"
+    wait_until(lambda: comparison.connections[0].execute(query).fetchone()[0])
+    for index in range(1, TRANSACTIONS_PER_SCHEMA + 1):
+        comparison.run_statements(generator.draw_transaction())
+        comparison.run_queries(write_generator.list_content_queries())
+        if index % 10 == 0:
+            comparison.run_queries(write_generator.list_lookup_queries())
+    comparison.run_statements(generator.list_refill_statements())
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
+def test_generated_writes_have_the_results_of_postgresql(create_cluster, postgresql, is_mirrored):
+    schema_count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 6))
+    first_seed = int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1 + 1000 * is_mirrored))
+    cluster = create_cluster(nodes_per_site=1, rtt_ms="1:2")
+    outcome_counts = collections.Counter()  # By command tag or SQLSTATE.
+    failures = []
+    for seed in range(first_seed, first_seed + schema_count):
+        with cluster.connect(seed % 3 + 1) as actual, postgresql.connect() as expected:
+            expected.execute("SET jit = off")
+            comparison = WriteComparison(actual, expected, seed % 2 == 0, outcome_counts)
+            compare_schema(comparison, write_generator.WriteGenerator(seed, is_mirrored))
+            for connection in (actual, expected):
+                connection.rollback()
+        for server in (cluster, postgresql):
+            server.execute(write_generator.CLEANUP)
+        if comparison.differences:
+            print(f"-- {seed=}", *comparison.script, "", sep=";\n")
+            failures.append(f"{seed=}: {comparison.differences[0]}")
+    print(outcome_counts)
+    if failures:
+        pytest.fail("\n".join(failures), pytrace=False)
+    assert sum(outcome_counts[event] for event in write_generator.EVENTS) > 6 * schema_count
