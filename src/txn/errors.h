@@ -42,6 +42,7 @@ inline Error make_in_doubt_error(TransactionId id, std::string_view table_name,
                   to_integer(id), table_name, key_text, site));
   error.hint =
       "A transaction that only reads can see the earlier rows with interlock.max_staleness.";
+  error.table_name = table_name;
   return error;
 }
 

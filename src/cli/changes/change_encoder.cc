@@ -12,6 +12,7 @@
 #include "site/log_page.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::cli {
 namespace {
@@ -47,12 +48,13 @@ Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
 
 Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
   std::optional<TablesById> previous_tables;
-  Json definitions;
   kv::visit_writes(writes, [&](const kv::Write& write) {
     if (sql::is_table_key(write.key) || write.kind == kv::WriteKind::erase_range) return;
     const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
     if (!kind) return;
     if (!previous_tables) previous_tables = tables_;
+    catalog_rows_.erase(std::string(write.key));
+    if (write.kind == kv::WriteKind::put) catalog_rows_.emplace(write.key, write.value);
     if (kind == sql::CatalogRowKind::catalog_version) {
       catalog_version_ = load_big_endian(write.value);
     } else if (kind == sql::CatalogRowKind::table) {
@@ -61,15 +63,36 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
       if (write.kind == kv::WriteKind::put) {
         tables_[id] = std::make_shared<const TableEncoder>(sql::decode_table(write.value));
       }
-    } else if (Json definition = describe_definition(write); !definition.is_null()) {
-      definitions.push_back(std::move(definition));
     }
   });
   if (!previous_tables) return nullptr;
   map_key_spaces(*previous_tables);
   Json result = {{"changes", describe_differences(*previous_tables, tables_)}};
-  if (!definitions.is_null()) result["definitions"] = std::move(definitions);
+  if (Json definitions = describe_definitions(writes); !definitions.is_null())
+    result["definitions"] = std::move(definitions);
   return result;
+}
+
+Json ChangeEncoder::describe_definitions(std::string_view writes) const {
+  std::optional<sql::CatalogSnapshot> snapshot;
+  const auto get_snapshot = [&]() -> const sql::CatalogSnapshot& {
+    if (snapshot) return *snapshot;
+    std::vector<sql::KeyValue> rows;
+    rows.reserve(catalog_rows_.size());
+    for (const auto& [key, row] : catalog_rows_) rows.push_back({key, row});
+    const sql::PrepareEnvironment environment =
+        sql::make_prepare_environment(std::make_shared<const sql::Catalog>(rows));
+    return snapshot.emplace(environment.catalog, *environment.system_objects, "");
+  };
+  Json definitions;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (sql::is_table_key(write.key) || write.kind == kv::WriteKind::erase_range) return;
+    if (Json definition =
+            describe_definition(write, get_snapshot, rolled_back_version_.has_value());
+        !definition.is_null())
+      definitions.push_back(std::move(definition));
+  });
+  return definitions;
 }
 
 void ChangeEncoder::map_key_spaces(const TablesById& previous_tables) {

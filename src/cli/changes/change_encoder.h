@@ -51,6 +51,7 @@ class ChangeEncoder {
     bool has_deletes;  // It is `key_index`.
   };
 
+  nlohmann::ordered_json describe_definitions(std::string_view writes) const;
   void check_history(std::string_view writes);
   // A table whose key differs in `previous_tables` gets its hidden key.
   void map_key_spaces(const TablesById& previous_tables);
@@ -64,6 +65,7 @@ class ChangeEncoder {
   bool has_open_line_ = false;
   std::uint64_t catalog_version_ = 0;
   std::optional<std::uint64_t> rolled_back_version_;
+  absl::btree_map<std::string, std::string> catalog_rows_;
   TablesById tables_;
   absl::flat_hash_map<std::uint64_t, KeySpaceUse> key_spaces_;
 };

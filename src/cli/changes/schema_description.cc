@@ -4,8 +4,10 @@
 #include <string>
 
 #include "base/big_endian.h"
+#include "sql/bind/routine_signature.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/sequence.h"
+#include "sql/system/stored_text.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/text_format.h"
 
@@ -103,6 +105,24 @@ Json describe_sequence(std::string_view row) {
           {"cycle", sequence.is_cycling}};
 }
 
+// False if `catalog` lacks the schema of `stored_name`, or anything that `bindings` name.
+bool has_bound_objects(const sql::Catalog& catalog, std::string_view stored_name,
+                       const sql::NameBindings& bindings) {
+  const auto has_schema = [&](std::string_view name) {
+    return name.find('.') == name.npos || catalog.split_name(name).schema != sql::public_schema;
+  };
+  const auto make_predicate = [&](sql::NameKind kind) {
+    return [&, kind](const std::string& name) {
+      return has_schema(name) && catalog.has_object(kind, name);
+    };
+  };
+  return has_schema(stored_name) &&
+         std::ranges::all_of(bindings.types, make_predicate(sql::NameKind::type)) &&
+         std::ranges::all_of(bindings.routines, make_predicate(sql::NameKind::routine)) &&
+         std::ranges::all_of(bindings.relations, make_predicate(sql::NameKind::relation),
+                             [](const auto& entry) { return entry.second.current_name; });
+}
+
 }  // namespace
 
 const sql::Index& get_feed_key(const sql::Table& table) {
@@ -156,7 +176,9 @@ Json describe_table(const sql::Table& table, const sql::Table* previous) {
   return result;
 }
 
-Json describe_definition(const kv::Write& write) {
+Json describe_definition(const kv::Write& write,
+                         absl::FunctionRef<const sql::CatalogSnapshot&()> get_snapshot,
+                         bool may_have_later_objects) {
   using enum sql::CatalogRowKind;
   const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
   if (kind != view && kind != routine && kind != sequence) return nullptr;
@@ -172,9 +194,27 @@ Json describe_definition(const kv::Write& write) {
     return result;
   }
   result["name"] = suffix;
-  if (!is_drop) {
-    result["sql"] = kind == view ? sql::decode_view(write.value).definition
-                                 : sql::decode_routine(write.value).definition;
+  if (is_drop) return result;
+  // The stored text has the names from before any renaming. It is used only where a resumed feed,
+  // which has the history of tables alone, lacks an object of that time.
+  const sql::CatalogSnapshot& snapshot = get_snapshot();
+  const auto can_format = [&](const sql::NameBindings& bindings) {
+    return !may_have_later_objects || has_bound_objects(snapshot.get_catalog(), suffix, bindings);
+  };
+  if (kind == routine) {
+    const sql::Routine stored = sql::decode_routine(write.value);
+    result["sql"] = can_format(stored.bindings.value_or(sql::NameBindings())) &&
+                            can_format(sql::get_header_bindings(snapshot.get_catalog(), stored, {}))
+                        ? sql::RoutineDescription(snapshot, stored).format_definition()
+                        : stored.definition;
+  } else if (const sql::View stored = sql::decode_view(write.value); can_format(stored.bindings)) {
+    std::string query = sql::format_view_query(snapshot, stored);
+    query.pop_back();  // The semicolon.
+    result["sql"] = "CREATE VIEW " +
+                    snapshot.get_catalog().format_name(sql::NameKind::relation, suffix) + " AS" +
+                    query;
+  } else {
+    result["sql"] = stored.definition;
   }
   return result;
 }

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <nlohmann/json.hpp>
 
 #include "kv/write_batch.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/system/catalog_snapshot.h"
 
 // The JSON of docs/changes.md for the objects of the catalog.
 namespace interlock::cli {
@@ -17,6 +20,8 @@ nlohmann::ordered_json describe_table(const sql::Table& table, const sql::Table*
 // Returns a `drop` or `truncate` change.
 nlohmann::ordered_json describe_table_operation(const char* operation, const sql::Table& table);
 // Returns an element of `definitions`, or null unless `write` is to a view, routine or sequence.
-nlohmann::ordered_json describe_definition(const kv::Write& write);
+nlohmann::ordered_json describe_definition(
+    const kv::Write& write, absl::FunctionRef<const sql::CatalogSnapshot&()> get_snapshot,
+    bool may_have_later_objects);
 
 }  // namespace interlock::cli

@@ -100,6 +100,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
   context.definer_role = context.relation_role = definer_role;
+  context.has_sequence_access = has_sequence_access;
   context.path_frame = path_frame;
   context.assumptions = assumptions;
   context.routine_search_path = routine_search_path;
@@ -184,6 +185,8 @@ std::shared_ptr<const UserType> BindContext::find_user_type(
                 name.name);
   refuse_if(type->is_domain && type_name.n_array_bounds != 0, "an array of a domain");
   if (recorded_bindings != nullptr) recorded_bindings->types.insert(type->name);
+  // A type needs only USAGE on its schema.
+  if (enclosing_objects.empty()) shared->privileges.add_privilege({identify_object(*type)});
   return type;
 }
 
@@ -266,14 +269,18 @@ void BindContext::require_definition(std::string key, std::string row) const {
 
 void BindContext::require_relation(OwnedObject relation, Privileges privileges, ScopeRange& range,
                                    ColumnId first_column) const {
-  shared->privileges.add_relation({std::move(relation), privileges, {}, relation_role}, range,
-                                  first_column, get_plan().frame_size);
+  shared->privileges.add_relation(
+      {std::move(relation), privileges, {}, relation_role, stored_bindings == nullptr}, range,
+      first_column, get_plan().frame_size);
 }
 
 void BindContext::require_columns(const Table& table, Privileges privileges,
                                   std::span<const std::uint32_t> positions) const {
-  shared->privileges.add_privilege(
-      {identify_object(table), privileges, {positions.begin(), positions.end()}, relation_role});
+  shared->privileges.add_privilege({identify_object(table),
+                                    privileges,
+                                    {positions.begin(), positions.end()},
+                                    relation_role,
+                                    stored_bindings == nullptr});
 }
 
 TableColumns BindContext::allocate_columns(std::shared_ptr<const Table> table) const {

@@ -198,6 +198,7 @@ struct BindContext {
   PathFrameId path_frame = session_path_frame;
   std::optional<SearchPath> routine_search_path;  // It replaces that of `catalog`.
   ScopeAssumptions* assumptions = nullptr;        // Of the routine's statement that is being bound.
+  bool has_sequence_access = false;               // For generated text: see SequenceCheck::none.
   bool is_trigger = false;  // Its creator needed EXECUTE on the function, so its callers do not.
 };
 

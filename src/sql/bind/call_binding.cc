@@ -29,6 +29,15 @@ void check_plain_call(const PgQuery__FuncCall& call) {
   }
 }
 
+// Only the binder may call these, because they do not validate their arguments.
+bool is_internal_function(std::string_view name) {
+  constexpr std::array names = {
+      array_constructor_name,        array_subscript_name,   array_slice_name,
+      array_assignment_name,         json_row_function_name, record_text_function_name,
+      repeated_upsert_function_name, collect_function_name,  moments_function_name};
+  return name.starts_with("finish_") || std::ranges::count(names, name) != 0;
+}
+
 }  // namespace
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
@@ -50,6 +59,8 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& call) {
   if (std::optional<BoundQuery> source = bind_builtin_row_source(call))
     return use_only_column(std::move(*source));
   std::vector<Expression> arguments = bind_call_arguments(name, call);
+  if (is_internal_function(name) && context_.stored_bindings == nullptr)
+    throw_error(error_code::undefined_function, "function {} does not exist", name);
   const bool is_row_conversion = name == "row_to_json" && arguments.size() == 1;
   return make_call(is_row_conversion ? "to_json" : name, std::move(arguments));
 }

@@ -199,6 +199,11 @@ class FromBinder {
           "SELECT state[1] AS last_value, 0::bigint AS log_cnt, state[2] = 1 AS is_called FROM "
           "interlock_sequence_state({}) state",
           quote_literal(context_.catalog.format_qualified_name(sequence->name)));
+      context_.shared->privileges.add_privilege({identify_object(*sequence),
+                                                 privilege::select,
+                                                 {},
+                                                 context_.relation_role,
+                                                 context_.stored_bindings == nullptr});
       return add_query(bind_system_query(context_, sequence->name, text), relation.relname,
                        relation.alias);
     }

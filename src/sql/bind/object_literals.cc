@@ -48,8 +48,7 @@ NameOperand find_name_operand(const Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_args != 0) {
     const auto [schema, name] =
         get_qualified_name({node.func_call->funcname, node.func_call->n_funcname});
-    if ((schema.empty() || is_system_schema(schema)) &&
-        std::ranges::count(relation_functions, name) != 0)
+    if ((schema.empty() || is_system_schema(schema)) && takes_relation_name(name))
       return {node.func_call->args[0]};
   } else if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST) {
     const PgQuery__TypeName& type = *node.type_cast->type_name;
@@ -128,6 +127,10 @@ std::vector<ObjectLiteral> list_object_literals(const Node& root) {
 }
 
 }  // namespace
+
+bool takes_relation_name(std::string_view name) {
+  return std::ranges::count(relation_functions, name) != 0;
+}
 
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
                             bool must_exist) {

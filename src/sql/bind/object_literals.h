@@ -29,4 +29,7 @@ ParsedStatement rewrite_object_literals(
 ParsedStatement parse_bound_text(std::string_view text, const Catalog& catalog,
                                  const NameBindings& bindings);
 
+// True if the first argument of the built-in function `name` names a relation.
+bool takes_relation_name(std::string_view name);
+
 }  // namespace interlock::sql

@@ -11,6 +11,7 @@ namespace {
 
 void add_schema_usage(const Catalog& catalog, const RequiredPrivilege& required,
                       std::vector<RequiredPrivilege>& privileges) {
+  if (!required.needs_schema_usage) return;
   const RequiredPrivilege usage{identify_schema(catalog.split_name(required.object.name).schema),
                                 privilege::usage,
                                 {},
@@ -39,7 +40,7 @@ void PrivilegeCollector::add_relation(RequiredPrivilege required, ScopeRange& ra
 void PrivilegeCollector::add_row_lock(ColumnId first_column) {
   for (const Relation& relation : relations_) {
     if (first_column < relation.first_column || first_column >= relation.end_column) continue;
-    add_privilege({relation.read->object, privilege::update, {}, relation.read->role});
+    add_privilege({relation.read->object, privilege::update, {}, relation.read->role, false});
   }
 }
 
@@ -51,12 +52,16 @@ std::optional<Error> PrivilegeCollector::refuse_statement(const Catalog& catalog
   auto statement_privileges = required_ | std::views::drop(first_index);
   try {
     for (const RequiredPrivilege& required : statement_privileges) {
-      if (required.privileges != 0)
-        RolePrivileges(catalog, required.role.value_or(*role_)).check_privilege(required);
+      const RolePrivileges privileges(catalog, required.role.value_or(*role_));
+      if (required.needs_schema_usage) privileges.check_schema_usage(required.object.name);
+      if (required.privileges != 0) privileges.check_privilege(required);
     }
     return std::nullopt;
   } catch (const Error& error) {
-    for (RequiredPrivilege& required : statement_privileges) required.privileges = 0;
+    for (RequiredPrivilege& required : statement_privileges) {
+      required.privileges = 0;
+      required.needs_schema_usage = false;
+    }
     return error;
   }
 }

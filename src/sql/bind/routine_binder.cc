@@ -240,7 +240,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   const OwnedObject object = identify_object(*routine);
   if (!context.is_trigger)
     context.shared->privileges.add_privilege(
-        {object, privilege::execute, {}, context.definer_role});
+        {object, privilege::execute, {}, context.definer_role, context.stored_bindings == nullptr});
   BindContext nested = context.make_nested("routine " + routine->name,
                                            routine->bindings ? &*routine->bindings : nullptr);
   if (signature.is_security_definer)

@@ -5,12 +5,26 @@
 #include <algorithm>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/query_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
 
 namespace interlock::sql {
+namespace {
+
+// True if `name` is a literal that parse_bound_text() has resolved.
+bool is_bound_name(const BindContext& context, const Expression& name) {
+  return context.stored_bindings != nullptr && name.kind == ExpressionKind::constant &&
+         name.type.id == TypeId::text && !name.value.is_null() &&
+         std::ranges::any_of(context.stored_bindings->relations, [&](const auto& relation) {
+           return context.catalog.format_qualified_name(relation.second.current_name) ==
+                  name.value.get_string();
+         });
+}
+
+}  // namespace
 
 BoundQuery ExpressionBinder::bind_nested_query(const Node& node) {
   context_.outer_scopes.push_back({&scope_, clause_, context_.get_plan().frame_size});
@@ -148,6 +162,13 @@ Expression ExpressionBinder::add_session_call(const SessionFunction& function,
   } else if (const auto index = context_.shared->scopes.add_change(context_.path_frame,
                                                                    arguments[0], arguments[1])) {
     arguments.push_back(make_constant(Value(*index), TypeId::bigint));
+  }
+  if (takes_relation_name(function.name)) {
+    if (context_.has_sequence_access) {
+      scope.sequence_check = SequenceCheck::none;
+    } else if (is_bound_name(context_, arguments[0])) {
+      scope.sequence_check = SequenceCheck::sequence;
+    }
   }
   Subquery subquery{.use = SubqueryUse::session_function,
                     .function = context_.system_objects.bind_scope(function, scope),

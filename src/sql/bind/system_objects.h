@@ -34,12 +34,20 @@ struct VirtualTable {
   std::string_view query;  // If not empty, it is a view with this definition, and has no `columns`.
 };
 
+// What a function checks before it uses the sequence that its argument names.
+enum class SequenceCheck {
+  schema_and_sequence,
+  sequence,  // Stored text has the name, and its creator needed USAGE on the schema.
+  none,      // The plan's own privileges cover the call.
+};
+
 // What the enclosing routines replace of the session's state.
 struct RoutineScope {
   auto operator<=>(const RoutineScope&) const = default;
 
   std::optional<std::string> role;         // The owner of a SECURITY DEFINER routine.
   std::optional<std::string> search_path;  // A value of that setting.
+  SequenceCheck sequence_check = SequenceCheck::schema_and_sequence;
 };
 
 // The objects that the session layer defines. They outlive every statement.

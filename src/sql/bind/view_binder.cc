@@ -100,6 +100,7 @@ BoundQuery bind_system_query(BindContext& context, std::string_view name, std::s
   const ParsedStatement parsed = parse_query(text).front();
   const NameBindings bindings{.search_path = {}};  // No object of a user's replaces a built-in one.
   BindContext nested = context.make_nested(fmt::format("system view {}", name), &bindings);
+  nested.has_sequence_access = true;  // The text or its caller checks the privilege.
   BoundQuery query = bind_query(nested, *parsed.node->select_stmt);
   compute_outputs(nested, query);
   return query;

@@ -30,8 +30,16 @@ void require_sequence_usage(const BindContext& context, const Table& table,
     context.shared->privileges.add_privilege({identify_object(*sequence),
                                               privilege::usage | privilege::update,
                                               {},
-                                              context.definer_role});
+                                              context.definer_role,
+                                              false});
   }
+}
+
+// `column` has a default of nextval() that stands for an identity.
+Expression bind_identity_value(const BindContext& context, const Column& column) {
+  BindContext nested = context.make_nested("identity of " + column.name, nullptr);
+  nested.has_sequence_access = true;
+  return bind_default(nested, column);
 }
 
 // Returns the value of one column in SET, which may have the form (a, b) = (1, 2) or
@@ -415,7 +423,9 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
                                        BoundDefaults* defaults) {
   const auto share_default = [&](std::uint32_t position, const Column& column) {
     if (defaults != nullptr && defaults->contains(position)) return defaults->at(position);
-    Expression value = bind_default(context, column);
+    Expression value = table.columns[position].default_text.empty() && !column.default_text.empty()
+                           ? bind_identity_value(context, column)
+                           : bind_default(context, column);
     if (defaults != nullptr && has_subquery(value)) defaults->emplace(position, value);
     return value;
   };

@@ -53,6 +53,11 @@ Roles list_roles(const Catalog& catalog) {
   return roles;
 }
 
+bool is_on_dropped_column(const Grant& grant, const Table& table) {
+  return grant.column &&
+         (*grant.column >= table.columns.size() || table.columns[*grant.column].is_hidden);
+}
+
 Error make_permission_error(const OwnedObject& object) {
   return {error_code::insufficient_privilege,
           fmt::format("permission denied for {} {}", get_kind_name(object.kind), object.name)};
@@ -132,10 +137,14 @@ bool RolePrivileges::has_privilege(const RequiredPrivilege& required) const {
     return (get_privileges(required.object, column) & required.privileges) != 0;
   };
   if (is_granted(std::nullopt)) return true;
-  return required.columns.empty()
-             ? std::ranges::any_of(get_access(catalog_, required.object).grants, is_granted,
-                                   &Grant::column)
-             : std::ranges::all_of(required.columns, is_granted);
+  if (!required.columns.empty()) return std::ranges::all_of(required.columns, is_granted);
+  // Release 0.3.0 kept the grants on a dropped column.
+  const auto table = required.object.kind == ObjectKind::table
+                         ? catalog_.find_table(required.object.name)
+                         : nullptr;
+  return std::ranges::any_of(get_access(catalog_, required.object).grants, [&](const Grant& grant) {
+    return !(table && is_on_dropped_column(grant, *table)) && is_granted(grant.column);
+  });
 }
 
 Grant RolePrivileges::choose_grantor(const OwnedObject& object, Privileges privileges,
@@ -159,6 +168,10 @@ Grant RolePrivileges::choose_grantor(const OwnedObject& object, Privileges privi
 
 void RolePrivileges::check_privilege(const RequiredPrivilege& required) const {
   if (!has_privilege(required)) throw make_permission_error(required.object);
+}
+
+void RolePrivileges::check_schema_usage(std::string_view stored_name) const {
+  check_privilege({identify_schema(catalog_.split_name(stored_name).schema), privilege::usage});
 }
 
 void RolePrivileges::check_owner(const OwnedObject& object) const {

@@ -44,8 +44,14 @@ struct RequiredPrivilege {
   absl::btree_set<std::uint32_t> columns;
   // Who needs it, if not the current role: the owner of a view or a SECURITY DEFINER routine.
   std::optional<std::string> role;
+  // False if stored text names the object: only the look-up of a name needs USAGE on its schema.
+  bool needs_schema_usage = true;
 };
 
+// No grant is on this column, so only a privilege on the whole object covers it.
+inline constexpr std::uint32_t whole_object_column = UINT32_MAX;
+
+bool is_on_dropped_column(const Grant& grant, const Table& table);
 Error make_permission_error(const OwnedObject& object);
 
 // What one role may do according to one catalog, which must outlive this object. An unknown role
@@ -79,6 +85,7 @@ class RolePrivileges {
                        std::optional<std::uint32_t> column) const;
 
   void check_privilege(const RequiredPrivilege& required) const;
+  void check_schema_usage(std::string_view stored_name) const;
   void check_owner(const OwnedObject& object) const;
 
  private:

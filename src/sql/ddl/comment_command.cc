@@ -128,6 +128,7 @@ Task<> set_comment(SchemaContext& context) {
   const CatalogObject object = ObjectFinder(context).get_object(node.objtype, *node.object);
   const RolePrivileges privileges(context.get_catalog(), context.get_role());
   if (const std::optional<OwnedObject> owned = object.find_owned_object()) {
+    if (owned->kind != ObjectKind::schema) privileges.check_schema_usage(owned->name);
     privileges.check_owner(*owned);
   } else {
     privileges.check_privilege({identify_schema(object.name.schema), privilege::create});

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/big_endian.h"
+#include "sql/bind/object_literals.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
 
@@ -52,6 +53,107 @@ void check_can_create(const RolePrivileges& privileges, std::string_view schema)
   privileges.check_privilege({identify_schema(schema), privilege::create});
 }
 
+std::optional<OwnedObject> find_named_object(const Catalog& catalog, NameKind kind,
+                                             QualifiedName name) {
+  const std::string stored_name = catalog.resolve_name(kind, name);
+  if (kind == NameKind::relation) return find_owned_relation(catalog, stored_name);
+  if (!catalog.has_object(kind, stored_name)) return std::nullopt;
+  return kind == NameKind::type ? identify_object(*catalog.find_type(stored_name))
+                                : identify_object(*catalog.find_routine(stored_name));
+}
+
+// Returns the objects that `statement` drops, renames or extends. Their owner may do so whoever
+// owns the objects that depend on them. The result is empty for other statements.
+std::vector<OwnedObject> list_targets(const Catalog& catalog, const Node& statement) {
+  std::vector<OwnedObject> targets;
+  const auto add_target = [&](NameKind kind, QualifiedName name) {
+    if (auto object = find_named_object(catalog, kind, name)) targets.push_back(std::move(*object));
+  };
+  if (statement.node_case == PG_QUERY__NODE__NODE_ALTER_ENUM_STMT) {
+    const PgQuery__AlterEnumStmt& node = *statement.alter_enum_stmt;
+    add_target(NameKind::type, get_qualified_name({node.type_name, node.n_type_name}));
+  } else if (statement.node_case == PG_QUERY__NODE__NODE_RENAME_STMT) {
+    const PgQuery__RenameStmt& node = *statement.rename_stmt;
+    if (node.relation != nullptr) {
+      add_target(NameKind::relation, get_qualified_name(*node.relation));
+    } else if (node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
+               node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN) {
+      add_target(NameKind::type, get_qualified_name(get_items(*node.object)));
+    }
+  } else if (statement.node_case == PG_QUERY__NODE__NODE_DROP_STMT) {
+    const PgQuery__DropStmt& node = *statement.drop_stmt;
+    for (const Node* name : NodeList(node.objects, node.n_objects)) {
+      switch (node.remove_type) {
+        case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+        case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
+        case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
+          add_target(NameKind::relation, get_qualified_name(get_items(*name)));
+          break;
+        case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
+        case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN:
+          add_target(NameKind::type,
+                     get_qualified_name({name->type_name->names, name->type_name->n_names}));
+          break;
+        case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
+        case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
+        case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE:
+          add_target(NameKind::routine, get_qualified_name({name->object_with_args->objname,
+                                                            name->object_with_args->n_objname}));
+          break;
+        default:
+          break;
+      }
+    }
+  }
+  return targets;
+}
+
+const PgQuery__RangeVar* find_created_relation(const Node& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return statement.create_stmt->relation;
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return statement.view_stmt->view;
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+      return statement.create_seq_stmt->sequence;
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return statement.create_table_as_stmt->into->rel;
+    default:
+      return nullptr;
+  }
+}
+
+// Whoever uses a stored definition needs no USAGE on the schemas of the objects in it, so its
+// creator does.
+void check_named_schemas(const Catalog& catalog, const RolePrivileges& privileges,
+                         const Node& statement) {
+  const auto check_name = [&](NameKind kind, QualifiedName name) {
+    if (const auto object = find_named_object(catalog, kind, name))
+      privileges.check_schema_usage(object->name);
+  };
+  visit_messages(statement.base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor == &pg_query__range_var__descriptor) {
+      const auto& relation = reinterpret_cast<const PgQuery__RangeVar&>(message);
+      if (&relation != find_created_relation(statement))
+        check_name(NameKind::relation, get_qualified_name(relation));
+    } else if (message.descriptor == &pg_query__func_call__descriptor) {
+      const auto& call = reinterpret_cast<const PgQuery__FuncCall&>(message);
+      check_name(NameKind::routine, get_qualified_name({call.funcname, call.n_funcname}));
+    } else if (message.descriptor == &pg_query__create_trig_stmt__descriptor) {
+      const auto& trigger = reinterpret_cast<const PgQuery__CreateTrigStmt&>(message);
+      check_name(NameKind::routine, get_qualified_name({trigger.funcname, trigger.n_funcname}));
+    } else if (message.descriptor == &pg_query__type_name__descriptor) {
+      const auto& type = reinterpret_cast<const PgQuery__TypeName&>(message);
+      if (type.pct_type == 0)
+        check_name(NameKind::type, get_qualified_name({type.names, type.n_names}));
+    }
+  });
+  NameBindings literals{.search_path = catalog.get_search_path()};
+  record_object_literals(statement, catalog, literals, false);
+  for (const auto& [key, relation] : literals.relations)
+    privileges.check_schema_usage(relation.current_name);
+}
+
 }  // namespace
 
 bool is_checked_by_ownership(const Node& statement) {
@@ -82,6 +184,13 @@ bool is_checked_by_ownership(const Node& statement) {
 
 void check_statement_permitted(const SchemaContext& context) {
   const Node& node = context.get_node();
+  const RolePrivileges privileges(context.get_catalog(), context.get_role());
+  if (privileges.is_superuser()) return;
+  check_named_schemas(context.get_catalog(), privileges, node);
+  for (const OwnedObject& target : list_targets(context.get_catalog(), node)) {
+    privileges.check_schema_usage(target.name);
+    privileges.check_owner(target);
+  }
   const PgQuery__RangeVar* relation = nullptr;
   if (node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT)
     relation = node.alter_table_stmt->relation;
@@ -89,7 +198,7 @@ void check_statement_permitted(const SchemaContext& context) {
   if (relation == nullptr) return;
   if (const auto object =
           find_owned_relation(context.get_catalog(), context.resolve_relation(*relation))) {
-    RolePrivileges(context.get_catalog(), context.get_role()).check_owner(*object);
+    privileges.check_owner(*object);
   }
 }
 
@@ -102,11 +211,8 @@ void check_change_permitted(const SchemaContext& context, const CatalogChange& c
         NameKind::routine, {node.create_trig_stmt->funcname, node.create_trig_stmt->n_funcname}));
     privileges.check_privilege({identify_object(*routine), privilege::execute});
   }
-  // DROP SEQUENCE changes only the tables that depend on the sequence.
-  if (node.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
-      node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
-    return;
-  }
+  // check_statement_permitted() has checked their owners.
+  if (!list_targets(context.get_catalog(), node).empty()) return;
   for (const auto& [key, row] : change.writes) {
     const std::optional<OwnedObject> object = find_object(context.get_catalog(), key);
     if (!object) continue;
@@ -151,6 +257,14 @@ void update_access(SchemaContext& context, CatalogChange& change) {
         writes[object->access_key] = encode_access(access);
     } else if (old_object && !object && before.find_access(old_object->access_key) != nullptr) {
       writes[old_object->access_key] = std::nullopt;
+    } else if (object && object->kind == ObjectKind::table) {
+      Access access = get_access(after, *object);
+      const std::shared_ptr<const Table> table = after.find_table(object->name);
+      const auto is_obsolete = [&](const Grant& grant) {
+        return is_on_dropped_column(grant, *table);
+      };
+      if (std::erase_if(access.grants, is_obsolete) != 0)
+        writes[object->access_key] = encode_access(access);
     }
     if (!old_object || object || old_object->kind != ObjectKind::schema) continue;
     for (const std::shared_ptr<const User>& role : list_roles(before)) {

@@ -25,6 +25,11 @@ constexpr auto error_members = std::to_array<std::string Error::*>(
     {&Error::code, &Error::message, &Error::detail, &Error::hint, &Error::table_name,
      &Error::column_name, &Error::constraint_name});
 
+Task<> hide_row(StatementContext& context, Error& error) {
+  context.hide_row(error);
+  co_return;
+}
+
 Error make_no_row_error() { return {error_code::no_data_found, "query returned no rows"}; }
 
 Error make_second_row_error(const Step& query) {
@@ -234,6 +239,8 @@ class ProcedureRun {
       return handles_error(candidate, *error);
     });
     if (handler == block.alternatives.end()) throw std::move(*error);
+    if (!error->table_name.empty())
+      execution_.use_context([&](StatementContext& context) { return hide_row(context, *error); });
     for (std::size_t index = 0; index < error_members.size(); ++index) {
       execution_.values[block.targets[index]] = Value((*error).*error_members[index]);
     }

@@ -75,6 +75,8 @@ class StatementContext : public RoundRunner {
   // can_recover_from() is true is thrown by run_operations().
   virtual Task<std::uint64_t> add_savepoint() = 0;
   virtual Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) = 0;
+  // Removes from `error` the values that the session's role may not read.
+  virtual void hide_row(Error& /*error*/) {}
   // True if the transaction can continue after `error` by rolling back to a savepoint.
   virtual bool can_recover_from(const Error& error) const = 0;
 

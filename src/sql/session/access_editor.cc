@@ -130,6 +130,7 @@ OwnedObject AccessEditor::resolve_relation(PgQuery__ObjectType type,
       *catalog_, catalog_->resolve_name(NameKind::relation, get_qualified_name(relation)));
   if (!object)
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist", relation.relname);
+  get_privileges().check_schema_usage(object->name);
   // TABLE stands for any relation.
   const ObjectKind kind =
       type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ? ObjectKind::sequence : ObjectKind::view;

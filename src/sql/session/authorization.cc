@@ -61,6 +61,28 @@ const RequiredPrivilege* find_outdated_privilege(const Catalog& planned, const C
   return has_changed ? find_missing_in(planned, current_role, plan) : nullptr;
 }
 
+// Returns the privilege to read the values that `error` prints, or nullopt for an unknown table.
+std::optional<RequiredPrivilege> find_shown_columns(const Catalog& catalog, const Error& error) {
+  const auto require_select = [](const Table& table, const std::vector<std::uint32_t>& columns) {
+    return RequiredPrivilege{
+        identify_object(table), privilege::select, {columns.begin(), columns.end()}};
+  };
+  const std::shared_ptr<const Table> table = catalog.find_table(error.table_name);
+  if (!table) return std::nullopt;
+  if (error.code == error_code::foreign_key_violation) {
+    const auto key =
+        std::ranges::find(table->foreign_keys, error.constraint_name, &ForeignKey::name);
+    if (key == table->foreign_keys.end()) return std::nullopt;
+    if (error.message.starts_with("insert or update")) return require_select(*table, key->columns);
+    const std::shared_ptr<const Table> parent = catalog.find_table_by_id(key->parent_id);
+    return parent ? std::optional(require_select(*parent, key->parent_columns)) : std::nullopt;
+  }
+  const auto index = std::ranges::find(table->indexes, error.constraint_name, &Index::name);
+  if (error.code == error_code::unique_violation && index != table->indexes.end())
+    return require_select(*table, index->columns);
+  return require_select(*table, {whole_object_column});
+}
+
 }  // namespace
 
 Error make_undefined_role_error(std::string_view role_name) {
@@ -164,14 +186,17 @@ void Authorization::check_superuser(std::string_view action) {
 }
 
 void Authorization::hide_row(Error& error) {
-  if (!error.code.starts_with("23") || error.table_name.empty()) return;
+  const bool is_lock_error = error.is_retryable() || error.code == error_code::lock_not_available;
+  if ((!error.code.starts_with("23") && !is_lock_error) || error.table_name.empty()) return;
   // The statement's check_plan() has resolved the identity, and this method must not throw.
   const Catalog& catalog = *session_.get_catalog();
   const RolePrivileges privileges(catalog, identity_ ? identity_->current_role : public_role);
-  const std::shared_ptr<const Table> table = catalog.find_table(error.table_name);
-  if (table ? (privileges.get_privileges(identify_object(*table)) & privilege::select) == 0
-            : !privileges.is_superuser())
-    error.detail.clear();
+  const std::optional<RequiredPrivilege> required = find_shown_columns(catalog, error);
+  if (required ? privileges.has_privilege(*required) : privileges.is_superuser()) return;
+  if (!is_lock_error) return error.detail.clear();
+  const std::size_t begin = error.message.find(", key ");
+  const std::size_t end = error.message.rfind(", at site ");
+  if (begin < end && end != std::string::npos) error.message.erase(begin, end - begin);
 }
 
 Task<> Authorization::refresh_privileges() {

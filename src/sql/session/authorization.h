@@ -44,7 +44,8 @@ class Authorization {
   // These throw Error (42501).
   void check_plan(const StatementDescription& description);
   void check_superuser(std::string_view action);
-  // Removes the row that a constraint's `error` prints, unless the role may read its table.
+  // Removes the values that a constraint's or a lock's `error` prints, unless the role may read
+  // them.
   void hide_row(Error& error);
   // Brings the catalog up to date, unless the privileges cannot depend on it.
   Task<> refresh_privileges();

@@ -42,7 +42,10 @@ bool PendingStatement::counts_written_rows() const {
   return command == "UPDATE" || command == "DELETE" || command.starts_with("INSERT");
 }
 
+void PendingStatement::hide_row(Error& error) { session_.get_authorization().hide_row(error); }
+
 void PendingStatement::fail_with(Error error) {
+  hide_row(error);
   error_ = std::make_unique<Error>(std::move(error));
   state_ = State::failed;
 }
@@ -73,7 +76,7 @@ void PendingStatement::collect_result() {
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
   ++round_count_;
-  if (!results.has_value()) session_.get_authorization().hide_row(results.error());
+  if (!results.has_value()) hide_row(results.error());
   if (!results.has_value() && !savepoint_settings_.empty() && can_recover_from(results.error())) {
     round_error_ = std::make_unique<Error>(std::move(results.error()));
     state_ = State::has_results;

@@ -73,6 +73,7 @@ class PendingStatement final : public StatementContext {
   Task<> drain_notices() override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
+  void hide_row(Error& error) override;
   bool can_recover_from(const Error& error) const override;
   Task<> send_rows(RowPage page) override;
   bool has_cursor() const override { return cursor_ != nullptr; }

@@ -127,8 +127,11 @@ Task<Value> call_with_sequence(Session& session, Row arguments) {
   const auto find = [&](const Catalog& catalog) {
     const std::string name = catalog.resolve_text(NameKind::relation, arguments[0].get_string());
     if (auto sequence = catalog.get_sequences().find_by_name(name)) {
-      session.get_authorization().get_privileges().check_privilege(
-          {identify_object(*sequence), privileges});
+      const RolePrivileges role = session.get_authorization().get_privileges();
+      const SequenceCheck check = session.get_routine_scope().sequence_check;
+      if (check == SequenceCheck::schema_and_sequence) role.check_schema_usage(name);
+      if (check != SequenceCheck::none)
+        role.check_privilege({identify_object(*sequence), privileges});
       return sequence;
     }
     if (catalog.find_table(name))
@@ -263,7 +266,7 @@ std::span<const SessionFunctionDefinition> get_sequence_functions() {
       {{"interlock_advance_sequence", {text, bigint}, bigint},
        call_with_sequence<advance_counters, privilege::update>},
       {{"interlock_sequence_state", {text}, bigint_array},
-       call_with_sequence<read_state, can_read>},
+       call_with_sequence<read_state, privilege::select>},
       {{"lastval", {}, bigint}, get_last_session_value, false, at_once},
       {{"nextval", {text}, bigint},
        call_with_sequence<take_next_value, can_advance>,

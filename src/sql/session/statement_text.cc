@@ -78,6 +78,9 @@ std::string redact_passwords(std::string_view text) {
   bool follows_keyword = false;
   return replace_tokens(text, [&](const Token& token) {
     follows_keyword = !token.is_symbol(';') && (follows_keyword || token.is_keyword("password"));
+    // The body of a DO block or a routine, or the text for EXECUTE, may be a statement itself.
+    if (is_string(token) && to_lower_case(token.text).find("password") != std::string::npos)
+      follows_keyword = true;
     return follows_keyword && is_string(token) ? std::optional<std::string>("'********'")
                                                : std::nullopt;
   });

@@ -13,7 +13,7 @@ namespace interlock::sql {
 std::uint64_t compute_query_id(std::string_view text);
 // Returns the start of `text`, with a parameter in place of each constant.
 std::string replace_constants(std::string_view text);
-// Replaces the strings that follow the keyword PASSWORD. `text` may be truncated.
+// Replaces the strings that contain or follow the word PASSWORD. `text` may be truncated.
 std::string redact_passwords(std::string_view text);
 
 // Returns the longest prefix of `text` that has whole characters and at most `max_size` bytes.

@@ -40,7 +40,8 @@ constexpr auto views = std::to_array<SystemView>({
       pg_get_userbyid(relowner) AS sequenceowner, seqtypid::regtype AS data_type,
       seqstart AS start_value, seqmin AS min_value, seqmax AS max_value,
       seqincrement AS increment_by, seqcycle AS cycle, seqcache AS cache_size,
-      pg_sequence_last_value(c.oid::regclass) AS last_value
+      CASE WHEN has_sequence_privilege(c.oid, 'SELECT, USAGE')
+        THEN pg_sequence_last_value(c.oid::regclass) END AS last_value
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_sequence ON seqrelid =
         c.oid)sql"},
 

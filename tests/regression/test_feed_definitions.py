@@ -1,0 +1,66 @@
+"""The last `definitions` entry of a view in the change feed has SQL that creates that view."""
+
+import pytest
+
+from test_feed_resume import fetch_cursor, follow_changes
+
+
+@pytest.mark.parametrize("statement", [
+    pytest.param("ALTER TABLE slots ADD note text", id="control"),
+    pytest.param("ALTER TABLE slots RENAME TO old_slots; CREATE TABLE slots (price int)",
+                 id="table_rename"),
+    pytest.param("ALTER TABLE slots RENAME price TO old_price; ALTER TABLE slots ADD price int",
+                 id="column_rename"),
+    pytest.param("ALTER VIEW prices RENAME TO tariffs", id="view_rename")])
+def test_view_definition_follows_renames(start_cluster, statement):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE slots (price int); INSERT INTO slots VALUES (7)")
+    connection.execute("CREATE VIEW prices AS SELECT price FROM slots")
+    connection.execute(statement)
+    with follow_changes(cluster, "--initial-scan") as lines:
+        definition, = next(lines)["definitions"]
+    query = f"SELECT * FROM {definition['name']}"
+    assert connection.execute(query).fetchall() == [(7,)]
+    connection.execute(f"DROP VIEW {definition['name']}")
+    connection.execute(definition["sql"])
+    assert connection.execute(query).fetchall() == [(7,)]
+
+
+def test_resumed_feed_prints_definitions_of_objects_that_were_dropped_later(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    schema = """
+        CREATE SCHEMA yard; CREATE TYPE yard.state AS ENUM ('free');
+        CREATE TABLE yard.slots (price int, state yard.state);
+        CREATE VIEW yard.offers AS SELECT * FROM yard.slots"""
+    connection.execute(schema)
+    with follow_changes(cluster) as lines:
+        cursor = next(lines)["cursor"]
+        connection.execute("""
+            CREATE VIEW yard.prices AS SELECT price FROM yard.offers;
+            CREATE FUNCTION yard.count_slots(s yard.state) RETURNS bigint
+              RETURN (SELECT count(*) FROM yard.slots WHERE state = s)""")
+    connection.execute("DROP SCHEMA yard CASCADE")
+    with follow_changes(cluster, "--cursor", cursor) as lines:
+        definitions = next(line["definitions"] for line in lines if "definitions" in line)
+    connection.execute(schema)
+    for definition in definitions:
+        connection.execute(definition["sql"])
+    connection.execute("INSERT INTO yard.slots VALUES (7, 'free')")
+    rows = connection.execute("SELECT price, yard.count_slots('free') FROM yard.prices")
+    assert rows.fetchall() == [(7, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="BUG-93: a resumed feed prints a renamed view's original "
+                                       "text if its schema was dropped later")
+def test_resumed_feed_follows_rename_in_schema_that_was_dropped_later(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE SCHEMA yard; CREATE VIEW yard.prices AS SELECT 1")
+    cursor = fetch_cursor(cluster)
+    connection.execute("ALTER VIEW yard.prices RENAME TO tariffs")
+    connection.execute("DROP SCHEMA yard CASCADE")
+    with follow_changes(cluster, "--cursor", cursor) as lines:
+        definitions = next(line["definitions"] for line in lines if "definitions" in line)
+    assert any("tariffs" in definition.get("sql", "") for definition in definitions)
