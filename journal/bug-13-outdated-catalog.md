@@ -13,8 +13,8 @@ a plan found, but nothing checked the names that it did not find, a description,
 
 - That read waits for a prepared schema change. So a schema change commits in a round of its own, and is never prepared at one
   site while it waits for a lock at another.
-- An in-doubt change may have been acknowledged. Statements continue, unless it could hide a name in the session's path. A
-  statement prepared meanwhile gives 0A000 rather than keep a parameter type that the change replaces.
+- An in-doubt change may have been acknowledged. The gateway then fetches its prepared writes from the leader, and
+  `Catalog::mark_in_doubt` makes each look-up of a name that they affect fail with 40001. That needs cluster version 4.
 - A concurrent change still makes a statement run again. `SessionChanges` first undoes its settings and advisory locks. After an
   effect that cannot be undone, the error is 40001.
 
@@ -28,6 +28,9 @@ a plan found, but nothing checked the names that it did not find, a description,
 The first version lost a cancel that arrived during the check. A unit test showed it; see BUG-66. It also let
 `SELECT pg_current_xact_id()`, which needs no check, pin a restarted node's empty catalog for a long read. The history checker
 showed that as 42P01 in 2 of 19 rolling restarts.
+
+Without the prepared writes, the first version refused every session that had two schemas in its path while any change was in
+doubt, and ignored a changed type. An independent tester (a model) showed both: `test_in_doubt_search_path.py`.
 
 **Cost.** One request to the home site's leader for each batch, shared by a thread's sessions. Statements wait about one WAN round
 trip while a schema change commits. GRANT and the catalog steps of an index build take one more round trip.

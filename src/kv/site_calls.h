@@ -31,6 +31,9 @@ inline constexpr std::string_view estimate_row_count = "estimate_row_count";
 // Arguments: the two bounds of each of many key ranges. Returns a row for each: the site, and the
 // estimated counts of rows and bytes.
 inline constexpr std::string_view estimate_sizes = "estimate_sizes";
+// Cluster version 4. Arguments: the two bounds of a key range. Returns one value: a write batch
+// of what prepared transactions write in it.
+inline constexpr std::string_view read_prepared_writes = "read_prepared_writes";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

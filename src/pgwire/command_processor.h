@@ -62,8 +62,6 @@ class CommandProcessor final : private sql::SessionClient {
     // Its parameter and column types are those of the plan at Parse.
     std::shared_ptr<const sql::Statement> plan;
     std::optional<MemoryReservation> memory;
-    // Its types were inferred while a schema change, perhaps an acknowledged one, was in doubt.
-    bool has_provisional_types = false;
     // The zone of its literals, until `statement` has been replaced by one that fixes it.
     std::optional<sql::TimeZone> time_zone;
   };

@@ -225,7 +225,6 @@ void CommandProcessor::add_statement(std::string_view name,
                                      std::shared_ptr<sql::CachedStatement> statement) {
   std::shared_ptr<const sql::Statement> plan = describe_statement(*statement);
   auto prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
-  prepared->has_provisional_types = session_.is_catalog_in_doubt();
   prepared->time_zone = session_.get_settings().get_time_zone();
   if (!name.empty()) {
     // Estimates the parse tree and the plan, which the limit on tokens bounds.
@@ -270,8 +269,6 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
   const sql::StatementDescription& known = prepared.get_description();
   if (session_.get_plan(*prepared.statement)->get_description().parameter_types !=
       known.parameter_types) {
-    if (prepared.has_provisional_types)
-      throw Error(error_code::feature_not_supported, std::string(changed_result_type_message));
     prepared.statement = prepared.statement->fix_parameter_types(known.parameter_types);
   }
   const std::shared_ptr<const sql::Statement>& plan = session_.get_plan(*prepared.statement);

@@ -9,6 +9,7 @@
 
 #include "kv/site_calls.h"
 #include "kv/text_table.h"
+#include "kv/write_batch.h"
 
 namespace interlock::site {
 namespace {
@@ -125,6 +126,22 @@ void estimate_row_count(const SiteCallHandler& handler, const proto::SiteCall& c
       [on_result, row_count] { on_result(make_value_table(*row_count)); });
 }
 
+Result<proto::TextTable> read_prepared_writes(const SiteCallHandler& handler,
+                                              const proto::SiteCall& call) {
+  if (call.arguments_size() != 2)
+    return Error(error_code::invalid_parameter_value, "expected a range of keys");
+  const kv::KeyRange range{call.arguments(0), call.arguments(1)};
+  std::string writes;
+  for (const TransactionId id : handler.participant.get_transaction_ids()) {
+    const kv::SealedWrites* sealed = handler.context.log.find_prepared_writes(id);
+    if (sealed == nullptr) continue;
+    kv::visit_writes(sealed->writes, [&](const kv::Write& write) {
+      if (range.contains(write.key)) kv::append_write(writes, write);
+    });
+  }
+  return make_value_table(writes);
+}
+
 void estimate_sizes(const SiteCallHandler& handler, const proto::SiteCall& call,
                     const SiteCallHandler::Callback& on_result) {
   std::vector<kv::KeyRange> ranges;
@@ -181,6 +198,8 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
     return estimate_row_count(*this, call, on_result);
   }
   if (call.name() == kv::site_call::estimate_sizes) return estimate_sizes(*this, call, on_result);
+  if (call.name() == kv::site_call::read_prepared_writes)
+    return on_result(read_prepared_writes(*this, call));
   if (call.name() == kv::site_call::get_next_backup_id) {
     return on_result(make_value_table(backup.get_marked_id() + 1));
   }

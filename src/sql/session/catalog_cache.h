@@ -24,6 +24,8 @@ struct CatalogLoad {
   // Also true despite `error` if the cache lacks only a running or in-doubt schema change. Sites
   // then refuse statements on the tables that the change has locked.
   bool is_usable = false;
+  // From CatalogChecker only. See Catalog::mark_in_doubt().
+  std::shared_ptr<const Catalog> marked_catalog;
 };
 
 // A gateway thread's copy of the catalog. It may be out of date, and starts empty: sites check the

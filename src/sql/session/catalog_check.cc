@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 
+#include "base/big_endian.h"
 #include "base/future.h"
 #include "kv/error_conversion.h"
 #include "kv/site_calls.h"
+#include "kv/write_batch.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/parse/nodes.h"
@@ -18,16 +22,17 @@ namespace {
 
 enum class ReadMode { snapshot, unlocked };
 
-// Returns the result of the first of `operations`.
-Task<Result<proto::OperationResult>> read_home_site(kv::TransactionService& transactions,
-                                                    std::vector<proto::Operation> operations,
-                                                    ReadMode mode) {
+Task<Result<proto::OperationResult>> read_version_row(kv::TransactionService& transactions,
+                                                      ReadMode mode) {
   proto::Round round;
   round.set_commit(true);
   if (mode == ReadMode::snapshot) round.mutable_read_options()->set_is_read_only(true);
   proto::Part& part = *round.add_parts();
   part.set_site(transactions.get_home_site());
-  for (proto::Operation& operation : operations) *part.add_operations() = std::move(operation);
+  *part.add_operations() =
+      mode == ReadMode::snapshot
+          ? make_get_operation(make_catalog_version_key())
+          : make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::catalog_version));
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction = transactions.begin_transaction(0);
   transaction->run_round(std::move(round), finished.get_resolver());
@@ -41,14 +46,18 @@ Task<Result<proto::OperationResult>> read_home_site(kv::TransactionService& tran
   co_return std::move(*result->mutable_parts(0)->mutable_results(0));
 }
 
-Task<Result<proto::OperationResult>> read_version_row(kv::TransactionService& transactions,
-                                                      ReadMode mode) {
-  return read_home_site(
-      transactions,
-      {mode == ReadMode::snapshot
-           ? make_get_operation(make_catalog_version_key())
-           : make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::catalog_version))},
-      mode);
+CatalogChange decode_change(std::string_view writes) {
+  CatalogChange change;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.key == make_catalog_version_key()) {
+      change.version = load_big_endian(write.value);
+    } else {
+      std::optional<std::string>& row = change.writes[std::string(write.key)];
+      row =
+          write.kind == kv::WriteKind::put ? std::optional(std::string(write.value)) : std::nullopt;
+    }
+  });
+  return change;
 }
 
 bool may_name_user_object(const ProtobufCMessage& message) {
@@ -97,34 +106,42 @@ Task<CatalogLoad> CatalogChecker::check_version() {
     row = co_await read_version_row(transactions_, ReadMode::snapshot);
     if (!row.has_value()) check.error = std::exchange(row, unlocked).error();
   }
-  if (decode_catalog(*row).get_version() == cache_.get_catalog()->get_version()) co_return check;
-  const Future<CatalogLoad> loaded;
-  cache_.request_load(loaded.get_resolver());
-  const CatalogLoad load = co_await loaded;
-  // A usable catalog lacks at most a change that follows the version in `row`.
-  co_return load.is_usable ? check : load;
+  if (decode_catalog(*row).get_version() != cache_.get_catalog()->get_version()) {
+    const Future<CatalogLoad> loaded;
+    cache_.request_load(loaded.get_resolver());
+    CatalogLoad load = co_await loaded;
+    // A usable catalog lacks at most a change that follows the version in `row`.
+    if (!load.is_usable) co_return load;
+  }
+  if (!check.error || transactions_.get_cluster_version() < ClusterVersion::v4) {
+    marked_catalog_.reset();
+    co_return check;
+  }
+  Task<CatalogLoad> marking = mark_in_doubt_change(std::move(*check.error));
+  co_return co_await marking;
 }
 
-Task<std::optional<Error>> find_in_doubt_name(kv::TransactionService& transactions,
-                                              std::shared_ptr<const Catalog> catalog,
-                                              SearchPath schemas) {
-  std::vector<proto::Operation> operations;
-  for (const std::string& schema : schemas) {
-    if (!catalog->has_schema(schema))
-      operations.push_back(make_get_operation(make_schema_key(schema)));
+Task<CatalogLoad> CatalogChecker::mark_in_doubt_change(Error in_doubt_error) {
+  proto::SiteCall call;
+  call.set_site(transactions_.get_home_site());
+  call.set_name(std::string(kv::site_call::read_prepared_writes));
+  call.add_arguments(get_catalog_range().begin);
+  call.add_arguments(get_catalog_range().end);
+  const Future<Result<proto::TextTable>> answered;
+  transactions_.call_site(std::move(call), answered.get_resolver());
+  const Result<proto::TextTable> answer = co_await answered;
+  CatalogLoad check{.error = std::move(in_doubt_error)};
+  if (!answer.has_value()) co_return check;
+  const CatalogChange change = decode_change(answer->rows(0).values(0));
+  if (change.version == 0) co_return check;  // It has just been decided.
+  const Catalog& catalog = *cache_.get_catalog();
+  if (!marked_catalog_ || marked_catalog_->get_version() != catalog.get_version() ||
+      marked_catalog_->get_in_doubt_version() != change.version) {
+    marked_catalog_ = std::make_shared<Catalog>(catalog.mark_in_doubt(change));
   }
-  // Tables are stored by id, so no key tells whether an earlier schema has gained a given name.
-  if (catalog->get_search_path().size() > 1) {
-    using enum CatalogRowKind;
-    for (const CatalogRowKind kind : {routine, sequence, table_version, type, view})
-      operations.push_back(make_scan_operation(get_catalog_range(kind)));
-  }
-  if (operations.empty()) co_return std::nullopt;
-  Task<Result<proto::OperationResult>> read =
-      read_home_site(transactions, std::move(operations), ReadMode::snapshot);
-  const Result<proto::OperationResult> result = co_await read;
-  if (result.has_value()) co_return std::nullopt;
-  co_return result.error();
+  check.is_usable = true;
+  check.marked_catalog = marked_catalog_;
+  co_return check;
 }
 
 bool may_use_catalog(const ParsedStatement& parsed) {

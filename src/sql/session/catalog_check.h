@@ -2,8 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
-#include <string_view>
 #include <vector>
 
 #include "base/error.h"
@@ -32,18 +30,14 @@ class CatalogChecker {
  private:
   Task<> serve_requests();
   Task<CatalogLoad> check_version();
+  Task<CatalogLoad> mark_in_doubt_change(Error in_doubt_error);
 
   kv::TransactionService& transactions_;
   CatalogCache& cache_;
   std::vector<CatalogCache::LoadCallback> queued_callbacks_;
+  std::shared_ptr<const Catalog> marked_catalog_;  // The last one, whose plans are cached.
   Task<> task_;
 };
-
-// Returns an error if a schema change that is in doubt may have given a name another meaning than
-// it has in `catalog`. `schemas` is the search path, including the schemas that `catalog` lacks.
-Task<std::optional<Error>> find_in_doubt_name(kv::TransactionService& transactions,
-                                              std::shared_ptr<const Catalog> catalog,
-                                              SearchPath schemas);
 
 // False only for a SELECT whose plan is the same in every catalog, such as a health check. It then
 // needs no site.

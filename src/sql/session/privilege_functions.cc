@@ -147,7 +147,7 @@ Value test_role(Session& session, const RolePrivileges& role, std::span<const Va
 template <auto test, std::size_t argument_count>
 Task<Value> run_test(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
-  co_await session.refresh_catalog_once();
+  if (session.is_catalog_in_doubt()) co_await session.refresh_catalog(InDoubtChange::fail);
   const RolePrivileges role(*session.get_catalog(),
                             arguments.size() > argument_count
                                 ? resolve_role(session, arguments[0])

@@ -21,8 +21,9 @@ class SearchPathCache {
                                                    RoleSchemas role_schemas);
 
  private:
-  // By the catalog's version, the path and the roles' schemas.
-  std::map<std::tuple<std::uint64_t, SearchPath, RoleSchemas>, std::weak_ptr<const Catalog>>
+  // By the catalog's version and in-doubt version, the path and the roles' schemas.
+  std::map<std::tuple<std::uint64_t, std::uint64_t, SearchPath, RoleSchemas>,
+           std::weak_ptr<const Catalog>>
       copies_;
 };
 

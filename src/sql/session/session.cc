@@ -89,21 +89,13 @@ Task<> Session::check_catalog() {
   CatalogLoad check = co_await scheduler_.wait_for_event(checked, has_deadline());
   if (!check.is_usable) throw Error(*check.error);
   in_doubt_error_ = check.error ? std::make_unique<Error>(std::move(*check.error)) : nullptr;
-  if (in_doubt_error_) {
-    SearchPath schemas = parse_identifier_list(settings_.get_search_path()).value_or(SearchPath());
-    std::ranges::replace(schemas, std::string("$user"), authorization_.get_current_role_name());
-    Task<std::optional<Error>> search = scheduler_.wait_for_task(
-        find_in_doubt_name(engine_.transactions, get_catalog(), std::move(schemas)),
-        has_deadline());
-    const std::optional<Error> error = co_await search;
-    if (error) throw Error(*error);
-  }
+  marked_catalog_ = std::move(check.marked_catalog);
   is_catalog_checked_ = true;
 }
 
 const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
   if (transaction_.get_catalog()) return get_catalog();
-  return apply_search_path(transaction_.pin_catalog(engine_.catalog_cache.get_catalog()));
+  return apply_search_path(transaction_.pin_catalog(get_shared_catalog()));
 }
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
@@ -286,6 +278,7 @@ void Session::end_batch() {
   row_limit_ = 0;
   is_single_query_ = false;
   in_doubt_error_.reset();
+  marked_catalog_.reset();
   repeat_count_ = 0;
 }
 
@@ -330,7 +323,7 @@ void Session::cancel_statement() {
 
 const std::shared_ptr<const Catalog>& Session::get_catalog() const {
   return apply_search_path(transaction_.get_catalog() ? transaction_.get_catalog()
-                                                      : engine_.catalog_cache.get_catalog());
+                                                      : get_shared_catalog());
 }
 
 const std::shared_ptr<const Catalog>& Session::apply_search_path(
@@ -343,8 +336,7 @@ const std::shared_ptr<const Catalog>& Session::apply_search_path(
   const std::string& role_name = !definer_role                     ? settings_.get_role_name()
                                  : *definer_role == bootstrap_role ? engine_.administrator_name
                                                                    : *definer_role;
-  const bool is_current =
-      source == transaction_.get_catalog() || source == engine_.catalog_cache.get_catalog();
+  const bool is_current = source == transaction_.get_catalog() || source == get_shared_catalog();
   ResolvedCatalog& resolved = routine_scope_ != &empty_scope ? resolved_in_routine_
                               : is_current                   ? resolved_
                                                              : resolved_snapshot_;
@@ -369,6 +361,7 @@ Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
   const CatalogLoad load = co_await reload;
   const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;
   if (load.error && !is_sufficient) throw Error(*load.error);
+  if (!load.error) marked_catalog_.reset();
 }
 
 Task<> Session::refresh_catalog_once() {

@@ -203,6 +203,9 @@ class Session {
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }
+  const std::shared_ptr<const Catalog>& get_shared_catalog() const {
+    return marked_catalog_ ? marked_catalog_ : engine_.catalog_cache.get_catalog();
+  }
   void end_batch();
 
   // Defined in transaction_control.cc.
@@ -230,7 +233,8 @@ class Session {
   bool is_in_short_step_ = false;
   std::size_t row_limit_ = 0;
   bool is_catalog_checked_ = false;
-  std::unique_ptr<Error> in_doubt_error_;  // Of this batch's last check.
+  std::unique_ptr<Error> in_doubt_error_;          // Of this batch's last check.
+  std::shared_ptr<const Catalog> marked_catalog_;  // Likewise; see Catalog::mark_in_doubt().
   SessionChanges changes_;
   int repeat_count_ = 0;  // Of this batch.
   // The last result of get_catalog(), and what it was derived from.
