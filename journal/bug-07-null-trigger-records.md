@@ -12,3 +12,4 @@ constant. This also fixes the copied record of BUG-43.
 A function's result has no such flag, so a row of NULLs that a function returns counts as NULL.
 
 **Tests.** `tests/regression/test_plpgsql_records.py`, and 15 forms for each event in `tests/cluster/statements/null_record.sql`.
+The row of NULLs stays open, and no fix was attempted yet: `returned_row_of_nulls` in `test_open_sql_differences.py` is expected to fail.

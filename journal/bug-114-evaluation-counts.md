@@ -13,3 +13,4 @@ Counting microseconds at the site was rejected, because it could run ahead of th
 **Cost.** Any other UPDATE that assigns the clock takes one more round.
 
 **Tests.** `tests/cluster/statements/unreached.sql`, `plpgsql_state.sql`, `test_k15_*` and `test_k12_in_list_*`.
+`clock_in_upsert` in `tests/regression/test_open_sql_differences.py` shows the remainder, and is expected to fail.

@@ -12,3 +12,4 @@ opened, so no write needs to complete it. With `SKIP LOCKED` that would claim ev
 **Cost.** A cached query with a fallible output keeps its logical plan. A row limit on it ends the batch's round.
 
 **Tests.** `tests/cluster/statements/unfetched.sql`, `row_limit_computes_only_the_fetched_rows` in `test_protocol.py`, `test_k18_cursor_*` and `test_k12_write_*`.
+`cursor_with_skip_locked` in `tests/regression/test_open_sql_differences.py` shows the remainder, and is expected to fail.

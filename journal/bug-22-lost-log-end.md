@@ -22,3 +22,4 @@ This also narrows the limit on a damaged last frame. What remains needs two faul
 
 **Tests.** `tests/regression/test_log_damage.py` and `test_lost_files.py`; `LogStoreTest.ReportsEveryLostSuffixOfDurableFrames`.
 `LogStoreTest.DiscardsLastFrameWhicheverSectorIsTorn` tore a frame that had been acknowledged. It now also puts back the earlier `log/end`, as a real torn write leaves it.
+`test_damaged_last_frame_is_reported_after_a_power_loss` shows what remains, and is expected to fail.

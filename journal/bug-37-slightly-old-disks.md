@@ -23,3 +23,4 @@ accepted after more than 32 leaders on the old disks. A loss that no other site 
 **Cost.** About 12 bytes in an entry for each site whose position has advanced, and up to 800 bytes in the `lineage` record of every 2 s.
 
 **Tests.** `test_slightly_old_disk_is_refused_after_a_restart_of_all_sites` in `tests/regression/test_log_damage.py`; `test_old_disks.py`.
+There, `test_old_disks_serve_no_old_rows_while_other_sites_are_down` shows the first remainder, and is expected to fail. The other two have no test.

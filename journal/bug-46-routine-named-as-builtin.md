@@ -25,3 +25,4 @@ The arguments of a call with both candidates are bound twice. `public.lower(...)
 
 `tests/regression/test_upgraded_routines.py`, on data that 0.2.0 wrote. It replaces a version that needed that release's
 executable.
+`routine_named_as_builtin` in `test_open_sql_differences.py` shows the refusal, and is expected to fail. No fix of it was attempted yet.

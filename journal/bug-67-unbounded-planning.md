@@ -28,3 +28,4 @@ A statement that needs over 50 ms to plan loses those 50 ms, and 1 ms for each s
 ## Tests
 
 `tests/regression/test_binder_limits.py`, `test_nested_definitions.py` and `test_long_planning.py`.
+`test_timeout_ends_planning_of_utility_statement` shows the open part, and is expected to fail. No fix of it was attempted yet.

@@ -24,3 +24,4 @@ The repair blocks the table for as long as the lost statement did.
 ## Tests
 
 `test_repaired_global_key_has_all_rows` in tests/regression/test_forced_recovery_repair.py.
+`test_global_key_covers_rows_that_survive_at_another_site` in test_forced_recovery_remainders.py shows the remainder, and is expected to fail: 20 of 40 duplicates are accepted.

@@ -25,3 +25,4 @@ A gap in every sequence at that site. A site that was forced under an earlier re
 ## Tests
 
 `test_sequence_does_not_repeat_values_that_another_site_stores` in tests/regression/test_forced_recovery_repair.py.
+`test_small_sequence_does_not_repeat_lost_values` in test_forced_recovery_remainders.py shows the remainder, and is expected to fail.

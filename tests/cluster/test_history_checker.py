@@ -179,3 +179,10 @@ def test_read_may_be_stale_only_as_documented(fields, expected_kinds):
     assert find_kinds([make_transaction(1, append(0, 1), home_site=1),
                        make_transaction(2, read(0, []), **{"times": (1.5, 3)} | fields),
                        make_final_state([1])]) == expected_kinds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-76: the checker accepts a hang that ends in a retryable abort")
+def test_hang_without_a_fault_is_an_anomaly():
+    assert find_kinds([make_transaction(1, outcome="aborted", error_code="40001", times=(0, 25)),
+                       make_final_state()])

@@ -34,7 +34,7 @@ def read_cluster_id(data_directory):
     return (data_directory / "identity").read_text().split("cluster_id=")[1].split()[0]
 
 
-def open_data_directories(create_cluster, fixture):
+def install_data_directories(create_cluster, fixture):
     """The fixture has no private keys, so it joins a new cluster under that cluster's id."""
     cluster = create_cluster(site_count=2, nodes_per_site=1)
     cluster.stop()
@@ -48,6 +48,11 @@ def open_data_directories(create_cluster, fixture):
         identity = (directory / "identity").read_text()
         (directory / "identity").write_text(
             identity.replace(read_cluster_id(directory), cluster_id))
+    return cluster
+
+
+def open_data_directories(create_cluster, fixture):
+    cluster = install_data_directories(create_cluster, fixture)
     cluster.start()
     return cluster
 

@@ -44,3 +44,16 @@ def test_statements_prepared_meanwhile_keep_their_own_plans(cluster):
         assert fetch_value(other, "SELECT -n FROM numbers") == -7
     assert large.result() == 7
     assert fetch_value(other, "SELECT -n FROM numbers") == -7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-67: PREPARE, COPY and schema changes plan without interruption")
+@pytest.mark.parametrize("template", [
+    "PREPARE report AS {}", "COPY ({}) TO STDOUT", "CREATE VIEW report AS {}",
+], ids=["prepare", "copy", "create_view"])
+def test_timeout_ends_planning_of_utility_statement(cluster, template):
+    connection = cluster.connect()
+    connection.execute(f"CREATE VIEW matches AS {make_query(3000)}")
+    connection.execute("SET statement_timeout = '500ms'")
+    query = "TABLE matches UNION ALL " * 100 + "SELECT missing"
+    assert try_statement(connection, template.format(query)) == QUERY_CANCELED

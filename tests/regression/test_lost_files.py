@@ -100,3 +100,21 @@ def test_restored_node_does_not_start_without_its_rows(start_cluster, tmp_path):
     moved_directory.rename(rows_directory)
     assert not is_start_refused(restored)
     assert count_bookings(restored) == ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-22: damage to frames after the durable log/end goes unnoticed")
+def test_damaged_last_frame_is_reported_after_a_power_loss(start_cluster):
+    """Putting back an earlier log/end simulates the loss of its unsynchronized writes."""
+    cluster = create_bookings(start_cluster)
+    directory = cluster.get_data_directory(1, 1) / "log"
+    earlier_end = (directory / "end").read_bytes()
+    cluster.connect().execute("INSERT INTO bookings VALUES (-1, 'last booking')")
+    cluster.stop_node(1, signal_number=signal.SIGKILL)
+    (directory / "end").write_bytes(earlier_end)
+    segment, = (path for path in directory.glob("*.segment")
+                if b"last booking" in path.read_bytes())
+    contents = segment.read_bytes()
+    segment.write_bytes(contents[:contents.index(b"last booking")].ljust(len(contents), b"\0"))
+    if not is_start_refused(cluster) and count_bookings(cluster) != ROW_COUNT + 1:
+        pytest.fail("the node serves without an acknowledged row")

@@ -102,3 +102,18 @@ def test_mirror_drops_commits_that_a_forced_recovery_lost(start_cluster):
     reader = cluster.connect(1)
     reader.execute("SET interlock.max_staleness = '10s'")
     assert fetch_value(reader, "SELECT count(*) FROM legs WHERE site = 2") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-37: a site on old disks serves if no other site answers")
+def test_old_disks_serve_no_old_rows_while_other_sites_are_down(start_cluster):
+    cluster = start_cluster(2, is_manual=True)
+    create_legs(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (2, 0)", site=2, timeout_s=60)
+    copy_disks(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    roll_back_disks(cluster)
+    start_site(cluster, 2)
+    cursor = cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2, timeout_s=45)
+    if cursor and (row_count := cursor.fetchone()[0]) != 2:
+        pytest.fail(f"site 2 serves row_count={row_count} of its 2 acknowledged rows")

@@ -1,0 +1,97 @@
+"""Errors that transactions which only read must not get."""
+
+import threading
+import time
+
+import pytest
+from psycopg.errors import SerializationFailure
+
+from support import (CONNECTION_FAILURE, RETRYABLE_ABORTS, SUCCESS, create_counters, fetch_value,
+                     start_call, try_statement, wait_until)
+
+INCREMENT = "UPDATE counters SET amount = amount + 1 WHERE site = 2 AND id = 1"
+
+
+@pytest.mark.parametrize("is_partitioned", [
+    pytest.param(True, marks=pytest.mark.xfail(
+        strict=True, raises=SerializationFailure,
+        reason="BUG-99: a site that was silent at the start keeps no versions for a long read")),
+    False,
+], ids=["partition", "control"])
+def test_long_read_that_began_in_a_short_partition_has_no_time_limit(start_cluster, is_partitioned):
+    cluster = start_cluster(2)
+    reader, writer = cluster.connect(), cluster.connect()
+    create_counters(writer, 2, 10)
+    if is_partitioned:
+        cluster.run_local("partition", "--site", 2)
+    reader.execute("BEGIN READ ONLY DEFERRABLE")
+    reader.execute("SELECT count(*) FROM counters WHERE site = 1")
+    cluster.run_local("heal")
+    for _ in range(14):
+        assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 10)
+        assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
+        time.sleep(1)
+
+
+@pytest.mark.parametrize("change", [
+    # Not strict: the read fails only after a flush, which machine load can delay.
+    pytest.param("DROP INDEX counters_amount", marks=pytest.mark.xfail(
+        strict=False, raises=SerializationFailure,
+        reason="BUG-140: DROP INDEX aborts a long read")),
+    pytest.param("ALTER TABLE counters ADD COLUMN position serial", marks=pytest.mark.xfail(
+        strict=False, raises=SerializationFailure,
+        reason="BUG-140: a table rewrite aborts a long read")),
+    "ALTER TABLE counters ADD COLUMN position integer",
+], ids=["drop_index", "rewrite", "control"])
+def test_long_read_survives_schema_change(start_cluster, change):
+    cluster = start_cluster()
+    reader, writer = cluster.connect(), cluster.connect()
+    create_counters(writer, 1, 100_000)
+    writer.execute("CREATE INDEX counters_amount ON counters (amount)")
+    query = "SELECT count(id) FROM counters WHERE amount = 0"
+    reader.execute("BEGIN READ ONLY DEFERRABLE")
+    assert fetch_value(reader, query) == 100_000
+    writer.execute(change)
+    time.sleep(2)  # Until the erased range is flushed.
+    assert fetch_value(reader, query) == 100_000
+
+
+@pytest.mark.parametrize("order", [
+    # Not strict: the read succeeds if machine load stalls the writer.
+    pytest.param("ORDER BY amount, id", marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError,
+        reason="BUG-98: a sorted result that then reads a further site gets 40001")),
+    "",
+], ids=["sorted", "control"])
+def test_streamed_result_can_read_a_further_site(start_cluster, order):
+    cluster = start_cluster(2, rtt_ms="80:80")
+    reader, writer = cluster.connect(), cluster.connect(2)
+    create_counters(reader, 2, 100_000)
+    reader.execute("CREATE FUNCTION get_amount(key integer) RETURNS bigint STABLE "
+                   "LANGUAGE plpgsql AS $$ BEGIN "
+                   "RETURN (SELECT amount FROM counters WHERE site = 2 AND id = key); END $$")
+    query = ("SELECT id, repeat('x', 50), CASE WHEN id = 99999 THEN get_amount(1) END "
+             f"FROM (SELECT id FROM counters WHERE site = 1 {order} OFFSET 0) AS home")
+    is_stopped = threading.Event()
+
+    def run_increments():
+        while not is_stopped.wait(0.01):
+            writer.execute(INCREMENT)
+
+    increments = start_call(run_increments)
+    sqlstates = [try_statement(reader, query) for _ in range(5)]
+    is_stopped.set()
+    increments.result()
+    assert SUCCESS in sqlstates
+
+
+@pytest.mark.parametrize("sql", ["SELECT * FROM counters WHERE id = 1", INCREMENT],
+                         ids=["read", "control"])
+def test_statement_on_a_node_that_becomes_isolated_is_not_canceled(start_cluster, sql):
+    cluster = start_cluster(2, 3)
+    follower = cluster.find_node("follower")
+    connection = cluster.connect(1, follower)
+    create_counters(connection, 2, 10)
+    cluster.run_local("partition", "--site", 1, "--node", follower)
+    expected_sqlstates = (*RETRYABLE_ABORTS, "40003", "57P01", CONNECTION_FAILURE)
+    assert try_statement(connection, sql) in expected_sqlstates
