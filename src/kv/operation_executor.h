@@ -12,6 +12,7 @@
 #include "kv/column_update.h"
 #include "kv/key_range.h"
 #include "kv/key_space_set.h"
+#include "kv/leader_time.h"
 #include "kv/reservation.h"
 #include "kv/row_store.h"
 #include "kv/work_meter.h"
@@ -62,6 +63,8 @@ class TransactionView : public WorkMeter {
   virtual bool claim_row(std::string_view key, Access access, std::string& row) = 0;
   // Makes the operation fail with 55P03 instead of waiting for a lock that it has not declared.
   virtual void refuse_waits() = 0;
+  // If true, one lock on a range must not replace those on its rows: it may contain skipped ones.
+  virtual bool has_claimed_rows() const { return false; }
 
   // Adds the deltas of `reservation` to the row at `key`, which the operation has found present.
   // That reads no counter: the result depends only on the bounds being true. Returns false, and
@@ -78,6 +81,10 @@ class TransactionView : public WorkMeter {
   // Erases `range` at commit, after the other writes. It takes no lock and reads do not see it, so
   // it is only for key spaces that the same transaction removes from the catalog.
   virtual void drop_range(const KeyRange& range) = 0;
+
+  // When the transaction reached this site's leader. Returns nullopt anywhere else, and before
+  // cluster version 4.
+  virtual std::optional<LeaderTime> get_arrival_time() const { return std::nullopt; }
 
  protected:
   // Implements scan_partitions() by scan_rows().

@@ -3,6 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "kv/transaction_service.h"
+#include "sql/catalog/keys.h"
+#include "sql/execute/lock_recording_view.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/operators/row_operators.h"
 
 namespace interlock::sql {
@@ -112,7 +115,10 @@ class SiteCompiler final : public PlanCompiler {
     const bool may_have_limit = root_.get_if<logical::Group>() == nullptr;
     join.first_chunk_size = may_stop_early || may_have_limit ? 1 : 256;
     join.max_chunk_size = 1024;
-    join.first_scan_attempt = 4096;
+    const bool skips_rows = std::ranges::count(summarize_tree(fragment_.plan, root_).scans,
+                                               LockWait::skip, &logical::Scan::lock_wait) != 0;
+    // A scan would wait for the skipped rows.
+    join.first_scan_attempt = skips_rows ? SIZE_MAX : 4096;
   }
   SubqueryPlan::FunctionCall compile_function(const SessionFunction&) const override {
     throw_malformed_encoding();
@@ -135,7 +141,7 @@ class SiteCompiler final : public PlanCompiler {
 // computed all writes in vain. Returns false if the run lacks that lock, and will be repeated.
 bool lock_targets(ProgramRun& run, const std::vector<KeyValue>& targets) {
   constexpr std::size_t min_escalated_row_count = 10'000;
-  if (targets.size() <= min_escalated_row_count) return true;
+  if (targets.size() <= min_escalated_row_count || run.view.has_claimed_rows()) return true;
   const auto [first, last] = std::ranges::minmax_element(targets, {}, &KeyValue::key);
   bool has_row = false;
   run.view.scan_rows({first->key, last->key + '\0'}, run.update_plan->get_bulk_access(),
@@ -156,6 +162,11 @@ CompiledFragment::CompiledFragment(const Fragment& fragment)
   if (fragment.write) {
     write_.emplace(fragment.write->target.table, fragment.write->definition);
     first_written_column_ = fragment.write->target.first_column;
+  }
+  for (const logical::Scan* scan : summarize_tree(fragment.plan, fragment.plan.root).scans) {
+    if (!scan->table->is_replicated) continue;
+    for (const Index& index : scan->table->indexes)
+      replicated_key_prefixes_.push_back(make_key_prefix(index.key_space));
   }
   SiteCompiler compiler(fragment);
   bound_column_ = compiler.allocate_column();
@@ -211,6 +222,17 @@ proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
                                              kv::TransactionView& view,
                                              kv::QueryResources& resources,
                                              SiteId storing_site) const {
+  if (!operation.has_replicated_locks()) return run_plan(operation, view, resources, storing_site);
+  LockRecordingView recording_view(view, replicated_key_prefixes_);
+  proto::OperationResult result = run_plan(operation, recording_view, resources, storing_site);
+  result.set_replicated_locks(recording_view.encode_locks());
+  return result;
+}
+
+proto::OperationResult CompiledFragment::run_plan(const proto::Operation& operation,
+                                                  kv::TransactionView& view,
+                                                  kv::QueryResources& resources,
+                                                  SiteId storing_site) const {
   std::string_view input = operation.arguments();
   const std::uint64_t site = has_given_spans_ ? 0 : consume_varint(input);
   const std::string_view start_key = has_given_spans_ ? "" : consume_bytes(input);

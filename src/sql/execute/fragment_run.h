@@ -1,6 +1,8 @@
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "kv/operation_executor.h"
 #include "kv/query_resources.h"
@@ -23,6 +25,8 @@ class CompiledFragment {
                              kv::QueryResources& resources, SiteId storing_site) const;
 
  private:
+  proto::OperationResult run_plan(const proto::Operation& operation, kv::TransactionView& view,
+                                  kv::QueryResources& resources, SiteId storing_site) const;
   std::vector<KeyValue> collect_targets(SiteFrame& frame) const;
   proto::OperationResult write_targets(std::vector<KeyValue> targets, DecodedArguments& arguments,
                                        kv::TransactionView& view, SiteId storing_site) const;
@@ -32,6 +36,7 @@ class CompiledFragment {
   ColumnId first_written_column_ = 0;
   ColumnIds parameters_;
   ColumnIds result_columns_;
+  std::vector<std::string> replicated_key_prefixes_;
   ColumnId bound_column_ = 0;  // Holds Arguments::limit.
   bool has_given_spans_;
   bool is_grouped_;

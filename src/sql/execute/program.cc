@@ -148,6 +148,9 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
     return;
   }
   operation.set_has_locking_clause(definition_.is_for_update || definition_.is_for_share);
+  operation.set_has_replicated_locks(table_->is_replicated && definition_.is_for_update &&
+                                     definition_.kind == ProgramKind::select &&
+                                     definition_.lock_wait != LockWait::peek);
   // A declared lock would wait.
   if (definition_.lock_wait != LockWait::wait) return;
   const bool is_backfill = definition_.kind == ProgramKind::backfill;
@@ -286,6 +289,11 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
   prototype_.set_has_locking_clause(
       !fragment.write && std::ranges::any_of(summary.scans, [](const logical::Scan* scan) {
         return scan->is_for_update || scan->is_for_share;
+      }));
+  prototype_.set_has_replicated_locks(
+      std::ranges::any_of(summary.scans, [](const logical::Scan* scan) {
+        return scan->table->is_replicated && scan->is_for_update &&
+               scan->lock_wait != LockWait::peek;
       }));
   absl::btree_map<std::uint64_t, std::uint64_t> versions;
   for (const logical::Scan* scan : summary.scans) versions[scan->table->id] = scan->table->version;

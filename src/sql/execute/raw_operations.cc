@@ -4,6 +4,7 @@
 
 #include "base/big_endian.h"
 #include "base/error.h"
+#include "base/serialization.h"
 #include "kv/write_batch.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/advisory_lock.h"
@@ -151,6 +152,13 @@ Catalog decode_catalog(const proto::OperationResult& result) {
 proto::Operation make_put_operation(const std::vector<KeyValue>& rows) {
   proto::Operation operation = make_operation(Opcode::put);
   for (const auto& [key, row] : rows) add_write(operation, {kv::WriteKind::put, key, row});
+  return operation;
+}
+
+proto::Operation make_lock_replication_operation(std::string_view locks) {
+  proto::Operation operation;
+  if (!parse_message(locks, operation)) throw_malformed_encoding();
+  operation.MergeFrom(make_operation(Opcode::check_only));
   return operation;
 }
 

@@ -23,6 +23,8 @@ std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);
 
 // Writes `rows`.
 proto::Operation make_put_operation(const std::vector<KeyValue>& rows);
+// Takes OperationResult.replicated_locks in another copy of their tables. Throws Error.
+proto::Operation make_lock_replication_operation(std::string_view locks);
 // Applies OperationResult.replicated_writes to another copy of their table.
 proto::Operation make_replication_operation(std::string_view writes);
 

@@ -28,6 +28,9 @@ class LockStatement final : public Statement {
       proto::Operation operation =
           make_check_operation(make_table_version_key(table->id), encode_version(table->version));
       if (mode_ < share_mode) {
+        // A version check alone may be answered without its lock.
+        operation.add_locks()->set_key(make_table_version_key(table->id));
+        operation.set_has_locking_clause(true);
         operations.push_back({context.get_home_site(), std::move(operation)});
         continue;
       }
@@ -63,7 +66,8 @@ std::shared_ptr<const Statement> prepare_lock_statement(BindContext& context,
   }
   StatementDescription description{
       .command = "LOCK TABLE",
-      .effect = locks_rows ? StatementEffect::write : StatementEffect::read};
+      .effect = StatementEffect::write,
+      .writes_only_in_routines = !locks_rows};  // A read-only transaction may take a weak lock.
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
   return std::make_shared<LockStatement>(std::move(description), std::move(tables), node.mode);
 }

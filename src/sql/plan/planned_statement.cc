@@ -90,7 +90,7 @@ class PlannedStatement final : public Statement {
           {parameters, parameters, environment}, context.get_home_site(), context.get_site_count());
       // Only an Execution sends the written rows to the other copies.
       const auto is_replicated = [](const SiteOperation& added) {
-        return added.operation.has_replicated_writes();
+        return added.operation.has_replicated_writes() || added.operation.has_replicated_locks();
       };
       if (std::ranges::any_of(operations, is_replicated)) operations.clear();
       return operations;

@@ -10,6 +10,8 @@ namespace interlock::sql {
 void ReplicationRound::add_operations(const SiteOperations& operations, std::size_t first_index) {
   for (std::size_t index = 0; index < operations.size(); ++index) {
     const SiteOperation& added = operations[index];
+    if (added.operation.has_replicated_locks())
+      locking_reads_.push_back({first_index + index, added.site});
     if (!added.operation.has_replicated_writes()) continue;
     CHECK(writes_.empty() || added.site == source_site_);
     source_site_ = added.site;
@@ -26,6 +28,14 @@ bool ReplicationRound::can_share_round(const SiteOperations& operations) const {
 SiteOperations ReplicationRound::build_operations(const OperationResults& results,
                                                   SiteId site_count) const {
   SiteOperations operations;
+  for (const LockingRead& read : locking_reads_) {
+    const std::string& locks = results[read.operation_index].replicated_locks();
+    if (locks.empty()) continue;
+    const proto::Operation operation = make_lock_replication_operation(locks);
+    for (SiteId site = 1; site <= site_count; ++site) {
+      if (site != read.site) operations.push_back({site, operation});
+    }
+  }
   for (const Write& write : writes_) {
     const std::string& batch = results[write.operation_index].replicated_writes();
     if (batch.empty()) continue;
@@ -40,7 +50,9 @@ SiteOperations ReplicationRound::build_operations(const OperationResults& result
 }
 
 PlanTrace::Step ReplicationRound::describe_step(SiteId site_count) const {
-  PlanTrace::Step step{.action = "Replicate the written rows", .lock_mode = "exclusive"};
+  PlanTrace::Step step{
+      .action = writes_.empty() ? "Lock the other copies" : "Replicate the written rows",
+      .lock_mode = "exclusive"};
   step.is_write = true;
   for (SiteId site = 1; site <= site_count; ++site) {
     if (site != source_site_) step.sites.insert(site);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/rewrite/estimation.h"
 
 namespace interlock::sql {
@@ -89,8 +90,12 @@ Expression* find_key(Expression& condition, const ColumnSet& columns) {
   return nullptr;
 }
 
-bool should_drive_join(const JoinGraph& graph, const JoinInput& semi_input) {
-  const double key_count = estimate_node(semi_input.node).row_count;
+bool should_drive_join(const LogicalPlan& plan, const JoinGraph& graph,
+                       const JoinInput& semi_input) {
+  // With SKIP LOCKED any lookup is better than a scan, which would wait for the skipped rows.
+  const bool skips_rows = std::ranges::count(summarize_tree(plan, semi_input.node).scans,
+                                             LockWait::skip, &logical::Scan::lock_wait) != 0;
+  const double key_count = skips_rows ? 1 : estimate_node(semi_input.node).row_count;
   return std::ranges::any_of(graph.inputs, [&](const JoinInput& input) {
     const logical::Scan* scan = find_scan(input.node);
     if (input.kind != JoinKind::inner || scan == nullptr) return false;
@@ -119,7 +124,7 @@ void convert_subqueries_to_joins(LogicalPlan& plan, std::span<const int> referen
 
 void convert_semi_joins(LogicalPlan& plan, JoinGraph& graph) {
   for (JoinInput& input : graph.inputs) {
-    if (input.kind != JoinKind::semi || !should_drive_join(graph, input)) continue;
+    if (input.kind != JoinKind::semi || !should_drive_join(plan, graph, input)) continue;
     const ColumnSet columns = get_output_set(input.node);
     Conditions conditions = input.conditions;
     logical::Group group;

@@ -99,6 +99,9 @@ struct RoundProgress {
   // As in OperationRun, while `steps` are the missing locks of a run.
   KeySet claimed_keys;
   bool refuses_waits = false;
+  std::unique_ptr<LockGroups> lock_groups;  // They follow `steps`, one at a time.
+  bool is_group_step = false;
+  std::size_t skipped_claim_count = 0;
   std::unique_ptr<PendingWriters> pending_writers;
   proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;

@@ -84,6 +84,11 @@ void plan_declared_locks(Branch& branch) {
       round.declared_reservations.push_back(
           {operation.reservation().key(), kv::decode_reservation(operation.reservation()), index});
     }
+    // An escalation, here or by the gateway, would include skipped rows. The run finds its locks.
+    if (branch.workspace->has_claimed_rows && !operation.arguments().empty() &&
+        (lock_count > max_row_lock_count || (operation.is_bulk() && operation.locks_size() == 1))) {
+      continue;
+    }
     for (const proto::Lock& lock : operation.locks()) {
       if (lock_count > max_row_lock_count) {
         escalated_locks.push_back(lock);
@@ -109,6 +114,17 @@ void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks) {
   // queue could each hold one of them.
   std::ranges::stable_partition(branch.round->steps,
                                 [](const LockStep& step) { return !step.request.end_key.empty(); });
+}
+
+bool plan_lock_group(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  round.is_group_step = round.lock_groups && round.lock_groups->has_next_group();
+  if (!round.is_group_step) return false;
+  round.steps.clear();
+  round.next_step = 0;
+  round.owned_locks = {round.lock_groups->start_next_group()};
+  add_step(branch, round.owned_locks.front(), round.result.results_size());
+  return true;
 }
 
 }  // namespace interlock::txn

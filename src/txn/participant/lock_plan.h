@@ -14,4 +14,7 @@ void plan_declared_locks(Branch& branch);
 // Sets the steps of `branch.round` to `locks`: the ranges, then the single keys, each in key order.
 void plan_missing_locks(Branch& branch, std::vector<proto::Lock> locks);
 
+// Sets the steps of `branch.round` to its next lock group. Returns false if there is none.
+bool plan_lock_group(Branch& branch);
+
 }  // namespace interlock::txn

@@ -45,6 +45,7 @@ void await_writers(Branch& branch, const OperationRun& run, const BranchMap& bra
     round.pending_writers->awaited_ids.push_back(*run.awaited_writer);
     return;
   }
+  branch.workspace->has_claimed_rows = true;
   round.pending_writers = std::make_unique<PendingWriters>();
   round.pending_writers->deadline = context.now + decision_timeout;
   const auto& checks = round.part->operations(round.result.results_size()).version_checks();
@@ -96,13 +97,7 @@ bool collect_pending_rows(Branch& branch, const BranchMap& branches, const Leade
 void begin_claims(RoundProgress& round, OperationRun& run) {
   round.refuses_waits = run.refuses_waits;
   round.claimed_keys = std::move(run.claimed_keys);
-  if (round.claimed_keys.empty()) return;
-  // Its other locks, such as index entries, may belong to a row that turns out to be locked.
-  const auto is_other_lock = [&](const proto::Lock& lock) {
-    return !lock.end_key().empty() || !round.claimed_keys.contains(lock.key());
-  };
-  if (std::ranges::all_of(run.missing_locks, is_other_lock)) return;
-  if (std::erase_if(run.missing_locks, is_other_lock) != 0) run.can_be_validated = false;
+  round.lock_groups = std::move(run.missing_lock_groups);
 }
 
 void end_claims(Branch& branch) {
@@ -111,6 +106,7 @@ void end_claims(Branch& branch) {
   branch.round->pending_writers.reset();
   branch.workspace->pending_rows.reset();
   branch.workspace->skipped_keys.clear();
+  branch.workspace->skipped_locks.clear();
 }
 
 bool is_claim_step(const RoundProgress& round) {
@@ -127,10 +123,17 @@ void record_claim(Branch& branch) {
   }
 }
 
-void skip_claim(Branch& branch) {
+void skip_claim(Branch& branch, std::span<const TransactionId> holders, const BranchMap& branches) {
   RoundProgress& round = *branch.round;
   branch.workspace->skipped_keys.emplace(round.steps[round.next_step++].request.key);
   round.unvalidated_run.reset();
+  if (++round.skipped_claim_count <= max_recorded_claim_count) return;
+  // Under a limit, each further row of these holders would cost another run.
+  for (const TransactionId id : holders) {
+    const Branch* holder = find_branch(branches, id);
+    if (holder != nullptr && holder->workspace)
+      branch.workspace->skipped_locks.try_emplace(id, holder->workspace->locks);
+  }
 }
 
 }  // namespace interlock::txn

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "txn/leader_context.h"
 #include "txn/participant/branch.h"
 
@@ -30,7 +32,7 @@ bool collect_pending_rows(Branch& branch, const BranchMap& branches, const Leade
 bool is_claim_step(const RoundProgress& round);
 // The next step was granted, and is_claim_step().
 void record_claim(Branch& branch);
-// Passes over the next step, which would wait, and is_claim_step().
-void skip_claim(Branch& branch);
+// Passes over the next step, which would wait for `holders`, and is_claim_step().
+void skip_claim(Branch& branch, std::span<const TransactionId> holders, const BranchMap& branches);
 
 }  // namespace interlock::txn

@@ -49,7 +49,12 @@ class View final : public kv::TransactionView {
     } catch (const std::exception& exception) {
       run_.error = Error(error_code::internal_error, exception.what());
     }
-    if (workspace_.locks.size() + run_.missing_locks.size() > max_row_lock_count) {
+    postpone_unclaimed_locks();
+    if (!run_.missing_locks.empty() &&
+        workspace_.locks.size() + run_.missing_locks.size() > max_row_lock_count) {
+      if (has_claimed_rows()) {
+        run_.missing_lock_groups = std::make_unique<LockGroups>(run_.missing_locks);
+      }
       escalate_locks(run_.missing_locks);  // Saves the replica thread this work.
     }
     // If the validation failed, the replica thread would have to free large writes.
@@ -58,7 +63,7 @@ class View final : public kv::TransactionView {
       run_.can_be_validated = false;
     }
     // Frees the rows of a discarded run on this thread.
-    if (run_.error || (!run_.missing_locks.empty() && !run_.can_be_validated)) run_.writes = {};
+    if (run_.error || (run_.has_missing_locks() && !run_.can_be_validated)) run_.writes = {};
     return std::move(run_);
   }
 
@@ -180,12 +185,16 @@ class View final : public kv::TransactionView {
         request_pending_rows();
       }
       if (workspace_.skipped_keys.contains(key)) return false;
+      for (const auto& [holder, locks] : workspace_.skipped_locks) {
+        if (locks.get_access(key).conflicts_with(access)) return false;
+      }
       run_.claimed_keys.emplace(key);
     }
     return read_row(key, access, row);
   }
 
   void refuse_waits() override { run_.refuses_waits = true; }
+  bool has_claimed_rows() const override { return workspace_.has_claimed_rows; }
 
   bool reserve_row(std::string_view key, const kv::Reservation& reservation) override {
     // The lock table knows only the committed counters.
@@ -232,7 +241,25 @@ class View final : public kv::TransactionView {
   }
   void drop_range(const kv::KeyRange& range) override { run_.writes.drop_range(range); }
 
+  std::optional<kv::LeaderTime> get_arrival_time() const override {
+    return workspace_.arrival_time;
+  }
+
  private:
+  // A run's other locks, such as index entries, may belong to a row that turns out to be locked.
+  void postpone_unclaimed_locks() {
+    const auto is_unclaimed = [this](const proto::Lock& lock) {
+      return !lock.end_key().empty() || !run_.claimed_keys.contains(lock.key());
+    };
+    if (run_.claimed_keys.empty() || std::ranges::all_of(run_.missing_locks, is_unclaimed)) return;
+    if (std::erase_if(run_.missing_locks, is_unclaimed) != 0) run_.can_be_validated = false;
+  }
+
+  void limit_missing_locks() {
+    if (run_.missing_locks.size() > 2 * max_row_lock_count && !has_claimed_rows())
+      escalate_locks(run_.missing_locks);
+  }
+
   // Reads the committed row under the transaction's writes.
   bool read_own_row(std::string_view key, bool must_validate, std::string& row) {
     if (const auto* written = find_written_row(key)) {
@@ -389,7 +416,7 @@ class View final : public kv::TransactionView {
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(key.data(), key.size());
     kv::set_access(lock, access);
-    if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
+    limit_missing_locks();
     return false;
   }
 
@@ -411,7 +438,7 @@ class View final : public kv::TransactionView {
     lock.set_key(range.begin);
     lock.set_end_key(range.end);
     kv::set_access(lock, access);
-    if (run_.missing_locks.size() > 2 * max_row_lock_count) escalate_locks(run_.missing_locks);
+    limit_missing_locks();
     return false;
   }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,6 +15,7 @@
 #include "kv/operation_executor.h"
 #include "txn/participant/committed_rows.h"
 #include "txn/participant/held_locks.h"
+#include "txn/participant/lock_groups.h"
 #include "txn/participant/pending_rows.h"
 #include "txn/participant/undo_log.h"
 #include "txn/participant/write_buffer.h"
@@ -39,12 +42,15 @@ struct Workspace {
   // False if the transaction began here before cluster version 3. It then locks and writes whole
   // rows, except for declared reservations, which its prepare record lists.
   bool locks_columns = true;
+  std::optional<kv::LeaderTime> arrival_time;  // See kv::TransactionView::get_arrival_time().
   std::vector<proto::Reservation> logged_reservations;
   std::size_t reservation_count = 0;
   HeldLocks locks;
   WriteBuffer writes;
   UndoLog undo_log;
-  KeySet skipped_keys;  // The running operation cannot claim these rows (lock_refusal.h).
+  bool has_claimed_rows = false;  // The transaction has run an operation with SKIP LOCKED here.
+  KeySet skipped_keys;            // The running operation cannot claim these rows (lock_refusal.h).
+  absl::btree_map<TransactionId, HeldLocks> skipped_locks;  // Nor the rows under these.
   std::optional<PendingRows> pending_rows;  // What it sees when it looks for rows to claim.
   KeySet refused_keys;                      // It cannot reserve these rows (reservations.h).
   std::atomic<bool> is_aborted = false;     // The transaction, or only its running round.
@@ -66,7 +72,10 @@ struct PlannedReservation {
 
 // One try of an operation. It stands only if no lock is missing and it needs no worker.
 struct OperationRun {
+  bool has_missing_locks() const { return !missing_locks.empty() || missing_lock_groups; }
+
   std::vector<proto::Lock> missing_locks;
+  std::unique_ptr<LockGroups> missing_lock_groups;  // Null, or further missing locks.
   bool needs_worker = false;  // On the replica thread, it began a scan or exceeded its budget.
   // If true, the run also stands once `missing_locks` are held, provided that are_reads_current().
   bool can_be_validated = true;

@@ -330,8 +330,8 @@ void RoundExecutor::report_result(Branch& branch) {
 
 bool RoundExecutor::acquire_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
-  while (round.next_step < round.steps.size()) {
-    if (round.steps.size() > max_bulk_lock_count_per_turn ||
+  while (round.next_step < round.steps.size() || plan_lock_group(branch)) {
+    if (round.steps.size() > max_bulk_lock_count_per_turn || round.is_group_step ||
         (has_lock_turn_ended_ && round.steps[round.next_step].reservation != nullptr)) {
       if (turn_lock_budget_ == 0) {
         suspend_round(branch, Suspension::next_turn);
@@ -353,15 +353,21 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       decline_round(branch);
       return false;
     }
+    if (status == LockStatus::waiting && round.is_group_step && round.lock_groups->split_group()) {
+      add_wakeups(lock_table_.cancel_wait(branch.id));
+      ++round.next_step;
+      continue;
+    }
     if (is_claim_step(round)) {
       if (status == LockStatus::waiting) {
+        skip_claim(branch, lock_table_.get_blocking_holders(branch.id), branches_);
         add_wakeups(lock_table_.cancel_wait(branch.id));
-        skip_claim(branch);
         continue;
       }
       record_claim(branch);
     }
-    if (status == LockStatus::waiting && round.refuses_waits) {
+    if (status == LockStatus::waiting &&
+        (round.refuses_waits || round.part->operations(step.operation_index).refuses_waits())) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
       *round.result.mutable_error() =
           kv::encode_error(Error(error_code::lock_not_available,
@@ -377,6 +383,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     }
     finish_lock_step(branch, status);
   }
+  if (round.lock_groups) free_in_background(std::move(round.lock_groups));
   return true;
 }
 
@@ -515,7 +522,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   if (!operation.is_bulk()) {
     OperationRun run =
         run_operation_inline(operation, *branch.workspace, rows_, executor_, turn_budget_);
-    if (!run.needs_worker || !run.missing_locks.empty()) return accept_run(branch, std::move(run));
+    if (!run.needs_worker || run.has_missing_locks()) return accept_run(branch, std::move(run));
   }
   run_on_worker(branch);
   return false;
@@ -591,7 +598,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     apply_backpressure(branch, &RoundExecutor::wait_for_pending_rows);
     return false;
   }
-  if (!run.missing_locks.empty()) {
+  if (run.has_missing_locks()) {
     begin_claims(round, run);
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
     release_unused_assignments(branch, run);

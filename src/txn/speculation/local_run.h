@@ -59,6 +59,7 @@ struct LocalRun {
 // - `version_checks`, `reservation` and `has_locking_clause` are applied here.
 // - `program`, `arguments`, `page_bytes`, `no_row_error`, `second_row_error`, `returns_value_error`
 //   and `has_replicated_writes` are applied by the executor, as at a site.
+// - So is `has_replicated_locks`. `refuses_waits` only qualifies locks that are never deferred.
 // - `locks` are deferred to the validation, or else the operation is refused.
 // - `is_bulk` and `is_deferrable` only schedule the operation.
 LocalRun run_locally(const proto::Operation& operation, const RowSource& source,

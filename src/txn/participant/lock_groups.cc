@@ -1,0 +1,54 @@
+#include "txn/participant/lock_groups.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "kv/access.h"
+#include "kv/key_range.h"
+
+namespace interlock::txn {
+namespace {
+
+std::string_view get_key_prefix(const proto::Lock& lock) {
+  return std::string_view(lock.key()).substr(0, kv::key_space_size);
+}
+
+}  // namespace
+
+LockGroups::LockGroups(std::vector<proto::Lock>& locks) {
+  for (proto::Lock& lock : std::exchange(locks, {}))
+    (lock.end_key().empty() ? locks_ : locks).push_back(std::move(lock));
+  absl::btree_map<std::string_view, kv::Access> accesses;
+  for (const proto::Lock& lock : locks_) accesses[get_key_prefix(lock)] |= kv::get_access(lock);
+  for (proto::Lock& lock : locks_) kv::set_access(lock, accesses[get_key_prefix(lock)]);
+  std::ranges::sort(locks_, {}, &proto::Lock::key);
+  locks_.erase(std::ranges::unique(locks_, {}, &proto::Lock::key).begin(), locks_.end());
+  next_group_size_ = locks_.size();
+}
+
+proto::Lock LockGroups::start_next_group() {
+  begin_index_ = end_index_;
+  proto::Lock lock = locks_[begin_index_];
+  const auto candidates = std::span(locks_).subspan(
+      begin_index_, std::min(next_group_size_, locks_.size() - begin_index_));
+  const std::size_t group_size =
+      std::ranges::upper_bound(candidates, get_key_prefix(lock), {}, get_key_prefix) -
+      candidates.begin();
+  end_index_ += group_size;
+  next_group_size_ = 2 * group_size;
+  if (group_size > 1) lock.set_end_key(locks_[end_index_ - 1].key() + '\0');
+  return lock;
+}
+
+bool LockGroups::split_group() {
+  const std::size_t group_size = end_index_ - begin_index_;
+  next_group_size_ = (group_size + 1) / 2;
+  if (group_size > 1) end_index_ = begin_index_;
+  return group_size > 1;
+}
+
+}  // namespace interlock::txn

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "proto/operation.pb.h"
+
+namespace interlock::txn {
+
+// Lock escalation for a transaction that has used SKIP LOCKED. One range over all of its keys would
+// include the rows that it skipped, and wait for them. So it requests a range over each group of
+// consecutive keys, and halves a group whose range would wait, down to a single key.
+class LockGroups {
+ public:
+  // Takes the locks on single keys out of `locks`. It sorts them, so a worker thread should do it.
+  explicit LockGroups(std::vector<proto::Lock>& locks);
+
+  bool has_next_group() const { return end_index_ < locks_.size(); }
+  // Returns the lock that covers the group. Requires has_next_group().
+  proto::Lock start_next_group();
+  // The group's lock would wait. Returns false if it is that of a single key. Otherwise the next
+  // group is its first half.
+  bool split_group();
+
+ private:
+  std::vector<proto::Lock> locks_;  // In key order. Those of one key space have equal access.
+  std::size_t begin_index_ = 0;
+  std::size_t end_index_ = 0;
+  std::size_t next_group_size_ = 0;
+};
+
+}  // namespace interlock::txn
