@@ -1,12 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <functional>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "kv/leader_time.h"
 #include "mirror/mirror_set.h"
 #include "txn/contention_options.h"
 #include "txn/failure_detector.h"
@@ -39,6 +41,7 @@ struct LeaderContext {
   TimePoint now;  // The start of the current event.
   LogicalClock clock;
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
+  const TimePoint term_start_time = now;
 
   void record_vote(SiteId voting_site, LogicalTime vote_time) {
     vote_times[voting_site - 1] = std::max(vote_times[voting_site - 1], vote_time);
@@ -47,6 +50,12 @@ struct LeaderContext {
     return log.get_cluster_version() >= version;
   }
   LogicalTime read_clock() const { return clock.read_time(now); }
+  kv::LeaderTime get_leader_time() const {
+    // The term alone would not identify the clock, because a restored site may repeat it.
+    const auto start_time_us =
+        static_cast<std::uint64_t>(term_start_time.time_since_epoch().count());
+    return {(start_time_us << 16U) ^ term, now - term_start_time};
+  }
   SiteId get_site_count() const { return failure_detector.get_site_count(); }
   bool is_reachable(SiteId other_site) const {
     return failure_detector.get_health(other_site) != SiteHealth::unreachable;

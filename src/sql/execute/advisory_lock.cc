@@ -1,8 +1,11 @@
 #include "sql/execute/advisory_lock.h"
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/execute/operation_format.h"
 #include "sql/types/row_encoding.h"
@@ -10,23 +13,94 @@
 namespace interlock::sql {
 namespace {
 
+using Action = AdvisoryLockRequest::Action;
+
+// It is short, because a waiter whose lease expires only loses its position.
+constexpr Duration waiter_lease_duration = 12s;
+
+constexpr std::uint64_t exclusive_flag = 1;
+constexpr std::uint64_t waiting_flag = 2;
+constexpr std::uint64_t renewal_time_flag = 4;
+
 // The row is a sequence of these.
-struct Holder {
-  std::uint64_t session_id;
-  std::uint64_t id;
-  std::uint64_t is_exclusive;
-  std::uint64_t expiry_time;
+struct Entry {
+  std::uint64_t session_id = 0;
+  std::uint64_t id = 0;
+  bool is_exclusive = false;
+  std::uint64_t expiry_time = 0;  // It counts only without `renewal_time`.
+  bool is_waiting = false;
+  std::optional<kv::LeaderTime> renewal_time;
 };
 
-void append_holder(std::string& output, const Holder& holder) {
-  for (const std::uint64_t field :
-       {holder.session_id, holder.id, holder.is_exclusive, holder.expiry_time})
+void append_entry(std::string& output, const Entry& entry) {
+  const std::uint64_t flags = (entry.is_exclusive ? exclusive_flag : 0) |
+                              (entry.is_waiting ? waiting_flag : 0) |
+                              (entry.renewal_time ? renewal_time_flag : 0);
+  for (const std::uint64_t field : {entry.session_id, entry.id, flags, entry.expiry_time})
     append_varint(output, field);
+  if (!entry.renewal_time) return;
+  append_varint(output, entry.renewal_time->clock_id);
+  append_varint(output, entry.renewal_time->elapsed_time.count());
 }
 
-Holder consume_holder(std::string_view& input) {
-  return {consume_varint(input), consume_varint(input), consume_varint(input),
-          consume_varint(input)};
+Entry consume_entry(std::string_view& input) {
+  Entry entry{.session_id = consume_varint(input), .id = consume_varint(input)};
+  const std::uint64_t flags = consume_varint(input);
+  entry.is_exclusive = (flags & exclusive_flag) != 0;
+  entry.is_waiting = (flags & waiting_flag) != 0;
+  entry.expiry_time = consume_varint(input);
+  if ((flags & renewal_time_flag) != 0)
+    entry.renewal_time = kv::LeaderTime{consume_varint(input), Duration(consume_varint(input))};
+  return entry;
+}
+
+std::string read_lock_row(const std::string& key, Action action, kv::TransactionView& view) {
+  std::string row;
+  if (action != Action::poll) return view.read_row(key, kv::Access::exclusive, row) ? row : "";
+  view.scan_rows_unlocked({key, key + '\0'}, [&](std::string_view, std::string_view found) {
+    row = found;
+    return false;
+  });
+  return row;
+}
+
+bool is_expired(const Entry& entry, const std::optional<kv::LeaderTime>& leader_time,
+                std::uint64_t wall_time) {
+  if (!entry.renewal_time) return entry.expiry_time < wall_time;
+  return leader_time && leader_time->compute_time_since(*entry.renewal_time) >
+                            (entry.is_waiting ? waiter_lease_duration : advisory_lease_duration);
+}
+
+std::uint64_t count_blockers(const std::vector<Entry>& entries, const Entry& own) {
+  // A session that holds the lock precedes the waiters, which wait for it.
+  bool precedes_waiter = std::ranges::any_of(entries, [&](const Entry& entry) {
+    return entry.session_id == own.session_id && !entry.is_waiting;
+  });
+  std::uint64_t blocker_count = 0;
+  for (const Entry& entry : entries) {
+    precedes_waiter |= entry.id == own.id;
+    if (entry.session_id == own.session_id || (entry.is_waiting && precedes_waiter)) continue;
+    if (entry.is_exclusive || own.is_exclusive) ++blocker_count;
+  }
+  return blocker_count;
+}
+
+// Without own.renewal_time, it lists no waiter.
+AdvisoryLockResult apply_action(Action action, Entry own, bool should_wait,
+                                std::vector<Entry>& entries) {
+  const auto listed = std::ranges::find(entries, own.id, &Entry::id);
+  const bool is_listed = listed != entries.end();
+  if (action == Action::poll)
+    return {.blocker_count = is_listed ? count_blockers(entries, own) : 0};
+  const std::uint64_t blocker_count = action == Action::acquire ? count_blockers(entries, own) : 0;
+  own.is_waiting = blocker_count != 0;
+  if (action == Action::release || (action == Action::renew && !is_listed) ||
+      (own.is_waiting && !(should_wait && own.renewal_time))) {
+    if (is_listed) entries.erase(listed);
+    return {};
+  }
+  (is_listed ? *listed : entries.emplace_back()) = own;
+  return {!own.is_waiting, blocker_count};
 }
 
 }  // namespace
@@ -38,41 +112,50 @@ proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request
   append_varint(arguments, static_cast<std::uint64_t>(request.action));
   append_bytes(arguments, request.key);
   append_varint(arguments, request.current_time);
-  append_holder(arguments, {request.session_id, request.holder_id, request.is_exclusive ? 1U : 0U,
-                            request.expiry_time});
+  append_entry(arguments, {.session_id = request.session_id,
+                           .id = request.holder_id,
+                           .is_exclusive = request.is_exclusive,
+                           .expiry_time = request.expiry_time});
+  append_varint(arguments, request.should_wait ? 1 : 0);  // Release 0.3.0 omits and ignores it.
+  if (request.action == Action::poll) return operation;
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(request.key);
   lock.set_is_exclusive(true);
   return operation;
 }
 
+AdvisoryLockResult decode_advisory_lock_result(const proto::OperationResult& result) {
+  std::string_view data = result.data();
+  return {result.row_count() != 0, data.empty() ? 0 : consume_varint(data)};
+}
+
 proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
                                                    kv::TransactionView& view) {
-  using Action = AdvisoryLockRequest::Action;
   const auto action = static_cast<Action>(consume_varint(arguments));
-  const std::string_view key = consume_bytes(arguments);
-  const std::uint64_t current_time = consume_varint(arguments);
-  const Holder own = consume_holder(arguments);
+  const std::string key(consume_bytes(arguments));
+  const std::uint64_t wall_time = consume_varint(arguments);
+  Entry own = consume_entry(arguments);
+  const bool should_wait = !arguments.empty() && consume_varint(arguments) != 0;
+  const std::optional<kv::LeaderTime> leader_time = view.get_arrival_time();
+  own.renewal_time = leader_time;
 
-  std::string old_row;
-  if (!view.read_row(key, kv::Access::exclusive, old_row)) old_row.clear();
-  std::string row;
-  bool was_holder = false;
-  bool has_conflict = false;
+  const std::string old_row = read_lock_row(key, action, view);
+  std::vector<Entry> entries;
   for (std::string_view unread = old_row; !unread.empty();) {
-    const Holder holder = consume_holder(unread);
-    was_holder |= holder.id == own.id;
-    if (holder.id == own.id || holder.expiry_time < current_time) continue;
-    has_conflict |=
-        holder.session_id != own.session_id && (holder.is_exclusive | own.is_exclusive) != 0;
-    append_holder(row, holder);
+    Entry entry = consume_entry(unread);
+    // A lease from before cluster version 4 starts again.
+    if (!entry.renewal_time) entry.renewal_time = leader_time;
+    if (entry.id == own.id || !is_expired(entry, leader_time, wall_time)) entries.push_back(entry);
   }
+  const AdvisoryLockResult outcome = apply_action(action, own, should_wait, entries);
+
+  std::string row;
+  for (const Entry& entry : entries) append_entry(row, entry);
+  if (action != Action::poll && row != old_row)
+    row.empty() ? view.erase_row(key) : view.put_row(key, row);
   proto::OperationResult result;
-  if (action == Action::acquire ? !has_conflict : action == Action::renew && was_holder) {
-    append_holder(row, own);
-    result.set_row_count(1);
-  }
-  if (row != old_row) row.empty() ? view.erase_row(key) : view.put_row(key, row);
+  result.set_row_count(outcome.is_held ? 1 : 0);
+  if (outcome.blocker_count != 0) append_varint(*result.mutable_data(), outcome.blocker_count);
   return result;
 }
 

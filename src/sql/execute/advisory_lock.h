@@ -4,28 +4,43 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "kv/operation_executor.h"
 
 namespace interlock::sql {
 
 // An advisory lock outlives transactions, so it is not a lock of the lock table, but a row that
-// lists its holders. Each holds it until an expiry time, which it renews.
+// lists its holders and waiters in the order of their arrival. Each has a lease, which it renews.
+// The site measures leases with kv::LeaderTime, so no two clocks are compared. Before cluster
+// version 4 it uses the gateways' wall clocks, and lists no waiters.
+
+inline constexpr Duration advisory_lease_duration = 60s;
 
 struct AdvisoryLockRequest {
-  enum class Action : std::uint8_t { acquire = 0, renew = 1, release = 2 };
+  // `poll` neither locks nor changes the row. It may only follow a result with blockers, because a
+  // site before cluster version 4 would take it for `release`.
+  enum class Action : std::uint8_t { acquire = 0, renew = 1, release = 2, poll = 3 };
 
   Action action = Action::acquire;
   std::string key;
   std::uint64_t session_id = 0;  // The holders of one session do not conflict.
   std::uint64_t holder_id = 0;
   bool is_exclusive = true;
-  // Timestamps of the gateway's clock.
+  bool should_wait = false;  // A refused `acquire` joins the waiters, or renews its lease there.
+  // Timestamps of the gateway's wall clock.
   std::uint64_t current_time = 0;
   std::uint64_t expiry_time = 0;
 };
 
-// The operation is idempotent. Its row_count is 1 if the holder has the lock afterwards.
+struct AdvisoryLockResult {
+  bool is_held = false;
+  // The number of holders and earlier waiters that a listed waiter conflicts with. Otherwise 0.
+  std::uint64_t blocker_count = 0;
+};
+
+// The operation is idempotent.
 proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request);
+AdvisoryLockResult decode_advisory_lock_result(const proto::OperationResult& result);
 
 // Throws Error.
 proto::OperationResult run_advisory_lock_operation(std::string_view arguments,

@@ -2,11 +2,15 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "base/task.h"
+#include "base/time.h"
+#include "sql/session/timer_queue.h"
 #include "sql/types/value.h"
 
 namespace interlock::sql {
@@ -15,8 +19,7 @@ class AdvisoryLease;
 class Session;
 struct SessionFunctionDefinition;
 
-// The advisory locks of one session (sql/execute/advisory_lock.h). Each has a task in the engine,
-// which acquires, renews and releases it, and so outlives the session. The tasks here throw Error.
+// The advisory locks of one session (sql/execute/advisory_lock.h).
 class AdvisoryLocks {
  public:
   struct Mode {
@@ -31,34 +34,41 @@ class AdvisoryLocks {
   AdvisoryLocks& operator=(const AdvisoryLocks&) = delete;
   ~AdvisoryLocks();
 
-  bool is_empty() const { return locks_.empty() && releases_.empty(); }
+  bool is_empty() const { return locks_.empty() && releases_.empty() && !deadline_error_; }
 
-  // Returns false if `should_wait` is false and another session has the lock.
+  // Returns false if `should_wait` is false and another session has the lock. Throws Error.
   Task<bool> acquire_lock(Session& session, Row key, Mode mode, bool should_wait);
   // These only start the release. The first returns false if the session has no such lock.
   bool release_lock(const Row& key, Mode mode);
   void release_locks(bool ends_with_transaction);
-  // Returns once other sessions can acquire the released locks, or their sites have failed to
-  // answer.
-  Task<> wait_for_releases();
+  // Releases the locks that end with the transaction, and were acquired since `savepoint`.
+  void roll_back_to_savepoint(std::uint64_t savepoint);
+  // Returns once other sessions can acquire the released locks. If a site does not answer, it
+  // returns after `timeout`, and the release continues. It does not throw.
+  Task<> wait_for_releases(Session& session, Duration timeout = 3500ms);
 
   bool has_valid_leases() const;
-  // Throws Error if a lock may have expired. COMMIT calls it, so that no write relies on such a
-  // lock.
-  void check_leases() const;
+  // Throws Error if a lock may have expired, so that no write relies on such a lock. Otherwise the
+  // locks last until the commit has ended, even past the transaction's deadline.
+  void prepare_commit();
 
  private:
   struct Lock {
     std::string name;
     Mode mode;
     std::shared_ptr<AdvisoryLease> lease;
+    std::uint64_t savepoint = 0;  // The last one before the acquisition.
   };
 
   void release_lock_at(std::size_t index);
+  void enforce_deadline(Session& session);
 
   std::uint64_t session_id_ = 0;
   std::vector<Lock> locks_;
   std::vector<std::shared_ptr<AdvisoryLease>> releases_;
+  // These concern the locks that end with the running transaction.
+  TimerQueue::Timer deadline_timer_;
+  std::optional<Error> deadline_error_;  // The deadline has released them.
 };
 
 // pg_advisory_lock() and its variants.

@@ -18,6 +18,7 @@ class RollbackTracker {
  public:
   // Returns a number that is not 0.
   std::uint64_t add_savepoint();
+  std::uint64_t get_last_savepoint() const { return last_savepoint_; }
   void release_savepoints() { has_savepoints_ = false; }
   bool has_savepoints() const { return has_savepoints_; }
 

@@ -416,6 +416,7 @@ void Scheduler::suspend_attempt(const Error& error) {
 void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
   if (lost_attempt_error_) throw Error(*lost_attempt_error_);
   rollback_tracker_.roll_back_to_savepoint(savepoint);
+  session_.get_transaction().get_advisory_locks().roll_back_to_savepoint(savepoint);
 }
 
 void Scheduler::cancel(Error reason) {

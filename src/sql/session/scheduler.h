@@ -94,6 +94,7 @@ class Scheduler {
   bool is_outcome_unknown() const { return is_outcome_unknown_; }
   bool has_attempt_ended() const { return has_attempt_ended_; }
   bool has_savepoints() const { return rollback_tracker_.has_savepoints(); }
+  std::uint64_t get_last_savepoint() const { return rollback_tracker_.get_last_savepoint(); }
 
   // These require that no statement has operations in the next round.
   std::uint64_t add_savepoint() { return rollback_tracker_.add_savepoint(); }

@@ -193,6 +193,7 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
       if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
         discard_session_state(session);
         session.get_transaction().get_advisory_locks().release_locks(false);
+        co_await session.get_transaction().get_advisory_locks().wait_for_releases(session);
       } else if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
         session.get_sequence_history() = {};
       }

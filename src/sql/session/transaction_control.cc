@@ -65,7 +65,6 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
     } else {
       description.command = "ROLLBACK";
       transaction_.roll_back();
-      co_await transaction_.get_advisory_locks().wait_for_releases();
     }
     if (!was_in_block) {
       send_notice(NoticeLevel::warning, Error(error_code::no_active_sql_transaction,
@@ -79,6 +78,8 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
   } else {
     execute_savepoint_command(statement);
   }
+  if (!transaction_.get_advisory_locks().is_empty())
+    co_await transaction_.get_advisory_locks().wait_for_releases(*this);
   client_.deliver_result(description, {});
 }
 
@@ -100,10 +101,10 @@ Task<> Session::commit_transaction(bool is_implicit) {
       co_await complete_cursors(true);
       co_await run_deferred_checks(true);
     }
-    if (const AdvisoryLocks& locks = transaction_.get_advisory_locks(); !locks.is_empty()) {
+    if (AdvisoryLocks& locks = transaction_.get_advisory_locks(); !locks.is_empty()) {
       co_await scheduler_.run_dependencies();
       if (!locks.has_valid_leases()) co_await scheduler_.finish_statements(is_implicit);
-      locks.check_leases();
+      locks.prepare_commit();
     }
     has_written = scheduler_.has_written();
     co_await scheduler_.commit(is_implicit);
@@ -117,7 +118,7 @@ Task<> Session::commit_transaction(bool is_implicit) {
   const bool has_changed_access = access_transaction_number_ == transaction_.get_number();
   transaction_.finish_commit();
   if (!transaction_.get_advisory_locks().is_empty())
-    co_await transaction_.get_advisory_locks().wait_for_releases();
+    co_await transaction_.get_advisory_locks().wait_for_releases(*this);
   activity_.record_commit();
   // If this fails, the first statement that uses the old catalog reloads it. The timeout is
   // short because a commit may be answered after 28.5 s.

@@ -34,12 +34,14 @@ void TransactionState::fail(const Error& error) {
   read_catalog_.reset();
   if (savepoints_.empty()) {
     scheduler_.abort();
+    advisory_locks_.release_locks(true);
     catalog_.reset();
     const TransactionModes modes = settings_.get_transaction_modes();  // For AND CHAIN.
     settings_.end_transaction(false);
     settings_.set_transaction_modes(modes);
   } else {
     scheduler_.suspend_attempt(error);
+    advisory_locks_.roll_back_to_savepoint(savepoints_.back().number);
     settings_.restore_snapshot(savepoints_.back().settings);
   }
 }

@@ -122,6 +122,9 @@ void Participant::receive_execute(proto::Execute request) {
     branch->serial = request.serial();
     branch->workspace = std::make_shared<Workspace>();
     branch->workspace->locks_columns = context_.is_version_active(ClusterVersion::v3);
+    if (context_.is_version_active(ClusterVersion::v4)) {
+      branch->workspace->arrival_time = context_.get_leader_time();
+    }
   } else if (branch->state != State::idle || round_number != branch->round_number + 1) {
     return;  // A duplicate.
   }

@@ -1,0 +1,128 @@
+#include "sql/session/advisory_lease.h"
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/future.h"
+#include "kv/error_conversion.h"
+#include "sql/session/engine.h"
+#include "sql/types/environment.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr Duration renewal_interval = 5s;
+// The rest of a lease covers the longest commit, and the difference between the clocks' rates.
+constexpr Duration trusted_duration = 25s;
+constexpr Duration poll_interval_per_blocker = 5ms;
+constexpr Duration retry_interval = 50ms;
+constexpr Duration max_retry_interval = 500ms;
+// A request that must not wait repeats a failed round for this long, to outlast an election.
+constexpr Duration try_timeout = 2s;
+
+}  // namespace
+
+Task<> AdvisoryLease::run(std::shared_ptr<AdvisoryLease> lease, TimePoint deadline,
+                          AnswerCallback on_answer) {
+  AdvisoryLease& self = *lease;
+  on_answer(co_await self.acquire_lock(deadline));
+  for (bool is_renewed = true; self.is_held_ && !self.is_released_;) {
+    co_await self.sleep_for(is_renewed ? renewal_interval : max_retry_interval);
+    if (!self.is_released_) is_renewed = (co_await self.send_request(Action::renew)).has_value();
+  }
+  // It never gives up, because a site that restarts also restarts its leases.
+  for (Duration delay = retry_interval; self.may_be_listed_;
+       delay = std::min(2 * delay, max_retry_interval)) {
+    co_await self.send_request(Action::release);
+    if (self.may_be_listed_) co_await self.sleep_for(delay);
+  }
+  self.has_ended_ = true;
+  if (const auto on_end = std::exchange(self.on_end_, nullptr)) on_end();
+}
+
+Task<Result<bool>> AdvisoryLease::acquire_lock(TimePoint deadline) {
+  const TimePoint start_time = get_time();
+  for (Action action = Action::acquire;;) {
+    const Result<AdvisoryLockResult> result = co_await send_request(action);
+    const bool is_late = get_time() >= deadline;
+    std::uint64_t blocker_count = 0;
+    if (result.has_value()) {
+      blocker_count = result->blocker_count;
+      if (action == Action::poll && blocker_count == 0 && !is_released_) {
+        action = Action::acquire;
+        continue;
+      }
+      if (is_held_ || !request_.should_wait || is_late) co_return is_held_;
+    } else {
+      // A lock timeout shows that the site is serving other requests for the lock's row.
+      const bool is_busy = result.error().code == error_code::deadlock_detected;
+      if (is_late || (!request_.should_wait && !is_busy && get_time() >= start_time + try_timeout))
+        co_return result.error();
+    }
+    const Duration delay =
+        blocker_count == 0 ? retry_interval
+                           : poll_interval_per_blocker * static_cast<std::int64_t>(blocker_count);
+    if (!is_released_)
+      co_await sleep_for(std::min(std::min(delay, retry_interval), deadline - get_time()));
+    if (is_released_) co_return false;
+    const bool needs_renewal = get_time() >= renewal_time_ + renewal_interval;
+    action = blocker_count == 0 || needs_renewal ? Action::acquire : Action::poll;
+  }
+}
+
+Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
+  const TimePoint start_time = get_time();
+  request_.action = action;
+  request_.current_time = to_timestamp(engine_.environment.get_wall_time());
+  request_.expiry_time = request_.current_time + advisory_lease_duration / 1us;
+  proto::Round round;
+  round.set_commit(true);
+  proto::Part& part = *round.add_parts();
+  part.set_site(site_);
+  *part.add_operations() = make_advisory_lock_operation(request_);
+  const Future<Result<proto::RoundResult>> finished;
+  const std::unique_ptr<kv::Transaction> transaction = engine_.transactions.begin_transaction(0);
+  transaction->run_round(std::move(round), finished.get_resolver());
+  const Result<proto::RoundResult> reply = co_await finished;
+  if (!reply.has_value()) {
+    may_be_listed_ |= reply.error().code == error_code::statement_completion_unknown;
+    co_return reply.error();
+  }
+  if (reply->parts(0).has_error()) co_return kv::decode_error(reply->parts(0).error());
+  const AdvisoryLockResult result = decode_advisory_lock_result(reply->parts(0).results(0));
+  if (action != Action::poll) {
+    renewal_time_ = start_time;
+    is_held_ = result.is_held;
+    may_be_listed_ = result.is_held || result.blocker_count != 0;
+  }
+  co_return result;
+}
+
+bool AdvisoryLease::is_valid() const {
+  return is_held_ && get_time() < renewal_time_ + trusted_duration;
+}
+
+void AdvisoryLease::request_release() {
+  is_released_ = true;
+  if (const auto wake = std::exchange(wake_, nullptr)) wake();
+}
+
+Task<> AdvisoryLease::wait_for_release(TimePoint start_time, Duration timeout) {
+  if (has_ended_) co_return;
+  const Future<bool> ended;
+  on_end_ = [resolve = ended.get_resolver()] { resolve(true); };
+  const auto timer =
+      engine_.timers.start_timer(std::min(start_time, transaction_deadline_) + timeout, on_end_);
+  co_await ended;
+}
+
+Task<> AdvisoryLease::sleep_for(Duration duration) {
+  const Future<bool> woken;
+  wake_ = [resolve = woken.get_resolver()] { resolve(true); };
+  const auto timer = engine_.start_timer(duration, wake_);
+  co_await woken;
+}
+
+TimePoint AdvisoryLease::get_time() const { return engine_.environment.get_time(); }
+
+}  // namespace interlock::sql
