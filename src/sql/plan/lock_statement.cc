@@ -12,7 +12,16 @@ namespace interlock::sql {
 namespace {
 
 // PostgreSQL's numbers.
+constexpr int access_share_mode = 1;
+constexpr int row_exclusive_mode = 3;
 constexpr int share_mode = 5;
+
+// Any one of them suffices.
+Privileges get_lock_privileges(int mode) {
+  if (mode == access_share_mode) return privilege::select;
+  return privilege::update | privilege::delete_rows | privilege::truncate |
+         (mode == row_exclusive_mode ? privilege::insert : 0);
+}
 
 class LockStatement final : public Statement {
  public:
@@ -62,7 +71,7 @@ std::shared_ptr<const Statement> prepare_lock_statement(BindContext& context,
   std::vector<std::shared_ptr<const Table>> tables;
   for (const Node* relation : NodeList(node.relations, node.n_relations)) {
     context.require_columns(*tables.emplace_back(context.get_table(*relation->range_var)),
-                            locks_rows ? privilege::update : privilege::select, {});
+                            get_lock_privileges(node.mode), {&whole_object_column, 1});
   }
   StatementDescription description{
       .command = "LOCK TABLE",

@@ -409,7 +409,11 @@ void Scheduler::suspend_attempt(const Error& error) {
     return discard_statements();
   }
   // A new attempt can replace one whose results the client has not received.
-  if (!can_restart_) lost_attempt_error_ = make_lost_attempt_error(error);
+  if (!can_restart_) {
+    Error cause = error;
+    session_.get_authorization().hide_row(cause);
+    lost_attempt_error_ = make_lost_attempt_error(cause);
+  }
   abort();
 }
 
