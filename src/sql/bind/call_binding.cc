@@ -31,10 +31,10 @@ void check_plain_call(const PgQuery__FuncCall& call) {
 
 // Only the binder may call these, because they do not validate their arguments.
 bool is_internal_function(std::string_view name) {
-  constexpr std::array names = {
-      array_constructor_name,        array_subscript_name,   array_slice_name,
-      array_assignment_name,         json_row_function_name, record_text_function_name,
-      repeated_upsert_function_name, collect_function_name,  moments_function_name};
+  constexpr std::array names = {array_constructor_name, array_subscript_name,
+                                array_slice_name,       array_assignment_name,
+                                json_row_function_name, record_text_function_name,
+                                collect_function_name,  moments_function_name};
   return name.starts_with("finish_") || std::ranges::count(names, name) != 0;
 }
 
