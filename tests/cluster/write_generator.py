@@ -243,12 +243,11 @@ class WriteGenerator:
         arbiter = self.random.choice(table.arbiters)
         if not table.allows_do_update or self.draw_flag(0.25):
             return f"ON CONFLICT {self.choose('', arbiter)} DO NOTHING"
-        # No row takes a key, other than the arbiter's, that a later row releases (docs/sql.md).
-        fixed_columns = {"(id)": ["site", "code"], "(code)": ["site", "id"]}.get(
-            arbiter, ["site", "id", "code"])
-        assignments = self.draw_assignments(True, () if is_single_row else fixed_columns)
-        return (f"ON CONFLICT {arbiter} DO UPDATE SET {assignments}"
-                + self.choose("", "", " WHERE t.amount > excluded.amount"))
+        condition = self.choose("", "", "WHERE t.amount > excluded.amount")
+        # After a rejected row, keys are not checked in the order of the rows (docs/global_keys.md).
+        fixed_columns = ("site", "id", "code") if condition and not is_single_row else ()
+        return (f"ON CONFLICT {arbiter} DO UPDATE "
+                f"SET {self.draw_assignments(True, fixed_columns)} {condition}")
 
     def draw_insert(self, table):
         is_upsert = self.draw_flag(0.55)

@@ -95,7 +95,22 @@ INSERT INTO copies SELECT sum_rows() FROM generate_series(1, 3) RETURNING n, inc
 -- expected: 3 | 1 / 4 | 1 / 5 | 1
 UPDATE copies SET n = increment_row(1) RETURNING sum_rows()
 -- expected: 7 / 8 / 9 / 10 / 11 / 12
-""", id="returning_and_input_alternate")]
+""", id="returning_and_input_alternate"),
+    pytest.param("""
+ALTER TABLE t ADD code integer UNIQUE
+UPDATE t SET code = id
+INSERT INTO t VALUES (2, 3, 0, 1), (1, 1, 0, 7) ON CONFLICT (site, id) DO UPDATE SET code = 7
+-- expected: ERROR 23505
+INSERT INTO t VALUES (1, 1, 0, 7), (2, 3, 0, 1) ON CONFLICT (site, id) DO UPDATE SET code = 7
+-- expected: INSERT 0 2
+""", id="released_key"),
+    make_open_case("released_key_and_rejected_row", "BUG-153: the upsert succeeds", """
+ALTER TABLE t ADD code integer UNIQUE
+UPDATE t SET code = id
+INSERT INTO t VALUES (2, 3, 0, 1), (1, 1, 0, 7), (1, 2, 0, 8)
+  ON CONFLICT (site, id) DO UPDATE SET code = 7 WHERE t.id = 1
+-- expected: ERROR 23505
+""")]
 
 
 @pytest.mark.parametrize("script", CASES)

@@ -229,12 +229,25 @@ class TriggerBinder {
     return std::nullopt;
   }
 
+  // Replaces the outputs that equal the stored row, so that the write does not assign them. It
+  // would otherwise prepare for a move and for new keys, which can take a round for each row.
+  void keep_unchanged_columns(BoundQuery& call) const {
+    std::size_t index = 0;
+    for (std::size_t position = 0; position < columns_.size(); ++position) {
+      if (table_.columns[position].is_hidden) continue;
+      if (returns_argument(*call.node.get_if<logical::Call>(), index, columns_[position]))
+        call.outputs[index] = columns_[position];
+      ++index;
+    }
+  }
+
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
     for (const Trigger* trigger : list_triggers(true)) {
       BoundQuery call = bind_call(*trigger, old_row, new_row);
       if (std::optional<Values> row = try_inline_call(call.node)) {
         call.outputs = std::move(*row);
       } else {
+        if (event_ == Trigger::on_update) keep_unchanged_columns(call);
         input = join_call(std::move(input), std::move(call.node));
       }
       auto output = call.outputs.begin();

@@ -1,6 +1,7 @@
 #include "sql/bind/trigger_inlining.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cstddef>
@@ -68,6 +69,18 @@ bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
   return true;
 }
 
+// A value that is no expression, such as the result of a query, is listed as a constant.
+Values list_assigned_values(const Step& block, ColumnId variable) {
+  Values values;
+  procedure::visit_steps(block, [&](const Step& step) {
+    for (std::size_t index = 0; index < step.targets.size(); ++index) {
+      if (step.targets[index] == variable)
+        values.push_back(step.kind == StepKind::assign ? step.values[index] : Expression());
+    }
+  });
+  return values;
+}
+
 }  // namespace
 
 std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool uses_row) {
@@ -120,6 +133,28 @@ std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool use
     }
   }
   return inlined;
+}
+
+bool returns_argument(const logical::Call& call, std::size_t index, const Expression& value) {
+  const Step& block = call.procedure.value().block;
+  const auto is_argument = [&](const Expression& source) {
+    const auto argument = std::ranges::find(call.arguments, source.index, &ComputedColumn::id);
+    return source.kind == ExpressionKind::parameter && argument != call.arguments.end() &&
+           argument->value == value && list_assigned_values(block, source.index).empty();
+  };
+  bool is_copy = true;
+  absl::flat_hash_set<ColumnId> results;
+  procedure::visit_steps(block, [&](const Step& step) {
+    if (!is_copy || step.kind != StepKind::return_row || is_argument(step.values[index])) return;
+    // RETURN assigns the variables of the result just before it returns them.
+    is_copy =
+        step.values[index].kind == ExpressionKind::parameter &&
+        std::ranges::count(call.arguments, step.values[index].index, &ComputedColumn::id) == 0;
+    results.insert(step.values[index].index);
+  });
+  return is_copy && std::ranges::all_of(results, [&](ColumnId result) {
+           return std::ranges::all_of(list_assigned_values(block, result), is_argument);
+         });
 }
 
 Expression make_evaluation_sequence(Values discarded_values, Expression result) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <optional>
 #include <vector>
 
@@ -17,6 +18,9 @@ struct InlinedTrigger {
 // Returns nullopt unless the routine of `call` only assigns, and then returns a row. Without
 // `uses_row`, that row is dropped too.
 std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool uses_row);
+
+// True if output `index` of `call` can only be a copy of an argument whose expression is `value`.
+bool returns_argument(const logical::Call& call, std::size_t index, const Expression& value);
 
 // Returns an expression that evaluates `discarded_values`, and then has the value of `result`.
 Expression make_evaluation_sequence(std::vector<Expression> discarded_values, Expression result);

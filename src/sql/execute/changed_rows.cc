@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "sql/types/row_encoding.h"
 #include "sql/types/text_format.h"
@@ -94,6 +95,15 @@ std::string describe_key_values(const Table& table, std::span<const std::uint32_
     values.append(separator).append(format_text(key[index], column.type, time_zone));
   }
   return fmt::format("Key ({})=({})", names, values);
+}
+
+Error make_duplicate_key_error(const Table& table, const Index& index, std::string detail) {
+  Error error(error_code::unique_violation,
+              fmt::format("duplicate key value violates unique constraint \"{}\"", index.name));
+  error.detail = std::move(detail);
+  error.table_name = table.name;
+  error.constraint_name = index.name;
+  return error;
 }
 
 }  // namespace interlock::sql

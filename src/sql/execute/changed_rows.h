@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/execute/program_definition.h"
 #include "sql/types/environment.h"
@@ -56,5 +57,8 @@ void consume_changed_row(std::string_view& input, ChangedRow& change);
 // Returns text such as "Key (site, id)=(1, 7)".
 std::string describe_key_values(const Table& table, std::span<const std::uint32_t> columns,
                                 const Row& key, const TimeZone& time_zone);
+
+// Returns error 23505, for a violation of `index` that the gateway finds in the changed rows.
+Error make_duplicate_key_error(const Table& table, const Index& index, std::string detail);
 
 }  // namespace interlock::sql

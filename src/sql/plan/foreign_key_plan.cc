@@ -119,14 +119,9 @@ std::vector<KeyUpdate> ForeignKeyPlan::sort_updates(std::vector<KeyUpdate> updat
     while (const auto entry = unsorted.extract(key))
       key = encode_key_values(updates[chain.emplace_back(entry.mapped())].new_key);
     if (chain.size() > 1 && key == first_key) {
-      const std::string& index_name = parent->indexes[index_position_].name;
-      Error error(error_code::unique_violation,
-                  fmt::format("duplicate key value violates unique constraint \"{}\"", index_name));
-      error.detail =
-          fmt::format("Rows exchange keys that foreign key \"{}\" cascades.", definition.name);
-      error.table_name = parent->name;
-      error.constraint_name = index_name;
-      throw std::move(error);
+      throw make_duplicate_key_error(
+          *parent, parent->indexes[index_position_],
+          fmt::format("Rows exchange keys that foreign key \"{}\" cascades.", definition.name));
     }
     for (const std::size_t index : chain | std::views::reverse)
       sorted.push_back(std::move(updates[index]));

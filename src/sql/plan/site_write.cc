@@ -338,7 +338,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->sites.insert(sites.begin(), sites.end());
       submission.request = execution.submit(std::move(operations), std::move(step));
-      batches.end_batch(submission.request);
+      batches.end_batch(submission.request, sites);
       rows = rows.subspan(sites.size());
       if (rows.empty()) return;
       complete_rows(execution);

@@ -32,6 +32,11 @@ class UpdateAnalysis {
     return value;
   }
 
+  bool is_assigned(Expression value) const {
+    replace_columns(value, generated_values_);
+    return make_new_value(value) != value;
+  }
+
   // For a `value` that is equal in the existing and the proposed row.
   bool may_change(Expression value) const {
     const Expression new_value = make_new_value(value);
@@ -49,6 +54,14 @@ class UpdateAnalysis {
   ColumnValues generated_values_;
 };
 
+// Returns nullopt if `row` is empty, or cannot conflict in `index`.
+std::optional<std::string> encode_unique_key(const Index& index, const Row& row) {
+  std::string key;
+  if (row.empty() || !has_index_entry(index, row) || !encode_key(index, row, key))
+    return std::nullopt;
+  return key;
+}
+
 }  // namespace
 
 UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion,
@@ -62,11 +75,21 @@ UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::Tab
     if (definition.conflict_index_position.value_or(position) == position)
       global_arbiters.push_back(&key);
   }
-  if (global_arbiters.empty() || definition.assignments.empty()) return;
+  if (definition.assignments.empty()) return;
 
   const Table& table = program.get_table();
   const Index& arbiter = table.indexes[definition.conflict_index_position.value()];
   const UpdateAnalysis update(table, definition.assignments);
+  for (const GlobalKeyPlan& key : completion->global_keys) {
+    const auto is_assigned = [&](std::uint32_t column) {
+      return update.is_assigned(make_column(column, table.columns[column].type));
+    };
+    if (std::ranges::any_of(table.indexes[key.get_index_position()].list_used_columns(),
+                            is_assigned)) {
+      assigned_global_keys.push_back(&key);
+    }
+  }
+  if (global_arbiters.empty()) return;
   may_change_entry =
       (arbiter.predicate && update.may_change(arbiter.predicate->value)) ||
       std::ranges::count(definition.assignments, table.get_primary_key().columns.front(),
@@ -101,8 +124,10 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
   const ProgramDefinition& definition = plan_.program.get_definition();
   if (definition.assignments.empty()) return sites;
   if (last_request_) add_written_keys(execution_.wait_for(*last_request_));
-  const bool checks_moves =
-      definition.moves_conflicting_rows && plan_.global_arbiters.empty() && sites.size() > 1;
+  const bool checks_keys =
+      sites.size() > 1 && (plan_.global_arbiters.empty() ? definition.moves_conflicting_rows
+                                                         : plan_.may_take_other_key);
+  proposed_keys_ = {};
   for (const Row& row : rows.first(sites.size())) {
     const std::optional<std::string> key = encode_arbiter_key(row);
     if (!key) continue;
@@ -110,15 +135,17 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
         (plan_.checks_other_writes && get_written_keys(execution_).has_new_key(*key))) {
       throw_repeated_upsert();
     }
-    if (checks_moves) proposed_keys_.insert_key(*key);
+    if (checks_keys) proposed_keys_.insert_key(*key);
   }
   grant_.grow(written_keys_.get_byte_count() + proposed_keys_.get_byte_count());
   return sites;
 }
 
-void UpsertBatches::end_batch(RequestPointer request) {
+void UpsertBatches::end_batch(RequestPointer request, std::span<const SiteId> sites) {
   last_request_ = std::move(request);
-  if (proposed_keys_.size() > 1) check_moved_rows(execution_.wait_for(*last_request_));
+  if (proposed_keys_.size() > 1) check_reassigned_keys(execution_.wait_for(*last_request_));
+  if (!plan_.assigned_global_keys.empty() && last_request_->operation_count > 1)
+    check_key_order(execution_.wait_for(*last_request_), sites);
 }
 
 void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
@@ -134,7 +161,6 @@ void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row
   }
   const auto existing_sites = key.lock_entries(execution_, keys);
   absl::btree_map<std::string_view, SiteId> proposed_sites;
-  bool has_conflict = false;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const std::string& encoded = encoded_keys[index];
     if (encoded.empty()) continue;
@@ -143,8 +169,7 @@ void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row
     if (const auto existing = existing_sites.find(encoded); existing != existing_sites.end()) {
       if (!is_first && plan_.may_change_entry) return sites.resize(index);
       sites[index] = static_cast<SiteId>(existing->second);
-      has_conflict = true;
-    } else if (proposal->second != own_site || (has_conflict && plan_.may_take_other_key)) {
+    } else if (proposal->second != own_site) {
       return sites.resize(index);
     }
   }
@@ -160,9 +185,7 @@ std::optional<std::string> UpsertBatches::encode_arbiter_key(const Row& row) con
   const Program& program = plan_.program;
   const Index& arbiter =
       program.get_table().indexes[program.get_definition().conflict_index_position.value()];
-  std::string key;
-  if (!has_index_entry(arbiter, row) || !encode_key(arbiter, row, key)) return std::nullopt;
-  return key;
+  return encode_unique_key(arbiter, row);
 }
 
 std::vector<std::optional<std::string>> UpsertBatches::list_written_keys(
@@ -193,7 +216,7 @@ void UpsertBatches::add_written_keys(const OperationResults& results) {
   grant_.grow(written_keys_.get_byte_count());
 }
 
-void UpsertBatches::check_moved_rows(const OperationResults& results) const {
+void UpsertBatches::check_reassigned_keys(const OperationResults& results) const {
   const auto find_proposal = [&](const std::optional<std::string>& key) {
     return key ? proposed_keys_.find_key(*key) : std::nullopt;
   };
@@ -207,14 +230,47 @@ void UpsertBatches::check_moved_rows(const OperationResults& results) const {
       const std::optional<std::uint32_t> proposal = find_proposal(key);
       if (!proposal) continue;
       if (change.old_row.empty()) is_inserted[*proposal] = true;
-      if (is_moved(plan_.program.get_table(), change.old_row, change.new_row) &&
-          find_proposal(encode_arbiter_key(change.old_row)) < proposal) {
+      const auto own_proposal =
+          change.old_row.empty() ? std::nullopt : find_proposal(encode_arbiter_key(change.old_row));
+      if (own_proposal && own_proposal < proposal) {
         later_proposals.push_back(*proposal);
       }
     }
   }
   for (const std::uint32_t proposal : later_proposals) {
     if (is_inserted[proposal]) throw_repeated_upsert();
+  }
+}
+
+void UpsertBatches::check_key_order(const OperationResults& results,
+                                    std::span<const SiteId> sites) const {
+  absl::btree_map<SiteId, std::string_view> changes;  // `results` are in the order of the sites.
+  for (const SiteId site : sites) changes.try_emplace(site);
+  std::uint64_t row_count = 0;
+  for (std::size_t index = 0; auto& [site, unread] : changes) {
+    row_count += results[index].row_count();
+    unread = results[index++].changed_rows();
+  }
+  if (row_count != sites.size()) return;  // The rows that DO UPDATE has rejected are unknown.
+
+  const Table& table = plan_.program.get_table();
+  KeyTable taken_keys;
+  MemoryGrant grant(execution_);
+  ChangedRow change;
+  for (const SiteId site : sites) {
+    execution_.charge_row();
+    consume_changed_row(changes[site], change);
+    for (const GlobalKeyPlan* key : plan_.assigned_global_keys) {
+      const Index& index = table.indexes[key->get_index_position()];
+      if (const auto old_key = encode_unique_key(index, change.old_row);
+          old_key && taken_keys.find_key(*old_key)) {
+        throw make_duplicate_key_error(table, index,
+                                       "A row takes a key that only a later row releases.");
+      }
+      if (const auto new_key = encode_unique_key(index, change.new_row))
+        taken_keys.insert_key(*new_key);
+    }
+    grant.grow(taken_keys.get_byte_count());
   }
 }
 

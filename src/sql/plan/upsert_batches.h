@@ -12,7 +12,8 @@
 
 // INSERT ... ON CONFLICT must decide for each row as if all earlier rows were written, but a site
 // sees only the conflicts with its own rows, and only the rows of one operation. So the gateway
-// proposes the rows in *batches*, within which no row affects one that goes to another site.
+// proposes the rows in *batches*, within which a row can affect one at another site only by making
+// it fail.
 namespace interlock::sql {
 
 // Immutable. Its arguments must outlive it.
@@ -23,13 +24,14 @@ struct UpsertPlan {
 
   // False if the sites can decide alone about the rows of one round.
   bool needs_batches() const {
-    return !global_arbiters.empty() || checks_other_writes ||
+    return !global_arbiters.empty() || checks_other_writes || !assigned_global_keys.empty() ||
            program.get_definition().moves_conflicting_rows;
   }
 
   const Program& program;
   bool checks_other_writes;  // See written_keys.h.
   std::vector<const GlobalKeyPlan*> global_arbiters;
+  std::vector<const GlobalKeyPlan*> assigned_global_keys;  // DO UPDATE may change them.
   // What DO UPDATE may do to the entry that the conflicting row has in the arbiter.
   bool may_change_entry = false;  // Remove it, or change its key or its row's site.
   bool may_take_other_key = false;
@@ -48,7 +50,7 @@ class UpsertBatches {
   // The next batch is the leading `rows`, at least one. Returns the site of each: the one that has
   // its global key, or else its own. The write of the previous batch must be complete.
   std::vector<SiteId> begin_batch(std::span<Row> rows);
-  void end_batch(RequestPointer request);
+  void end_batch(RequestPointer request, std::span<const SiteId> sites);
 
  private:
   // Redirects the rows that conflict in `key`, and shortens `sites` to the end of the batch.
@@ -60,14 +62,17 @@ class UpsertBatches {
   std::vector<std::optional<std::string>> list_written_keys(
       const proto::OperationResult& result) const;
   void add_written_keys(const OperationResults& results);
-  // Fails if a row of the batch has inserted the key to which an earlier one is moving.
-  void check_moved_rows(const OperationResults& results) const;
+  // Fails if a row of the batch has inserted the key that an earlier one assigned at another site.
+  void check_reassigned_keys(const OperationResults& results) const;
+  // Fails if a row has taken a global key that only a later one has released.
+  void check_key_order(const OperationResults& results, std::span<const SiteId> sites) const;
 
   Execution& execution_;
   const UpsertPlan& plan_;
   RequestPointer last_request_;
   KeyTable written_keys_;  // In the arbiter, of the rows that earlier batches have written.
-  // If rows can move between the sites' own arbiters: the keys of the batch, in its order.
+  // If DO UPDATE may assign a key that is proposed at another site: the keys of the batch, in its
+  // order.
   KeyTable proposed_keys_;
   MemoryGrant grant_;
 };
