@@ -15,6 +15,9 @@ test requires the contract of `run_locally()` to account for each field.
 A site of 0.3.0 still omits the field, so an upgraded gateway speculates only from cluster version 4. Refusing only results that have changed rows would not do:
 an empty `changed_rows` can be wrong too.
 
+A second tester showed that a gateway of 0.3.0 then starved on an upgraded site: it omits the field from a digested result, also when it answers from locked rows. Until
+version 4, a site accepts that omission after a transaction's first round there. So clients of nodes that are not upgraded yet can still meet this bug.
+
 **Cost.** During a rolling upgrade, clients of upgraded nodes take a round trip for each remote statement. A row move gets 40001 if the row changed concurrently.
 
 **Tests.** `tests/regression/test_speculated_changed_rows.py`, `test_speculated_changes.py` and `test_speculated_key_changes.py`.

@@ -1,0 +1,38 @@
+#include "txn/participant/part_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "base/serialization.h"
+#include "txn/result_digest.h"
+
+namespace interlock::txn {
+namespace {
+
+// The actual result is large enough for a digest, and has the changed rows "actual".
+bool is_validated(const std::string& expected_changed_rows, bool may_lack_changed_rows) {
+  proto::PartResult actual;
+  actual.add_results()->set_data(std::string(1000, 'x'));
+  actual.mutable_results(0)->set_changed_rows("actual");
+  proto::PartResult expected;
+  *expected.add_results() = make_expected_result(actual.results(0));
+  expected.mutable_results(0)->set_changed_rows(expected_changed_rows);
+  proto::Execute request;
+  request.set_expected_results(serialize_message(expected));
+  PartQueue queue(request);
+  queue.take_next_part();
+  proto::Part part;
+  part.add_operations();
+  return queue.remove_expected_results(part, actual, may_lack_changed_rows) == 0;
+}
+
+TEST(PartQueueTest, OnlyAnEarlierReleaseMayOmitChangedRows) {
+  EXPECT_TRUE(is_validated("actual", false));
+  EXPECT_FALSE(is_validated("", false));
+  EXPECT_TRUE(is_validated("", true));
+  EXPECT_FALSE(is_validated("other", true));
+}
+
+}  // namespace
+}  // namespace interlock::txn
