@@ -35,5 +35,16 @@ doubt, and ignored a changed type. An independent tester (a model) showed both: 
 **Cost.** One request to the home site's leader for each batch, shared by a thread's sessions. Statements wait about one WAN round
 trip while a schema change commits. GRANT and the catalog steps of an index build take one more round trip.
 
+Single statements a second through a follower of one site of 3 nodes, which is the worst case because no WAN round trip hides the
+check. pgbench ran prepared statements for 2 s on 10,000 rows with Zipfian keys, alternating the two programs. The updates' sum was
+right; the values read were not checked. The machine had a load of 55 on 32 cores, and the new program has other fixes too.
+
+| Statement | Clients | 0.3.0 | With the check |
+|---|---|---|---|
+| SELECT by key | 1 | 4,652; 5,291; 5,138 | 3,180; 2,729; 2,419 |
+| SELECT by key | 32 | 24,929; 25,371; 30,711 | 20,248; 17,572; 17,283 |
+| UPDATE by key | 1 | 658; 449; 404 | 362; 336; 466 |
+| UPDATE by key | 32 | 5,956; 7,475; 4,432 | 3,705; 3,479; 4,157 |
+
 **Tests** (in `tests/regression`). `test_stale_catalog.py`, `test_describe_after_schema_change.py`, `test_sequence_in_schema.py` and
 `test_catalog_freshness.py`.
