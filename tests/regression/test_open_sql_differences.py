@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import assert_script_results
+from support import assert_script_results, fetch_value
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
@@ -37,6 +37,32 @@ FETCH next_jobs
 SELECT nextval('numbers')
 -- expected: 2
 """),
+    "volatile_argument_in_from": ("BUG-45: an uncorrelated function in FROM runs for each row", """
+CREATE SEQUENCE numbers
+SELECT (SELECT count(*) + id FROM generate_series(1, nextval('numbers')))
+  FROM generate_series(1, 3) id
+-- expected: 2 / 3 / 4
+"""),
+    "domain_of_row_field": ("BUG-60: a %ROWTYPE field ignores its domain", """
+CREATE DOMAIN positive AS integer CHECK (VALUE > 0)
+CREATE TABLE wagons (weight positive)
+DO 'DECLARE wagon wagons%ROWTYPE; BEGIN wagon.weight := -1; END'
+-- expected: ERROR 23514
+"""),
+    "function_after_writing_with": ("BUG-41: a function sees a WITH query's later rows", """
+CREATE TABLE wagons (id integer PRIMARY KEY)
+CREATE FUNCTION count_wagons() RETURNS bigint LANGUAGE plpgsql
+  AS 'BEGIN RETURN (SELECT count(*) FROM wagons); END'
+WITH added AS (INSERT INTO wagons VALUES (1), (2) RETURNING id) SELECT count_wagons() FROM added
+-- expected: 1 / 2
+"""),
+    "cascade_before_check": ("BUG-08: a cascade deletes a new child before its key is checked", """
+CREATE TABLE wagons (id integer PRIMARY KEY)
+CREATE TABLE loads (wagon integer REFERENCES wagons ON DELETE CASCADE)
+INSERT INTO wagons VALUES (7)
+WITH removed AS (DELETE FROM wagons) INSERT INTO loads VALUES (7)
+-- expected: ERROR 23503
+"""),
 }
 
 
@@ -60,3 +86,27 @@ def test_interlock_has_expected_results(start_cluster, name):
 @pytest.mark.parametrize("name", CASES)
 def test_postgresql_has_expected_results(postgresql, name):
     assert_case_results(postgresql, name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-57: COPY FROM takes a value's leading U+FEFF for a byte order mark")
+def test_copy_keeps_leading_zero_width_space_from_postgresql(start_cluster, postgresql):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE notes (body text)")
+    with (postgresql.connect() as source,
+          source.cursor().copy("COPY (SELECT chr(65279) || 'x') TO STDOUT") as reader,
+          connection.cursor().copy("COPY notes FROM STDIN") as writer):
+        for data in reader:
+            writer.write(data)
+    assert fetch_value(connection, "SELECT length(body) FROM notes") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-26: pg_roles is not read on the transaction's snapshot")
+def test_roles_are_read_on_the_snapshot(start_cluster):
+    cluster = start_cluster()
+    reader = cluster.connect()
+    reader.execute("BEGIN READ ONLY DEFERRABLE")
+    role_count = fetch_value(reader, "SELECT count(*) FROM pg_roles")
+    cluster.connect().execute("CREATE ROLE clerk")
+    assert fetch_value(reader, "SELECT count(*) FROM pg_roles") == role_count
