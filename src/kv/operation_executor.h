@@ -123,6 +123,12 @@ class OperationExecutor {
   virtual proto::OperationResult execute_operation(const proto::Operation& operation,
                                                    TransactionView& view) = 0;
 
+  // As execute_operation(), for a view that stores nothing, and may have the rows of any site.
+  virtual proto::OperationResult predict_operation(const proto::Operation& operation,
+                                                   TransactionView& view) {
+    return execute_operation(operation, view);
+  }
+
   // Returns a column of `row` in units of its last digit, or nullopt if it is NULL or exceeds 64
   // bits.
   virtual std::optional<std::int64_t> get_counter(std::string_view row,

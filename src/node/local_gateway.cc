@@ -13,7 +13,7 @@ LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const N
                                   .gateway_index = index_,
                                   .seed = generate_seed(),
                                   .mirrors = &replica.get_views(),
-                                  .executor = &replica.get_gateway_executor(),
+                                  .executor = &replica.get_executor(),
                                   .history = replica.get_statement_history()},
                                  *this);
 }

@@ -75,7 +75,6 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(sql::create_operation_executor(query_resources_, address_.site)),
-      gateway_executor_(sql::create_operation_executor(query_resources_)),
       views_(address_.site, options.config.sites.size()),
       mirror_thread_(
           {tls, make_network_options(options, settings),

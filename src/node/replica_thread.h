@@ -59,7 +59,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::shared_ptr<txn::StatementHistory> get_statement_history() const {
     return statement_history_;
   }
-  kv::OperationExecutor& get_gateway_executor() { return *gateway_executor_; }
+  kv::OperationExecutor& get_executor() { return *executor_; }
   kv::QueryResources& get_query_resources() { return query_resources_; }
   // Thread-safe. Runs `work` on a thread for snapshot reads.
   void post_snapshot_work(std::function<void()> work) {
@@ -99,7 +99,6 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const std::unique_ptr<kv::RowStore> row_store_;
   DiskQueryResources query_resources_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
-  const std::unique_ptr<kv::OperationExecutor> gateway_executor_;  // For the rows of any site.
   std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
   mirror::MirrorSet views_;
   const std::shared_ptr<txn::StatementHistory> statement_history_ =

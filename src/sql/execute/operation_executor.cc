@@ -64,9 +64,19 @@ class Executor final : public kv::OperationExecutor {
 
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
+    return execute_at_site(operation, view, site_);
+  }
+
+  proto::OperationResult predict_operation(const proto::Operation& operation,
+                                           kv::TransactionView& view) override {
+    return execute_at_site(operation, view, 0);
+  }
+
+  proto::OperationResult execute_at_site(const proto::Operation& operation,
+                                         kv::TransactionView& view, SiteId site) {
     proto::OperationResult result;
     try {
-      result = run_operation(operation, view);
+      result = run_operation(operation, view, site);
     } catch (const Error& error) {
       if (!operation.returns_value_error() || !is_value_error(error)) throw;
       result.set_value_error(serialize_message(kv::encode_error(error)));
@@ -80,8 +90,8 @@ class Executor final : public kv::OperationExecutor {
     return result;
   }
 
-  proto::OperationResult run_operation(const proto::Operation& operation,
-                                       kv::TransactionView& view) {
+  proto::OperationResult run_operation(const proto::Operation& operation, kv::TransactionView& view,
+                                       SiteId site) {
     if (operation.program().starts_with(static_cast<char>(Opcode::sequence_counter))) {
       return sequence_counters_.run_operation(operation, view);
     }
@@ -96,7 +106,7 @@ class Executor final : public kv::OperationExecutor {
     const kv::QueryMeter::Scope scope(&meter);
     const auto* program = std::get_if<DecodedProgram>(cached.get());
     if (program == nullptr)
-      return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site_);
+      return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site);
     DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
     arguments.environment.work_meter = &view;
 
@@ -112,7 +122,7 @@ class Executor final : public kv::OperationExecutor {
                    program->update_plan.get(),
                    arguments,
                    view,
-                   site_};
+                   site};
     run_program(run);
     return std::move(run.result);
   }

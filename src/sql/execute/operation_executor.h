@@ -9,8 +9,7 @@
 namespace interlock::sql {
 
 // Returns the executor for the operations of program.h and raw_operations.h. It refuses to store
-// the rows of other sites than `site`, unless that is 0: a gateway predicts the writes of all
-// sites.
+// the rows of other sites than `site`, unless that is 0.
 std::unique_ptr<kv::OperationExecutor> create_operation_executor(
     kv::QueryResources& resources = kv::get_unlimited_resources(), SiteId site = 0);
 

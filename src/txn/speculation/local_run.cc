@@ -166,7 +166,7 @@ class LocalView final : public kv::TransactionView {
           reserve_row(reservation.key(), kv::decode_reservation(reservation))) {
         outcome.result.set_row_count(1);
       } else {
-        outcome.result = executor_.execute_operation(operation_, *this);
+        outcome.result = executor_.predict_operation(operation_, *this);
       }
       // Where a page ends may depend on rows that the result omits.
       if (!outcome.result.resume_key().empty()) throw_refusal(Refusal::too_large);
