@@ -156,7 +156,7 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
   if (speculation.get_byte_count() > max_listed_bytes) {
     co_return LocalAnswer{.cause = Cause::too_large};
   }
-  if (is_deferrable(round)) {
+  if (!find_obstacle(round, fingerprints) && is_deferrable(round)) {
     LocalAnswer deferred{Kind::answered};
     deferred.result = defer_round(round, speculation);
     co_return deferred;
