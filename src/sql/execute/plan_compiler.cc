@@ -28,6 +28,17 @@ bool computes_volatile_value(const LogicalNode& node) {
   return is_found || std::ranges::any_of(node.inputs, computes_volatile_value);
 }
 
+// True if each run of `query` within one execution of `plan` gives the same rows.
+bool is_repeatable(const LogicalPlan& plan, const LogicalNode& query) {
+  const TreeSummary summary = summarize_tree(plan, query);
+  const auto is_volatile_subquery = [&](std::uint32_t index) {
+    return computes_volatile_value(plan.subqueries[index].query);
+  };
+  return !summary.has_side_effects && !summary.reads_clock && !computes_volatile_value(query) &&
+         std::ranges::none_of(summary.subqueries, is_volatile_subquery) &&
+         (summary.scans.empty() || !summarize_tree(plan, plan.root).has_write);
+}
+
 // Moves the equalities between the two inputs from the join's conditions to its keys.
 void extract_keys(JoinPlan& join, const ColumnSet& left_columns, const ColumnSet& right_columns) {
   std::erase_if(join.conditions, [&](const Expression& condition) {
@@ -180,7 +191,7 @@ OperatorPointer PlanCompiler::compile_node(const LogicalNode& node, const Demand
                  [&](const logical::TableReference& reference) {
                    CommonTablePlan& table = *get_table(reference.table_index);
                    table.is_referenced = true;
-                   return make_table_reference(table, reference.columns);
+                   return make_table_reference(table, reference.columns, demand.may_stop_early);
                  },
                  [](const auto&) -> OperatorPointer { throw_malformed_encoding(); }},
       node.operation);
@@ -375,6 +386,15 @@ OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand
   const auto& with = *node.get_if<logical::With>();
   const std::shared_ptr<CommonTablePlan> table = define_table(with.table_index, node);
   table->columns = with.columns;
+  bool is_recursive = false;
+  visit_tree(node.inputs[0], [&](const LogicalNode& member) {
+    const auto* reference = member.get_if<logical::TableReference>();
+    is_recursive |=
+        member.get_if<logical::Recursion>() != nullptr ||
+        (reference != nullptr && get_table(reference->table_index)->allows_partial_runs);
+  });
+  table->allows_partial_runs =
+      is_recursive && !with.is_eager && is_repeatable(plan_, node.inputs[0]);
   table->query = compile(node.inputs[0], {{with.columns.begin(), with.columns.end()}});
   return make_with(
       compile(node.inputs[1], {demand.columns, demand.row_bound, demand.may_stop_early}), table,

@@ -1,5 +1,11 @@
 #include "sql/operators/common_table.h"
 
+#include <algorithm>
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <utility>
+
 #include "sql/operators/key_table.h"
 #include "sql/operators/row_operators.h"
 #include "sql/operators/spool.h"
@@ -7,9 +13,16 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::size_t first_partial_row_count = 16;
+constexpr std::size_t partial_run_growth_factor = 8;
+// The next run holds the rows of a partial one in memory, so a larger one continues to its end.
+constexpr std::size_t max_partial_bytes = std::size_t{8} << 20;
+
 struct TableState {
   bool is_started = false;
-  std::unique_ptr<Spool> rows;  // Null until the query has ended.
+  bool is_repeated = false;  // It runs for each probed row. Otherwise a probe must not abandon it.
+  std::shared_ptr<const Spool> rows;          // Null until the query has ended.
+  std::shared_ptr<const Spool> leading_rows;  // Of the last partial run.
 };
 
 void set_rows(Frame& frame, const CommonTablePlan& table, std::unique_ptr<Spool> rows) {
@@ -20,22 +33,52 @@ void set_rows(Frame& frame, const CommonTablePlan& table, std::unique_ptr<Spool>
 Continuation start_query(Frame& frame, const CommonTablePlan& table) {
   auto& state = frame.get_state<TableState>(&table);
   if (state.rows) return Continuation::cannot_fail;
-  const ScopedValue not_probing(frame.is_probing, false);
-  return std::exchange(state.is_started, true) ? Continuation::more_rounds
-                                               : table.query->start(frame);
+  const ScopedValue probing(frame.is_probing, frame.is_probing && state.is_repeated);
+  return state.leading_rows || std::exchange(state.is_started, true) ? Continuation::more_rounds
+                                                                     : table.query->start(frame);
+}
+
+// Runs the query until it ends or has `max_row_count` rows. The rows of an earlier partial run keep
+// their positions, although this run may produce them in another order.
+void compute_rows(Frame& frame, const CommonTablePlan& table, std::size_t max_row_count) {
+  auto& state = frame.get_state<TableState>(&table);
+  const ScopedValue probing(frame.is_probing, frame.is_probing && state.is_repeated);
+  auto rows = std::make_shared<Spool>(frame);
+  KeyTable known_rows;
+  std::vector<std::size_t> known_counts;  // By the number in `known_rows`.
+  MemoryGrant grant(frame);
+  if (state.leading_rows) {
+    Spool::Reader reader(*state.leading_rows);
+    for (std::string_view record; reader.read_record(record);) {
+      frame.charge_row(record.size());
+      rows->add_record(record);
+      const std::size_t number = known_rows.insert_key(record).number;
+      known_counts.resize(known_rows.size());
+      ++known_counts[number];
+      grant.grow(known_rows.get_byte_count());
+    }
+    table.query->start(frame);
+  }
+  std::string record;
+  const bool has_ended = table.query->run(frame, [&] {
+    record.clear();
+    frame.save_columns(table.columns, record);
+    const auto number = known_counts.empty() ? std::nullopt : known_rows.find_key(record);
+    if (number && known_counts[*number] != 0) {
+      --known_counts[*number];
+    } else {
+      rows->add_record(record);
+    }
+    return rows->get_record_count() < max_row_count || rows->get_byte_count() > max_partial_bytes;
+  });
+  state.leading_rows.reset();
+  (has_ended ? state.rows : state.leading_rows) = std::move(rows);
 }
 
 const Spool& get_rows(Frame& frame, const CommonTablePlan& table) {
-  auto& state = frame.get_state<TableState>(&table);
-  if (state.rows) return *state.rows;
-  // The query runs only once, so a probe must not abandon it.
-  const ScopedValue not_probing(frame.is_probing, false);
-  auto rows = std::make_unique<Spool>(frame);
-  table.query->run(frame, [&] {
-    rows->add_row(table.columns);
-    return true;
-  });
-  return *(state.rows = std::move(rows));
+  const auto& state = frame.get_state<TableState>(&table);
+  if (!state.rows) compute_rows(frame, table, no_row_limit);
+  return *state.rows;
 }
 
 class With final : public UnaryOperator {
@@ -50,6 +93,7 @@ class With final : public UnaryOperator {
  private:
   Continuation start_inputs(Frame& frame) const override {
     set_rows(frame, *table_, nullptr);
+    frame.get_state<TableState>(table_.get()).is_repeated = frame.record_probed_start(this);
     if (is_eager_ && table_->is_referenced) {
       start_query(frame, *table_);
       get_rows(frame, *table_);
@@ -73,18 +117,39 @@ class With final : public UnaryOperator {
 
 class TableReference final : public Operator {
  public:
-  TableReference(const CommonTablePlan& table, ColumnIds columns)
-      : table_(table), columns_(std::move(columns)) {}
+  TableReference(const CommonTablePlan& table, ColumnIds columns, bool is_partial)
+      : Operator(is_partial ? Continuation::more_rounds : Continuation::cannot_fail),
+        table_(table),
+        columns_(std::move(columns)),
+        is_partial_(is_partial) {}
 
  private:
   Continuation start_inputs(Frame& frame) const override { return start_query(frame, table_); }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
-    return get_rows(frame, table_).replay_rows(columns_, consumer);
+    if (!is_partial_) return get_rows(frame, table_).replay_rows(columns_, consumer);
+    const auto& state = frame.get_state<TableState>(&table_);
+    for (std::size_t row_count = 0;;) {
+      // The consumer may replace the state's rows, through another reference.
+      const std::shared_ptr<const Spool> rows = state.rows ? state.rows : state.leading_rows;
+      if (!rows || rows->get_record_count() == row_count) {
+        if (state.rows) return true;
+        compute_rows(frame, table_,
+                     std::max(first_partial_row_count, partial_run_growth_factor * row_count));
+        continue;
+      }
+      Spool::Reader reader(*rows);
+      reader.seek_record(row_count);
+      for (std::string_view record; reader.read_record(record); ++row_count) {
+        frame.load_columns(columns_, record);
+        if (!consumer()) return false;
+      }
+    }
   }
 
   const CommonTablePlan& table_;
   ColumnIds columns_;
+  bool is_partial_;
 };
 
 class Recursion final : public UnaryOperator {
@@ -139,8 +204,10 @@ OperatorPointer make_recursion(OperatorPointer first_input, OperatorPointer seco
                                      std::move(recursion), std::move(working_table));
 }
 
-OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns) {
-  return std::make_unique<TableReference>(table, std::move(columns));
+OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns,
+                                     bool may_stop_early) {
+  return std::make_unique<TableReference>(table, std::move(columns),
+                                          may_stop_early && table.allows_partial_runs);
 }
 
 }  // namespace interlock::sql

@@ -12,6 +12,9 @@ struct CommonTablePlan {
   OperatorPointer query;  // Null for the working table of a recursion.
   ColumnIds columns;
   bool is_referenced = false;
+  // The query may never end, and gives the same rows on each run. So a reference that may stop
+  // early computes only some rows, and runs it again for more.
+  bool allows_partial_runs = false;
   // The subqueries that read it, whose cached results end with its rows.
   std::vector<std::uint32_t> subqueries;
 };
@@ -22,6 +25,7 @@ OperatorPointer make_with(OperatorPointer body, CommonTablePointer table, bool i
 OperatorPointer make_recursion(OperatorPointer first_input, OperatorPointer second_input,
                                logical::Recursion recursion, CommonTablePointer working_table);
 // `table` must outlive the operator.
-OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns);
+OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns,
+                                     bool may_stop_early);
 
 }  // namespace interlock::sql

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <memory>
@@ -70,6 +71,13 @@ class Frame : public SubqueryEvaluator {
     for (const std::uint32_t index : subqueries) states_.erase((*subqueries_)[index].get());
   }
 
+  // Records that `owner`, a part of the plan, starts. Returns true if a probe starts it, and an
+  // earlier probe of the same chunk has too. Then it runs for each row, and should share its
+  // rounds.
+  bool record_probed_start(const void* owner) {
+    return is_probing && !probed_owners.insert(owner).second;
+  }
+
   kv::QueryResources& get_resources() { return resources_; }
   // Returns an empty share of QueryResources::get_memory(), which the frame must outlive.
   MemoryReservation make_reservation() {
@@ -95,6 +103,7 @@ class Frame : public SubqueryEvaluator {
   bool must_not_fail = false;
   // A read that lacks its result ends the evaluation instead of waiting (plan/read_ahead.h).
   bool is_probing = false;
+  absl::flat_hash_set<const void*> probed_owners;  // See record_probed_start().
   // A subquery or a probe runs before a row needs it, so its error must not end the attempt.
   bool is_running_in_advance = false;
   bool has_leading_subquery_failed = false;  // It raised the error that is being thrown.

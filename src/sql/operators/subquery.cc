@@ -92,6 +92,7 @@ struct SubqueryPlan::State {
 
   Row free_values;  // With which the query last started.
   bool has_result = false;
+  bool is_repeated = false;
   Value value;
   // The result of an uncorrelated `any`: its rows, or their keys.
   Spool rows;
@@ -166,8 +167,10 @@ Continuation SubqueryPlan::start(Frame& frame, const Expression& expression,
     std::ranges::transform(free_columns_, state.free_values.begin(), get_value);
   }
   state.has_result = false;
-  // An uncorrelated query runs only once, so a probe must not abandon it.
-  const ScopedValue probing(frame.is_probing, frame.is_probing && is_correlated_);
+  // A probe must not abandon a query that runs only once. One without inputs still repeats if it
+  // uses the arguments of a routine or the inputs of an enclosing subquery.
+  state.is_repeated = is_correlated_ || frame.record_probed_start(this);
+  const ScopedValue probing(frame.is_probing, frame.is_probing && state.is_repeated);
   return std::min(own_work, query_->start(frame));
 }
 
@@ -175,7 +178,7 @@ Value SubqueryPlan::finish(Frame& frame) const {
   auto& state = frame.get_state<State>(this, frame);
   const bool stores_rows = use_ == SubqueryUse::any && !is_correlated_;
   if (!state.has_result) {
-    const ScopedValue probing(frame.is_probing, frame.is_probing && is_correlated_);
+    const ScopedValue probing(frame.is_probing, frame.is_probing && state.is_repeated);
     const auto scope = add_later_work(
         frame, std::min(is_call_ ? Continuation::cannot_fail : Continuation::may_fail,
                         classify_work({&result_, 1})));

@@ -34,6 +34,7 @@ class ReadAhead final : public UnaryOperator {
 
   // Leaves the chunk's last row in the frame, as the input expects.
   bool produce_chunk(Execution& execution, Spool& chunk, RowConsumer consumer) const {
+    if (!execution.is_probing) execution.probed_owners.clear();
     ReadMemo memo;
     execution.read_memos.push_back(&memo);
     const absl::Cleanup remove_memo = [&] { execution.read_memos.pop_back(); };

@@ -4,6 +4,7 @@
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/global_lookups.h"
 #include "sql/rewrite/inlining.h"
+#include "sql/rewrite/invariant_sources.h"
 #include "sql/rewrite/pushdown.h"
 #include "sql/rewrite/row_by_row_writes.h"
 #include "sql/rewrite/simplification.h"
@@ -46,6 +47,7 @@ void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count
   infer_volatility(plan);
   inline_routines(plan);
   inline_common_tables(plan);
+  hoist_invariant_sources(plan);
   simplify_expressions(plan);
   if (estimate_row_count) add_row_counts(plan, estimate_row_count);
   push_conditions_and_limits(plan);
