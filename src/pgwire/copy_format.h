@@ -70,7 +70,7 @@ class CopyReader {
 // Writes the CopyData messages of COPY TO.
 void write_copy_rows(std::string& output, const CopyOptions& options,
                      std::span<const sql::ResultColumn> columns, RowSlice slice, bool is_last_page,
-                     const sql::TimeZone& time_zone);
+                     const sql::TimeZone& time_zone, bool has_iso_intervals);
 
 inline constexpr std::string_view binary_copy_signature("PGCOPY\n\377\r\n\0", 11);
 

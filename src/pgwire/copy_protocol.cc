@@ -151,10 +151,12 @@ Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
       write_copy_response(output, Backend::copy_out_response, options, columns.size());
     stream_rows(stream_, std::move(page.result.rows),
                 [options, columns, is_first = page.is_first, is_last = page.is_last,
-                 time_zone = session_.get_settings().get_time_zone()](std::string& slice_output,
-                                                                      RowSlice slice) {
+                 time_zone = session_.get_settings().get_time_zone(),
+                 has_iso_intervals = session_.get_settings().has_iso_intervals()](
+                    std::string& slice_output, RowSlice slice) {
                   write_copy_rows(slice_output, options, columns,
-                                  {slice.unread, slice.is_first && is_first}, is_last, time_zone);
+                                  {slice.unread, slice.is_first && is_first}, is_last, time_zone,
+                                  has_iso_intervals);
                 });
     if (!page.is_last) return;
     write_empty_message(output, Backend::copy_done);

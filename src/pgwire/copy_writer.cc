@@ -98,7 +98,7 @@ void write_binary_rows(std::string& output, std::span<const sql::ResultColumn> c
 
 void write_copy_rows(std::string& output, const CopyOptions& options,
                      std::span<const sql::ResultColumn> columns, RowSlice slice, bool is_last_page,
-                     const sql::TimeZone& time_zone) {
+                     const sql::TimeZone& time_zone, bool has_iso_intervals) {
   if (options.format == CopyFormat::binary) {
     write_binary_rows(output, columns, slice, is_last_page);
     return;
@@ -113,7 +113,8 @@ void write_copy_rows(std::string& output, const CopyOptions& options,
                [&](std::size_t index) -> const std::string* {
                  if (row[index].is_null()) return nullptr;
                  field.clear();
-                 sql::append_text(field, row[index], columns[index].type, time_zone);
+                 sql::append_text(field, row[index], columns[index].type, time_zone,
+                                  has_iso_intervals);
                  return &field;
                });
   });

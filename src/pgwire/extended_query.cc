@@ -400,7 +400,8 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
   if (portal.row_limit == 0 || !description.returns_rows) {
     write_portal_rows(portal, std::move(page.result.rows));
     if (page.is_last)
-      write_command_complete(stream_.get_output(), description, page.result.row_count);
+      write_command_complete(stream_.get_output(), description, page.result.row_count,
+                             page.result.tag);
     return;
   }
   if (page.is_first) portal.cursor = std::make_shared<sql::Cursor>(session_, sql::CursorOptions());

@@ -31,14 +31,8 @@ void format_data_rows(std::string& output, RowSlice slice,
       writer.write_sized_field([&](std::string& field) {
         if (formats.is_binary(index)) {
           sql::append_binary(field, row[index], columns[index].type);
-        } else if (const sql::Type type = columns[index].type;
-                   has_iso_intervals &&
-                   (type.id == sql::TypeId::interval || type.id == sql::TypeId::interval_array)) {
-          sql::append_text(field, sql::convert_to_iso_8601(row[index]),
-                           type.is_array() ? sql::TypeId::text_array : sql::TypeId::text,
-                           time_zone);
         } else {
-          sql::append_text(field, row[index], columns[index].type, time_zone);
+          sql::append_text(field, row[index], columns[index].type, time_zone, has_iso_intervals);
         }
       });
     }
@@ -111,10 +105,10 @@ void stream_rows(ClientStream& stream, sql::RowPage rows,
 }
 
 void write_command_complete(std::string& output, const sql::StatementDescription& description,
-                            std::uint64_t row_count) {
+                            std::uint64_t row_count, std::string_view tag) {
   MessageWriter writer(output, Backend::command_complete);
-  writer.write_bytes(description.command);
-  if (description.has_row_count) {
+  writer.write_bytes(tag.empty() ? description.command : tag);
+  if (description.has_row_count && tag.empty()) {
     const fmt::format_int digits(row_count);
     writer.write_byte(' ').write_bytes({digits.data(), digits.size()});
   }

@@ -44,7 +44,7 @@ void write_data_rows(ClientStream& stream, sql::RowPage rows,
                      const std::vector<sql::ResultColumn>& columns, const Formats& formats,
                      const sql::Settings& settings);
 void write_command_complete(std::string& output, const sql::StatementDescription& description,
-                            std::uint64_t row_count);
+                            std::uint64_t row_count, std::string_view tag = {});
 
 // Some consecutive rows of a page.
 struct RowSlice {

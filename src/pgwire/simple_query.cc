@@ -74,7 +74,8 @@ Task<> CommandProcessor::run_query() {
         write_data_rows(stream_, std::move(page.result.rows), page.description.columns, formats,
                         session_.get_settings());
       }
-      if (page.is_last) write_command_complete(output, page.description, page.result.row_count);
+      if (page.is_last)
+        write_command_complete(output, page.description, page.result.row_count, page.result.tag);
     };
     Task<> execution = execute_statement(statement, std::move(parameters),
                                          next_step_ == statement_count, std::move(write_result));

@@ -136,7 +136,7 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-@pytest.mark.parametrize("name", ["repeated_source",
+@pytest.mark.parametrize("name", ["repeated_source", "scalar_edge",
                                   "savepoint", "cursor", "sequence", "foreign_key", "global_key",
                                   "schema_object", "stored_names", "trigger", "null_record",
                                   "row_count", "polymorphic_type", "write_completion",

@@ -309,7 +309,11 @@ Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
 }
 
 Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
-  std::vector<Expression> tests = bind_fields(*test.arg);
+  ColumnSet nested_fields;
+  std::vector<Expression> tests = bind_fields(*test.arg, &nested_fields);
+  // A nested row is not NULL, even if its fields are.
+  for (const ColumnId index : nested_fields)
+    tests[index] = make_constant(Value(true), TypeId::boolean);
   for (Expression& field : tests) {
     field = make_is_null(std::move(field));
     if (test.nulltesttype != PG_QUERY__NULL_TEST_TYPE__IS_NULL) field = make_not(std::move(field));

@@ -51,7 +51,8 @@ class ExpressionBinder {
 
   // In operator_binding.cc. Returns the fields of a row constructor or record, with nested rows
   // flattened, or the one value of any other expression.
-  std::vector<Expression> bind_fields(const Node& node);
+  // Unless null, `nested_fields` receives the indexes of the fields of nested rows.
+  std::vector<Expression> bind_fields(const Node& node, ColumnSet* nested_fields = nullptr);
 
   // In call_binding.cc. Binds a function in FROM, which may return any number of rows and columns.
   BoundQuery bind_table_function(const Node& node);
@@ -91,7 +92,7 @@ class ExpressionBinder {
   Expression bind_in_list(const Node& operand, NodeList items);
   Expression bind_between(const PgQuery__AExpr& expression, bool is_symmetric);
   Expression compare_rows(std::string_view name, std::vector<Expression> left,
-                          std::vector<Expression> right);
+                          std::vector<Expression> right, const ColumnSet& nested_fields = {});
 
   // In array_binding.cc.
   // `operand` op ANY (`array`), or ALL.

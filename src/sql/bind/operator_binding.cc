@@ -22,6 +22,23 @@ Expression negate_if(bool is_negated, Expression condition) {
   return is_negated ? make_not(std::move(condition)) : std::move(condition);
 }
 
+// True if a common type of `values` gives the same results as comparing `operand` with each.
+bool has_one_comparison_type(const Expression& operand, const std::vector<Expression>& values) {
+  const auto get_type = [&](const Expression& value) {
+    const Type type = value.type.id == TypeId::unknown ? operand.type : value.type;
+    return type.is_integer() ? TypeId::bigint : type.id;
+  };
+  return operand.type.id == TypeId::unknown ||
+         std::ranges::count(values, get_type(values.front()), get_type) == std::ssize(values);
+}
+
+// Compares fields of nested rows, in which NULL equals NULL and is greater than any other value.
+Expression compare_with_nulls_last(std::string_view name, const Expression& left,
+                                   const Expression& right) {
+  return make_coalesce(make_list(make_call(name, left, right),
+                                 make_call(name, make_is_null(left), make_is_null(right))));
+}
+
 }  // namespace
 
 Expression ExpressionBinder::bind_operator(const PgQuery__AExpr& expression) {
@@ -66,8 +83,9 @@ Expression ExpressionBinder::bind_comparison(std::string_view name, const Node& 
     return result;
   }
   if (is_row(left) && is_row(right)) {
-    std::vector<Expression> left_fields = bind_fields(left);
-    return compare_rows(name, std::move(left_fields), bind_fields(right));
+    ColumnSet nested_fields;
+    std::vector<Expression> left_fields = bind_fields(left, &nested_fields);
+    return compare_rows(name, std::move(left_fields), bind_fields(right), nested_fields);
   }
   if (is_row(left) && right.node_case == PG_QUERY__NODE__NODE_SUB_LINK &&
       right.sub_link->sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK) {
@@ -91,12 +109,14 @@ Expression ExpressionBinder::bind_in_list(const Node& operand, NodeList items) {
   if (!is_row(operand)) {
     Expression bound_operand = bind_expression(operand);
     std::vector<Expression> values = bind_list(items);
-    if (!is_volatile(bound_operand))
-      return make_in_list(std::move(bound_operand), std::move(values));
-    // PostgreSQL evaluates the operand for each item, but once for several items without columns.
     const auto has_column = [](const Expression& value) {
       return contains_kind(value, ExpressionKind::column);
     };
+    // PostgreSQL makes one comparison for each item, but one for several items without columns.
+    // Each comparison evaluates the operand, and has its own type.
+    if (!is_volatile(bound_operand) && (std::ranges::none_of(values, has_column) ||
+                                        has_one_comparison_type(bound_operand, values)))
+      return make_in_list(std::move(bound_operand), std::move(values));
     std::vector<Expression> invariants = values;
     std::erase_if(invariants, has_column);
     std::vector<Expression> tests;
@@ -128,7 +148,7 @@ Expression ExpressionBinder::bind_between(const PgQuery__AExpr& expression, bool
   return make_or(make_list(std::move(test), bind_range(*bounds[1], *bounds[0])));
 }
 
-std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
+std::vector<Expression> ExpressionBinder::bind_fields(const Node& node, ColumnSet* nested_fields) {
   std::vector<Expression> fields;
   const ScopeRange* range = find_whole_row(node);
   if (const auto* columns = find_record_columns(node); range != nullptr || columns != nullptr) {
@@ -141,14 +161,18 @@ std::vector<Expression> ExpressionBinder::bind_fields(const Node& node) {
     if (const std::vector<ScopeColumn>* columns = find_star_columns(*field)) {
       std::ranges::transform(*columns, std::back_inserter(fields), use_column);
     } else {
-      std::ranges::move(bind_fields(*field), std::back_inserter(fields));
+      for (Expression& value : bind_fields(*field)) {
+        if (nested_fields != nullptr && is_row(*field)) nested_fields->insert(fields.size());
+        fields.push_back(std::move(value));
+      }
     }
   }
   return fields;
 }
 
 Expression ExpressionBinder::compare_rows(std::string_view name, std::vector<Expression> left,
-                                          std::vector<Expression> right) {
+                                          std::vector<Expression> right,
+                                          const ColumnSet& nested_fields) {
   const std::size_t field_count = left.size();
   check_field_counts(field_count, right.size());
   std::vector<Expression> fields = std::move(left);
@@ -157,6 +181,11 @@ Expression ExpressionBinder::compare_rows(std::string_view name, std::vector<Exp
                                  std::string_view operator_name, std::size_t index) {
     Expression comparison =
         infer_parameters(make_call(operator_name, values[index], values[field_count + index]));
+    if (nested_fields.contains(index)) {
+      comparison = share_values(std::move(comparison.arguments), [&](const auto& operands) {
+        return compare_with_nulls_last(operator_name, operands[0], operands[1]);
+      });
+    }
     context_.budget.count_copy(comparison);
     return comparison;
   };

@@ -413,7 +413,7 @@ class ProcedureBinder {
     }
     const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, row);
     builder_.assign_row(targets, std::move(row), steps);
-    for (const Variable& target : targets) builder_.check_not_null(target, steps);
+    for (const Variable& target : targets) builder_.check_constraints(target, steps);
     builder_.mark_assigned(statement.targets, steps);
   }
 
@@ -434,7 +434,7 @@ class ProcedureBinder {
     loop.kind = StepKind::query_loop;
     loop.label = labeled.label;
     loop.keeps_targets = statement.word == "array";
-    for (const Variable& target : targets) builder_.check_not_null(target, loop.body);
+    for (const Variable& target : targets) builder_.check_constraints(target, loop.body);
     // A query without rows assigns a row of NULLs.
     if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, loop.alternatives);
     builder_.mark_assigned(statement.targets, loop.body);
@@ -497,7 +497,7 @@ class ProcedureBinder {
     step.needs_row = statement.word == "strict";
     step.refuses_second_row =
         step.needs_row || (!targets.empty() && node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
-    for (const Variable& target : targets) builder_.check_not_null(target, steps);
+    for (const Variable& target : targets) builder_.check_constraints(target, steps);
     builder_.mark_assigned(statement.targets, steps);
   }
 

@@ -31,6 +31,23 @@ const Node& get_only_target(const plpgsql::Sql& sql) {
   throw_error(error_code::syntax_error, "query returned {} columns", select.n_target_list);
 }
 
+void check_domain(const UserType& domain, const Expression& value, Steps& steps) {
+  if (domain.column.is_not_null) {
+    steps.push_back(make_branch(
+        make_is_null(value), {make_failure(error_code::not_null_violation,
+                                           "the variable's domain does not allow null values")}));
+  }
+  for (const CheckConstraint& check : domain.checks) {
+    Expression condition = check.condition;
+    replace_columns(condition, {{0, value}});
+    steps.push_back(make_branch(
+        make_not(std::move(condition)),
+        {make_failure(
+            error_code::check_violation,
+            fmt::format("value for domain violates check constraint \"{}\"", check.name))}));
+  }
+}
+
 void check_not_constant(const Variable& target) {
   if (!target.is_constant) return;
   throw_error(error_code::error_in_assignment, "variable \"{}\" is declared CONSTANT", target.name);
@@ -84,12 +101,25 @@ std::vector<ResultColumn> ProcedureBuilder::resolve_row_type(
   return find_row_type(context_, {name});
 }
 
-Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement) {
+Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement,
+                                             std::shared_ptr<const UserType>& domain) {
   if (statement.sql[0])
     return context_.resolve_type(*get_only_target(statement.sql[0]).type_cast->type_name);
   const std::span<const std::string> name = statement.words;
-  if (name.size() == 1 || scope.find_variable(name) != nullptr)
-    return get_target(statement.words).value.type;
+  if (name.size() == 1 || scope.find_variable(name) != nullptr) {
+    const Variable& original = get_target(statement.words);
+    domain = original.domain;
+    return original.value.type;
+  }
+  if (const auto table = context_.catalog.find_table(context_.resolve_name(
+          NameKind::relation, {name.size() > 2 ? std::string_view(name[name.size() - 3]) : "",
+                               name[name.size() - 2]}))) {
+    const auto column = std::ranges::find(table->columns, name.back(), &Column::name);
+    if (column != table->columns.end() && !column->domain_name.empty()) {
+      domain = context_.catalog.find_type(column->domain_name);
+      require_current_catalog();
+    }
+  }
   for (const ResultColumn& column : find_row_type(context_, {name.begin(), name.end() - 1})) {
     if (column.name == name.back()) return column.type;
   }
@@ -118,7 +148,7 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     });
   } else {
     Type type;
-    bind_variants(steps, [&](Steps&) { type = resolve_declared_type(statement); });
+    bind_variants(steps, [&](Steps&) { type = resolve_declared_type(statement, variable.domain); });
     variable.name = statement.targets[0][0];
     variable.value = allocate_variable(type);
     bind_variants(steps, [&](Steps& variant) {
@@ -197,6 +227,11 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
   return value;
 }
 
+void ProcedureBuilder::require_current_catalog() {
+  context_.require_definition(make_catalog_version_key(),
+                              encode_version(context_.catalog.get_version()));
+}
+
 void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind) {
   const bool had_routine_write = context_.shared->has_routine_write;
   try {
@@ -208,9 +243,8 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
     if (error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
         error.code == error_code::undefined_function) {
       // Another node may have created the object, so the plan is valid only for this catalog.
-      const std::uint64_t version = context_.catalog.get_version();
-      if (version == 0) throw;
-      context_.require_definition(make_catalog_version_key(), encode_version(version));
+      if (context_.catalog.get_version() == 0) throw;
+      require_current_catalog();
     } else if (!error.code.starts_with("22") && !depends_on_layout) {
       throw;
     }
@@ -265,7 +299,11 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
   refuse_if(target.kind != Variable::Kind::scalar, "assigning an expression to a record");
   check_not_constant(target);
   value = convert_value(std::move(value), target.value.type);
-  check_not_null({.name = target.name, .value = value, .is_not_null = target.is_not_null}, steps);
+  check_constraints({.name = target.name,
+                     .value = value,
+                     .is_not_null = target.is_not_null,
+                     .domain = target.domain},
+                    steps);
   steps.push_back(make_assignment(target.value, std::move(value)));
 }
 
@@ -397,7 +435,8 @@ std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, Bo
   return fields;
 }
 
-void ProcedureBuilder::check_not_null(const Variable& target, Steps& steps) {
+void ProcedureBuilder::check_constraints(const Variable& target, Steps& steps) {
+  if (target.domain) check_domain(*target.domain, target.value, steps);
   if (!target.is_not_null) return;
   steps.push_back(make_branch(
       make_is_null(target.value),

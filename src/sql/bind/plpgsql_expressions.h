@@ -46,7 +46,8 @@ class ProcedureBuilder {
   void assign_row(std::span<const Variable> targets, BoundQuery row, Steps& steps);
   // Returns a condition that holds unless the row `sql`, which `fields` have received, is NULL.
   Expression make_row_test(const plpgsql::Sql& sql, std::span<const Variable> fields);
-  void check_not_null(const Variable& target, Steps& steps);
+  // Checks NOT NULL, and the constraints of the target's domain.
+  void check_constraints(const Variable& target, Steps& steps);
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
@@ -75,11 +76,15 @@ class ProcedureBuilder {
   procedure::Procedure& procedure;
 
  private:
-  Type resolve_declared_type(const plpgsql::Statement& statement);
+  // Sets `domain` if the type is one.
+  Type resolve_declared_type(const plpgsql::Statement& statement,
+                             std::shared_ptr<const UserType>& domain);
   // Returns no columns unless `statement` declares a variable of a table's or view's type.
   std::vector<ResultColumn> resolve_row_type(const plpgsql::Statement& statement) const;
   // See PrivilegeCollector::refuse_statement(). It covers all that was bound since the last call.
   std::optional<Error> refuse_query();
+  // Makes the plan stale after any schema change.
+  void require_current_catalog();
   Expression materialize_value(BoundQuery query, Steps& steps);
   Expression bind_changed_array(const plpgsql::Statement& statement, const Variable& target,
                                 Steps& steps);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,6 +16,7 @@
 namespace interlock::sql {
 
 struct TrackedRecord;
+struct UserType;
 
 struct Variable {
   enum class Kind {
@@ -42,6 +44,7 @@ struct Variable {
   std::string label;                // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
+  std::shared_ptr<const UserType> domain;           // Of the column in its %TYPE, if any.
   const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
 };

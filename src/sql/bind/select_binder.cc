@@ -244,6 +244,7 @@ class SelectBinder {
       level_columns.clear();
     };
     for (LogicalNode& call : set_returning_calls_) {
+      if (auto* routine = call.get_if<logical::Call>()) routine->is_in_select_list = true;
       if (std::ranges::any_of(find_free_columns(call),
                               [&](ColumnId id) { return level_columns.contains(id); })) {
         refuse_if(set_returning_calls_.size() > 2,
@@ -299,7 +300,9 @@ class SelectBinder {
       }
     }
     for (std::uint32_t index = 0; limit.offset && index < query_.outputs.size(); ++index) {
-      if (is_volatile(query_.outputs[index])) project_output(index);
+      const Expression& output = query_.outputs[index];
+      // A subquery would take rounds for the skipped rows.
+      if (is_volatile(output) || (may_fail(output) && !has_subquery(output))) project_output(index);
     }
     add_node(std::move(limit));
   }

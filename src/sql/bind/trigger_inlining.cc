@@ -23,13 +23,6 @@ using Values = std::vector<Expression>;
 // Each of a series of triggers that use a column twice would double its expression.
 constexpr std::size_t max_copied_node_count = 2000;
 
-bool may_fail(const Expression& value) {
-  const bool is_computation =
-      value.kind == ExpressionKind::cast || value.kind == ExpressionKind::call;
-  return value.kind == ExpressionKind::subquery || (is_computation && !value.arguments.empty()) ||
-         std::ranges::any_of(value.arguments, may_fail);
-}
-
 // True if every evaluation of `root` evaluates `value`.
 bool always_evaluates(const Expression& root, const Expression& value) {
   // Any other operator may skip each of its operands, as a strict function does beside a NULL.

@@ -171,7 +171,10 @@ Task<> create_table_as(SchemaContext& context) {
   refuse_if(target.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(target.table_space_name) || is_set(target.access_method), "TABLESPACE or USING");
   const std::string name = context.make_relation_name(*target.rel);
-  if (!context.check_new_relation(name, node.if_not_exists != 0)) co_return;
+  if (!context.check_new_relation(name, node.if_not_exists != 0)) {
+    context.tag = "CREATE TABLE AS";
+    co_return;
+  }
 
   BindContext& bind_context = context.get_bind_context();
   BoundQuery query = bind_query(bind_context, *node.query->select_stmt);

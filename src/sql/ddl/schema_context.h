@@ -77,6 +77,7 @@ class SchemaContext {
   void update_scope();
 
   std::uint64_t row_count = 0;  // For the command tag.
+  std::string_view tag;         // See StatementResult::tag.
   // The foreign keys whose values the statement converts. A deferred check has the old values, so
   // the next change replaces each of these keys with one that has a new id.
   std::set<std::uint64_t> converted_key_ids;

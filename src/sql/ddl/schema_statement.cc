@@ -131,7 +131,7 @@ class SchemaStatement final : public Statement {
     SchemaContext context(session, parsed_, environment_);
     check_statement_permitted(context);
     co_await command_.execute(context);
-    co_return StatementResult{context.row_count};
+    co_return StatementResult{.row_count = context.row_count, .tag = context.tag};
   }
 
  private:

@@ -19,7 +19,13 @@ void append_environment(std::string& output, Environment& environment) {
   append_varint(output, environment.statement_timestamp);
   append_varint(output, environment.draw_random_bits());
   append_varint(output, environment.draw_random_bits());
-  append_bytes(output, {environment.secret_key.data(), environment.secret_key.size()});
+  // The output style follows the key in one field, whose excess bytes earlier releases ignore.
+  std::string key_and_style(environment.secret_key.data(), environment.secret_key.size());
+  const auto& [has_iso_intervals, zone_abbreviation] = environment.output_style;
+  if (has_iso_intervals || zone_abbreviation)
+    append_varint(key_and_style, has_iso_intervals ? 1 : 0);
+  if (zone_abbreviation) append_bytes(key_and_style, *zone_abbreviation);
+  append_bytes(output, key_and_style);
   append_varint(output, environment.row_id_run_count);
 }
 
@@ -35,7 +41,10 @@ void consume_environment(std::string_view& input, Environment& environment) {
   environment.transaction_timestamp = static_cast<std::int64_t>(consume_varint(input));
   environment.statement_timestamp = static_cast<std::int64_t>(consume_varint(input));
   for (std::uint64_t& word : environment.random_state) word = consume_varint(input);
-  consume_bytes(input).copy(environment.secret_key.data(), environment.secret_key.size());
+  std::string_view field = consume_bytes(input);
+  field.remove_prefix(field.copy(environment.secret_key.data(), environment.secret_key.size()));
+  environment.output_style = {!field.empty() && consume_varint(field) != 0};
+  if (!field.empty()) environment.output_style.zone_abbreviation = consume_bytes(field);
   environment.row_id_run_count = consume_varint(input);
   begin_row_id_run(environment, environment.random_state[0]);  // See predict_site_row_id().
 }

@@ -41,7 +41,7 @@ std::optional<Type> find_result_type(std::string_view name, AggregateKind kind, 
     if (expects_boolean != (argument.id == TypeId::boolean) || argument.id == TypeId::json ||
         argument.id == TypeId::jsonb)
       return std::nullopt;
-    if (argument.id == TypeId::varchar) return TypeId::text;
+    if (argument.id == TypeId::varchar || argument.id == TypeId::name) return TypeId::text;
     // The modifier of a char(n) restores its trailing spaces.
     const Type scalar = argument.is_array() ? argument.get_element() : argument;
     return scalar.id == TypeId::character ? argument : argument.id;

@@ -111,7 +111,7 @@ Value finish_json_array(const Call& call) {
   std::string output = "[";
   for (const Value& value : list_values(call, true)) {
     if (output.size() > 1) output += has_line_breaks && !value.is_null() ? ", \n " : ", ";
-    append_as_json(output, value, call.get_type(1), call.environment.time_zone);
+    append_as_json(output, value, call.get_type(1), call.environment);
   }
   return make_json_value(output + "]", call.result_type);
 }
@@ -121,8 +121,8 @@ Value finish_json_object(const Call& call) {
   std::string output = "{ ";
   for (std::string_view separator; const Row& row : decode_records(call)) {
     append_as_json_key(output += std::exchange(separator, ", "), row.at(0), call.get_type(1),
-                       call.environment.time_zone);
-    append_as_json(output += " : ", row.at(1), call.get_type(2), call.environment.time_zone);
+                       call.environment);
+    append_as_json(output += " : ", row.at(1), call.get_type(2), call.environment);
   }
   return make_json_value(output + " }", call.result_type);
 }
@@ -215,8 +215,10 @@ Value finish_statistic(const Call& call) {
   const Numeric spread_x = get_spread(1, 1, 2);
   Numeric dividend = statistic < Statistic::covariance ? spread_x : get_spread(1, 3, 5);
   Numeric divisor = get_sum(0) * (get_sum(0) - Numeric(is_sample ? 1 : 0));
-  if (statistic == Statistic::correlation)
-    divisor = compute_square_root((spread_x * get_spread(3, 3, 4)).rescale(80));
+  if (statistic == Statistic::correlation) {
+    const Numeric product = spread_x * get_spread(3, 3, 4);
+    divisor = compute_square_root(product.rescale(product.get_scale() + 40));
+  }
   if (statistic == Statistic::slope) divisor = spread_x;
   if (statistic == Statistic::intercept) {
     dividend = get_sum(3) * spread_x - get_sum(1) * dividend;

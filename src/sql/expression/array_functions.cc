@@ -241,7 +241,8 @@ Value join_elements(const Call& call) {
     if (element.is_null()) {
       result += call.get_string(2);
     } else {
-      append_text(result, element, call.get_type(0).get_element(), call.environment.time_zone);
+      append_text(result, element, call.get_type(0).get_element(), call.environment.time_zone,
+                  call.environment.output_style.has_iso_intervals);
     }
     check_string_size(result.size());
   }

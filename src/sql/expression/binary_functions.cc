@@ -60,8 +60,15 @@ Value decode_bytes(const Call& call) {
   if (format == "hex") return Value(parse_hex(call.get_string(0)));
   if (format == "escape") return Value(parse_escaped_bytes(call.get_string(0)));
   if (format != "base64") throw_unknown_encoding(format);
+  std::string digits(call.get_string(0));
+  std::erase_if(digits, [](char byte) {
+    return byte == ' ' || byte == '\t' || byte == '\n' || byte == '\r';
+  });
+  // Abseil also accepts missing padding, "." as padding, and other white space.
+  const bool is_well_formed =
+      digits.size() % 4 == 0 && digits.find_first_of(".\f\v") == digits.npos;
   std::string bytes;
-  if (!absl::Base64Unescape(to_absl(call.get_string(0)), &bytes))
+  if (!is_well_formed || !absl::Base64Unescape(digits, &bytes))
     throw Error(error_code::invalid_parameter_value, "invalid base64 sequence");
   return Value(std::move(bytes));
 }

@@ -109,7 +109,7 @@ std::string BuiltinFunction::get_signature() const {
 }
 
 std::string Call::format_argument(std::size_t index) const {
-  return format_text(get_value(index), get_type(index), environment.time_zone);
+  return format_session_text(get_value(index), get_type(index), environment);
 }
 
 BuiltinFunction accept_nulls(BuiltinFunction function) {

@@ -142,8 +142,11 @@ std::vector<Item> split_template(std::string_view format) {
 
 class TemplateFormatter {
  public:
-  TemplateFormatter(const Value& value, TypeId type, const TimeZone& time_zone)
-      : value_(value), type_(type), time_zone_(time_zone) {}
+  TemplateFormatter(const Value& value, TypeId type, const Environment& environment)
+      : value_(value),
+        type_(type),
+        time_zone_(environment.time_zone),
+        style_(environment.output_style) {}
 
   std::string format_item(const Item& item) const {
     if (item.field == nullptr) return std::string(item.text);
@@ -218,7 +221,8 @@ class TemplateFormatter {
     }
     if (name == "TZ")
       return type_ == TypeId::timestamptz
-                 ? apply_case(time_zone_.At(to_absl_time(value_.get_integer())).zone_abbr,
+                 ? apply_case(style_.zone_abbreviation.value_or(
+                                  time_zone_.At(to_absl_time(value_.get_integer())).zone_abbr),
                               item.text)
                  : "";
     if (name == "RM")
@@ -237,6 +241,7 @@ class TemplateFormatter {
   const Value& value_;
   TypeId type_;
   const TimeZone& time_zone_;
+  const OutputStyle& style_;
 };
 
 class TemplateParser {
@@ -374,9 +379,9 @@ class TemplateParser {
 }  // namespace
 
 Value format_with_template(const Value& value, TypeId type, std::string_view format,
-                           const TimeZone& time_zone) {
+                           const Environment& environment) {
   if (format.empty() || (type != TypeId::interval && is_infinite(value.get_integer()))) return {};
-  const TemplateFormatter formatter(value, type, time_zone);
+  const TemplateFormatter formatter(value, type, environment);
   std::string text;
   for (const Item& item : split_template(format)) text += formatter.format_item(item);
   return Value(std::move(text));

@@ -14,7 +14,7 @@ namespace interlock::sql {
 
 // to_char(): `type` is timestamp, timestamptz or interval. Returns NULL for an infinite `value`.
 Value format_with_template(const Value& value, TypeId type, std::string_view format,
-                           const TimeZone& time_zone);
+                           const Environment& environment);
 // to_date() and to_timestamp(): `type` is date or timestamptz.
 std::int64_t parse_with_template(std::string_view text, TypeId type, std::string_view format,
                                  const TimeZone& time_zone);

@@ -112,6 +112,13 @@ bool is_declared_volatile(const Expression& expression) {
          });
 }
 
+bool may_fail(const Expression& value) {
+  const bool is_computation =
+      value.kind == ExpressionKind::cast || value.kind == ExpressionKind::call;
+  return value.kind == ExpressionKind::subquery || (is_computation && !value.arguments.empty()) ||
+         std::ranges::any_of(value.arguments, may_fail);
+}
+
 bool uses_environment(const Expression& expression) {
   return contains_node(expression, [](const Expression& node) {
     if (node.kind == ExpressionKind::cast) {

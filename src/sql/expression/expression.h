@@ -74,6 +74,8 @@ bool reads_clock(const Expression& expression);
 bool is_declared_volatile(const Expression& expression);
 // True if the result depends on the Environment, as for now() or a timestamptz literal.
 bool uses_environment(const Expression& expression);
+// False if no evaluation of `value` can raise an error.
+bool may_fail(const Expression& value);
 
 // Returns the operands of nested ANDs. They point into `expression`.
 std::vector<const Expression*> split_conjuncts(const Expression& expression);

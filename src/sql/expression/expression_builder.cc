@@ -136,6 +136,7 @@ std::optional<Value> cast_constant(const Expression& constant, Type type, CastCo
       (constant.type.id == TypeId::timestamptz || constant.type.id == TypeId::timestamptz_array)) {
     return std::nullopt;
   }
+  if (!constant.value.is_null() && is_interval_output(constant.type, type)) return std::nullopt;
   try {
     Value value = cast_value(constant.value, constant.type, type, context, environment);
     const Value other = cast_value(constant.value, constant.type, type, context, other_environment);
@@ -199,7 +200,8 @@ Expression make_concat(std::vector<Expression> arguments) {
         make_cast(pad_character(std::move(argument)), type, CastContext::explicit_cast);
     argument = make_coalesce(make_list(std::move(text), empty));
   }
-  return make_call_tree(get_overloads("||").front(), TypeId::text, arguments);
+  return make_cast(make_call_tree(get_overloads("||").front(), TypeId::text, arguments),
+                   TypeId::text, CastContext::implicit);
 }
 
 // Returns the type that any_element stands for in a call of `function`.

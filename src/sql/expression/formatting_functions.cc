@@ -171,7 +171,7 @@ std::string_view get_template(const Call& call) {
 
 Value format_datetime(const Call& call) {
   return format_with_template(call.get_value(0), call.get_type(0).id, get_template(call),
-                              call.environment.time_zone);
+                              call.environment);
 }
 
 Value format_number(const Call& call) {

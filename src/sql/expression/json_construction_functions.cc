@@ -33,7 +33,7 @@ std::string join_members(JsonKind kind, std::span<const JsonMember> members) {
 
 Value convert_to_json(const Call& call) {
   std::string text;
-  append_as_json(text, call.get_value(0), call.get_type(0), call.environment.time_zone);
+  append_as_json(text, call.get_value(0), call.get_type(0), call.environment);
   return make_json_value(std::move(text), call.result_type);
 }
 
@@ -41,7 +41,7 @@ Value build_array(const Call& call) {
   std::string text = "[";
   for (std::size_t index = 0; index < call.arguments.size(); ++index) {
     if (index > 0) text += ", ";
-    append_as_json(text, call.get_value(index), call.get_type(index), call.environment.time_zone);
+    append_as_json(text, call.get_value(index), call.get_type(index), call.environment);
   }
   return make_json_value(text + "]", call.result_type);
 }
@@ -54,11 +54,9 @@ Value build_object(const Call& call) {
   std::string text = "{";
   for (std::size_t index = 0; index < call.arguments.size(); index += 2) {
     if (index > 0) text += has_spaces ? ", " : ",";
-    append_as_json_key(text, call.get_value(index), call.get_type(index),
-                       call.environment.time_zone);
+    append_as_json_key(text, call.get_value(index), call.get_type(index), call.environment);
     text += has_spaces ? " : " : ":";
-    append_as_json(text, call.get_value(index + 1), call.get_type(index + 1),
-                   call.environment.time_zone);
+    append_as_json(text, call.get_value(index + 1), call.get_type(index + 1), call.environment);
   }
   return make_json_value(text + "}", call.result_type);
 }

@@ -33,19 +33,20 @@ Value make_json_value(std::string text, TypeId type) {
   return type == TypeId::jsonb ? Value(parse_jsonb(text)) : Value(std::move(text));
 }
 
-void append_as_json(std::string& output, const Value& value, Type type, const TimeZone& time_zone) {
+void append_as_json(std::string& output, const Value& value, Type type,
+                    const Environment& environment) {
   if (value.is_null()) {
     output += "null";
   } else if (type.is_array()) {
     append_nested_elements(output, value.get_array(), "[]", [&](const Value& element) {
-      append_as_json(output, element, type.get_element(), time_zone);
+      append_as_json(output, element, type.get_element(), environment);
     });
   } else if (type.id == TypeId::boolean) {
     output += value.is_true() ? "true" : "false";
   } else if (type.id == TypeId::timestamp || type.id == TypeId::timestamptz) {
-    append_json_string(output, format_iso_timestamp(value, type.id, time_zone));
+    append_json_string(output, format_iso_timestamp(value, type.id, environment.time_zone));
   } else {
-    const std::string text = format_text(value, type, time_zone);
+    const std::string text = format_session_text(value, type, environment);
     // NaN and the infinities become strings.
     const bool is_number = get_type_info(type.id).category == TypeCategory::number &&
                            type.id != TypeId::oid && absl::ascii_isdigit(text.back());
@@ -58,7 +59,7 @@ void append_as_json(std::string& output, const Value& value, Type type, const Ti
 }
 
 void append_as_json_key(std::string& output, const Value& value, Type type,
-                        const TimeZone& time_zone) {
+                        const Environment& environment) {
   if (value.is_null())
     throw Error(error_code::invalid_parameter_value, "the key of a JSON object must not be null");
   if (type.is_array() || type.id == TypeId::json || type.id == TypeId::jsonb) {
@@ -66,7 +67,7 @@ void append_as_json_key(std::string& output, const Value& value, Type type,
                 "key value must be scalar, not array, composite, or json");
   }
   std::string json;
-  append_as_json(json, value, type, time_zone);
+  append_as_json(json, value, type, environment);
   append_json_string(output, JsonView(json).get_content());
 }
 

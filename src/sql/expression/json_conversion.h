@@ -15,9 +15,10 @@ JsonView get_json_argument(const Call& call, std::size_t index);
 Value make_json_value(std::string text, TypeId type);
 
 // Appends `value`, which may be NULL, as to_json() does.
-void append_as_json(std::string& output, const Value& value, Type type, const TimeZone& time_zone);
+void append_as_json(std::string& output, const Value& value, Type type,
+                    const Environment& environment);
 // Appends `value` as the key of an object. Throws Error unless it is a scalar other than NULL.
 void append_as_json_key(std::string& output, const Value& value, Type type,
-                        const TimeZone& time_zone);
+                        const Environment& environment);
 
 }  // namespace interlock::sql

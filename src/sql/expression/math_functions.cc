@@ -158,8 +158,11 @@ Value apply_trigonometric(const Call& call) {
   return Value(result);
 }
 
-double convert_to_degrees(double radians) { return radians / (std::numbers::pi / 180); }
-double convert_to_radians(double degrees) { return degrees * (std::numbers::pi / 180); }
+template <typename Operator>
+Value convert_angle(const Call& call) {
+  const double angle = call.get_double(0);
+  return make_double(call, Operator()(angle, std::numbers::pi / 180), angle != 0);
+}
 
 template <bool is_multiple>
 Value compute_gcd_or_lcm(const Call& call) {
@@ -358,8 +361,8 @@ std::vector<BuiltinFunction> get_double_functions() {
        {type, type},
        type,
        [](const Call& call) { return Value(std::atan2(call.get_double(0), call.get_double(1))); }},
-      {"degrees", {type}, type, apply_to_double<convert_to_degrees>},
-      {"radians", {type}, type, apply_to_double<convert_to_radians>},
+      {"degrees", {type}, type, convert_angle<std::divides<>>},
+      {"radians", {type}, type, convert_angle<std::multiplies<>>},
       {"cbrt", {type}, type, apply_to_double<std::cbrt>},
       {"|/", {type}, type, get_square_root},
       {"||/", {type}, type, apply_to_double<std::cbrt>},

@@ -287,7 +287,8 @@ struct Call {
   std::optional<procedure::Procedure> procedure;
   std::vector<RoutineStatement> statements;     // One for each input.
   std::optional<std::uint32_t> own_path_frame;  // See sql/logical/scope_changes.h.
-  bool is_cacheable = false;  // Equal arguments give equal rows until the next write.
+  bool is_cacheable = false;       // Equal arguments give equal rows until the next write.
+  bool is_in_select_list = false;  // It returns a set, and runs for each row unlike one in FROM.
 };
 
 }  // namespace logical

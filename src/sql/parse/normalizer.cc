@@ -1,5 +1,6 @@
 #include "sql/parse/normalizer.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -75,16 +76,28 @@ class StatementNormalizer {
       }
     } else if (token.is_symbol('(')) {
       ++depth_;
+      has_sort_call_ |= is_in_order_by_ && previous_.kind == TokenKind::word;
       is_in_type_modifier_ = is_any_keyword(previous_, modified_types);
     } else if (token.is_symbol(')')) {
       --depth_;
       is_in_type_modifier_ = false;
-    } else if (!is_in_order_by_ && !is_in_conflict_target_ && !is_in_type_modifier_ &&
+    } else if (is_in_order_by_) {
+      if (token.kind == TokenKind::string) sort_literals_.insert(unquote_string(token.text));
+      if (token.kind == TokenKind::number) sort_literals_.emplace(token.text);
+    } else if (!is_in_conflict_target_ && !is_in_type_modifier_ &&
                !previous_.is_keyword("interval")) {
       replace_literal(token);
     }
     previous_ = token;
     return statement_.literals.size() <= max_literal_count;
+  }
+
+  // True if a call in ORDER BY may equal one whose literals are replaced. Then the two would not
+  // match, and a volatile function would run twice.
+  bool may_separate_sort_key() const {
+    return has_sort_call_ && std::ranges::any_of(statement_.literals, [&](const Literal& literal) {
+             return sort_literals_.contains(literal.text);
+           });
   }
 
   void finish() {
@@ -143,6 +156,8 @@ class StatementNormalizer {
   int last_string_depth_ = -1;  // Of the innermost open parenthesis that contains a string.
   bool is_after_untyped_operand_ = false;
   bool is_in_order_by_ = false;
+  bool has_sort_call_ = false;
+  absl::flat_hash_set<std::string> sort_literals_;
   bool is_in_conflict_target_ = false;
   bool is_in_type_modifier_ = false;
 };
@@ -162,6 +177,7 @@ bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& s
          token = lexer.read_token()) {
       if (!normalizer.add_token(token)) return false;
     }
+    if (normalizer.may_separate_sort_key()) return false;
     normalizer.finish();
   }
   return !statements.empty();

@@ -100,6 +100,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     }
     const Environment& current = context.get_environment();
     environment.time_zone = current.time_zone;
+    environment.output_style = current.output_style;
     environment.is_read_only = current.is_read_only;
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }

@@ -55,6 +55,8 @@ struct StatementResult {
   RowPage rows;
   // For a cursor: the error of the row after `rows`, which only fetching that row reports.
   std::shared_ptr<const Error> next_row_error;
+  std::string_view
+      tag;  // A literal. Unless it is empty, it replaces the description's command tag.
 };
 
 // A prepared statement. Any number of sessions of one gateway thread may execute it at once.

@@ -15,7 +15,8 @@ namespace {
 
 bool is_source(const LogicalNode& node) {
   const auto* with = node.get_if<logical::With>();
-  return (with != nullptr && !with->is_eager) || node.get_if<logical::Call>() != nullptr;
+  const auto* call = node.get_if<logical::Call>();
+  return (with != nullptr && !with->is_eager) || (call != nullptr && !call->is_in_select_list);
 }
 
 // Rewrites one statement, without the bodies of its routines.

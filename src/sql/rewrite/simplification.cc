@@ -44,6 +44,20 @@ void simplify_node(Expression& node) {
   };
   if (is_strict && std::ranges::any_of(node.arguments, is_null)) {
     node = make_constant({}, node.type);
+  } else if (node.kind == Kind::logical_and || node.kind == Kind::logical_or) {
+    const bool deciding_value = node.kind == Kind::logical_or;
+    const auto decides_result = [&](const Expression& operand) {
+      return operand.kind == Kind::constant && !operand.value.is_null() &&
+             operand.value.is_true() == deciding_value;
+    };
+    if (std::ranges::any_of(node.arguments, decides_result))
+      node = make_constant(Value(deciding_value), node.type);
+  } else if (node.kind == Kind::cast && is_interval_output(node.arguments[0].type, node.type)) {
+    // A statement's cast follows IntervalStyle, as concat_ws() does. That of an index or generated
+    // column must not, and is not part of the plan.
+    const Expression empty = make_constant(Value(std::string()), TypeId::text);
+    Expression text = make_call("concat_ws", empty, std::move(node.arguments[0]));
+    node.arguments[0] = make_call("nullif", std::move(text), empty);
   } else if (node.kind == Kind::logical_not) {
     node = negate_condition(std::move(node.arguments.front()));
   }

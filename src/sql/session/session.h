@@ -184,6 +184,7 @@ class Session {
   Settings& get_settings() { return settings_; }
   Environment& get_environment() {
     environment_.time_zone = settings_.get_time_zone();
+    environment_.output_style = settings_.get_output_style();
     environment_.is_read_only = settings_.is_read_only();
     return environment_;
   }

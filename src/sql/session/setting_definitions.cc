@@ -108,6 +108,11 @@ Normalized normalize_synchronous_commit(std::string_view value) {
 Normalized normalize_time_zone(std::string_view value) {
   const std::optional<TimeZone> zone = find_time_zone(value);
   if (!zone) return std::nullopt;
+  if (double hours = 0; absl::SimpleAtod(to_absl(value), &hours)) {
+    // PostgreSQL reports hours east as a POSIX offset, which counts westward.
+    const std::string offset = absl::FormatTime("%:::z", absl::UnixEpoch(), *zone);
+    return fmt::format("<{}>{}{}", offset, offset.front() == '-' ? '+' : '-', offset.substr(1));
+  }
   // Clients look the reported name up in their own database, so it needs its exact spelling.
   return to_lower_case(zone->name()) == to_lower_case(value) ? zone->name() : std::string(value);
 }

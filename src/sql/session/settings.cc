@@ -258,7 +258,8 @@ void Settings::update_derived_values() {
   time_zone_ = *find_time_zone(get_value("TimeZone"));
   search_path_ =
       current_.contains("search_path") ? get_stored_value("search_path") : default_search_path;
-  has_iso_intervals_ = get_value("IntervalStyle") == "iso_8601";
+  output_style_ = {get_value("IntervalStyle") == "iso_8601",
+                   find_offset_abbreviation(get_value("TimeZone"))};
   modes_ = {get_value("transaction_read_only") == "on",
             get_value("transaction_deferrable") == "on"};
   snapshot_.reset();

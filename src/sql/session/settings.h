@@ -97,7 +97,8 @@ class Settings {
     return identity_.second.empty() || identity_.second == "none" ? identity_.first
                                                                   : identity_.second;
   }
-  bool has_iso_intervals() const { return has_iso_intervals_; }
+  bool has_iso_intervals() const { return output_style_.has_iso_intervals; }
+  const OutputStyle& get_output_style() const { return output_style_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
   bool is_read_only() const { return modes_.is_read_only; }
   bool should_send_notice(NoticeLevel level) const;
@@ -133,7 +134,7 @@ class Settings {
   Duration max_staleness_ = 0s;
   bool is_speculation_enabled_ = true;
   TimeZone time_zone_;
-  bool has_iso_intervals_ = false;
+  OutputStyle output_style_;
   std::string search_path_{default_search_path};
   const std::string* routine_search_path_ = nullptr;
   TransactionModes modes_;

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "base/error.h"
 #include "sql/types/bytea_text.h"
@@ -161,12 +162,30 @@ Value cast_jsonb_scalar(const Value& value, TypeId to, const Environment& enviro
                     CastContext::explicit_cast, environment);
 }
 
+// The value of a "char" is the text form of one byte, which is an octal escape above ASCII.
+std::string parse_byte(std::string_view text) {
+  const bool is_escape =
+      text.size() == 4 && text[0] == '\\' && text.find_first_not_of("01234567", 1) == text.npos;
+  return is_escape ? parse_escaped_bytes(text) : std::string(text.substr(0, 1));
+}
+
+std::string format_byte(const std::string& byte) {
+  return byte[0] == 0 ? "" : (byte[0] == '\\' ? byte : format_escaped_bytes(byte));
+}
+
 Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
   if (from == to) return value;
   if (Type(from).is_object_reference() && !is_string(to)) {
     return convert_value(Value(get_referenced_oid(value)), TypeId::oid, to, environment);
   }
   if (is_string(from) && is_string(to)) return Value(value.get_string());  // Without padding.
+  // The integer of a "char" is the signed value of its byte.
+  if (from == TypeId::single_byte_char && to == TypeId::integer)
+    return Value(std::int64_t{static_cast<std::int8_t>(parse_byte(value.get_string())[0])});
+  if (from == TypeId::integer && to == TypeId::single_byte_char) {
+    if (!std::in_range<std::int8_t>(value.get_integer())) throw_out_of_range(to);
+    return Value(format_byte(std::string(1, static_cast<char>(value.get_integer()))));
+  }
   if (is_string(from)) return parse_text(value.get_string(), to, environment);
   if (from == TypeId::jsonb && to != TypeId::json && !is_string(to))
     return cast_jsonb_scalar(value, to, environment);
@@ -216,13 +235,7 @@ bool needs_fitting(Type type) {
 
 Value fit_string(const Value& value, Type type, CastContext context) {
   std::string_view text = value.get_string();
-  if (type.id == TypeId::single_byte_char) {
-    // The value is the text form of one byte, which is an octal escape above ASCII.
-    const bool is_escape =
-        text.size() == 4 && text[0] == '\\' && text.find_first_not_of("01234567", 1) == text.npos;
-    const std::string byte = is_escape ? parse_escaped_bytes(text) : std::string(text.substr(0, 1));
-    return Value(byte[0] == 0 ? "" : (byte[0] == '\\' ? byte : format_escaped_bytes(byte)));
-  }
+  if (type.id == TypeId::single_byte_char) return Value(format_byte(parse_byte(text)));
   if (type.id == TypeId::name) {
     // The limit is in bytes, and no character is cut.
     std::size_t size = max_name_bytes;
@@ -269,6 +282,10 @@ std::int64_t round_timestamp(std::int64_t timestamp, int precision) {
 bool can_cast(TypeId from, TypeId to, CastContext context) {
   const std::optional<CastContext> required = find_required_context(from, to);
   return required && *required <= context;
+}
+
+bool is_interval_output(Type from, Type to) {
+  return (from.id == TypeId::interval || from.id == TypeId::interval_array) && is_string(to.id);
 }
 
 Value cast_value(const Value& value, Type from, Type to, CastContext context,
@@ -329,7 +346,10 @@ Type find_common_type(std::span<const Type> types, std::string_view construct) {
     }
     const bool is_wider = can_cast(common.id, type.id, CastContext::implicit) &&
                           !can_cast(type.id, common.id, CastContext::implicit);
-    if (is_wider) common = type;
+    // PostgreSQL's only implicit cast from name is to text.
+    const bool is_wider_name =
+        type.id == TypeId::name && (common.id == TypeId::varchar || common.id == TypeId::character);
+    if (is_wider || is_wider_name) common = type;
   }
   if (common.id == TypeId::unknown) return TypeId::text;
   return is_uniform ? common : common.id;

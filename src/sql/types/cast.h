@@ -15,6 +15,8 @@ namespace interlock::sql {
 enum class CastContext { implicit, assignment, explicit_cast };
 
 bool can_cast(TypeId from, TypeId to, CastContext context);
+// True if the cast formats intervals as text. cast_value() ignores IntervalStyle.
+bool is_interval_output(Type from, Type to);
 
 // Requires can_cast(). Only an explicit cast truncates a string that is too long. Throws Error.
 Value cast_value(const Value& value, Type from, Type to, CastContext context,

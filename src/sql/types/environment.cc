@@ -29,7 +29,21 @@ bool is_zone_name(std::string_view name) {
          std::ranges::all_of(name, is_allowed) && name != "localtime";
 }
 
+std::string_view consume_abbreviation(std::string_view& name) {
+  const std::string_view original = name;
+  if (skip_prefix(name, "UTC") || skip_prefix(name, "GMT")) return original.substr(0, 3);
+  const std::size_t end = name.find('>');
+  if (!name.starts_with('<') || end > max_zone_name_size) return {};
+  name.remove_prefix(end + 1);
+  return original.substr(1, end - 1);
+}
+
 }  // namespace
+
+std::optional<std::string> find_offset_abbreviation(std::string_view name) {
+  const std::string_view abbreviation = consume_abbreviation(name);
+  return parse_utc_offset(name) ? std::optional<std::string>(abbreviation) : std::nullopt;
+}
 
 std::optional<TimeZone> find_time_zone(std::string_view name) {
   if (double hours = 0; absl::SimpleAtod(to_absl(name), &hours)) {
@@ -38,7 +52,7 @@ std::optional<TimeZone> find_time_zone(std::string_view name) {
   }
   const bool is_eastward = skip_prefix(name, "Fixed/UTC");
   std::string_view offset_text = name;
-  if (!skip_prefix(offset_text, "UTC")) skip_prefix(offset_text, "GMT");
+  consume_abbreviation(offset_text);
   if (const std::optional<int> offset = parse_utc_offset(offset_text)) {
     return absl::FixedTimeZone(is_eastward ? *offset : -*offset);
   }

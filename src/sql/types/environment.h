@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/time.h"
@@ -16,9 +17,18 @@ namespace interlock::sql {
 using TimeZone = absl::TimeZone;  // UTC by default. Cheap to copy.
 
 // Accepts an IANA name in any letter case, hours east of UTC ("-8"), or a POSIX offset, which
-// counts westward ("UTC+8", "GMT-05:30"). TimeZone::name() is accepted too. Abseil reads each zone
-// from the system's database once.
+// counts westward ("UTC+8", "GMT-05:30", "<-08>+08"). TimeZone::name() is accepted too. Abseil
+// reads each zone from the system's database once.
 std::optional<TimeZone> find_time_zone(std::string_view name);
+
+// Returns the abbreviation in the name of a POSIX offset, which its TimeZone does not keep.
+std::optional<std::string> find_offset_abbreviation(std::string_view name);
+
+// The settings besides the time zone that the text of a value depends on.
+struct OutputStyle {
+  bool has_iso_intervals = false;
+  std::optional<std::string> zone_abbreviation;  // It replaces that of the time zone.
+};
 
 // Returns the timestamptz value of `time`.
 std::int64_t to_timestamp(WallTime time);
@@ -47,6 +57,7 @@ struct Environment {
   static constexpr kv::Work max_unreported_work = std::chrono::microseconds(10);
 
   TimeZone time_zone;
+  OutputStyle output_style;
   std::int64_t transaction_timestamp = 0;  // now()
   std::int64_t statement_timestamp = 0;    // statement_timestamp()
   std::int64_t elapsed_microseconds = 0;   // Since statement_timestamp. Set only at a site.

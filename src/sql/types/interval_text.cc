@@ -63,8 +63,10 @@ class IntervalBuilder {
     }
     const double days = quantity.fraction * (length.months * days_per_month + length.days);
     days_ += static_cast<std::int64_t>(days);
-    microseconds_ += std::llrint(std::fmod(days, 1) * microseconds_per_day +
-                                 quantity.fraction * length.microseconds);
+    const double microseconds =
+        std::fmod(days, 1) * microseconds_per_day + quantity.fraction * length.microseconds;
+    // As in PostgreSQL, a tie rounds toward zero.
+    microseconds_ += std::llround(std::nextafter(microseconds, 0.0));
     return true;
   }
 

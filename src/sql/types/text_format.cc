@@ -250,6 +250,21 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
   }
 }
 
+void append_text(std::string& output, const Value& value, Type type, const TimeZone& time_zone,
+                 bool has_iso_intervals) {
+  if (!has_iso_intervals || (type.id != TypeId::interval && type.id != TypeId::interval_array))
+    return append_text(output, value, type, time_zone);
+  append_text(output, convert_to_iso_8601(value),
+              type.is_array() ? TypeId::text_array : TypeId::text, time_zone);
+}
+
+std::string format_session_text(const Value& value, Type type, const Environment& environment) {
+  if (value.is_null()) return format_text(value, type);
+  std::string text;
+  append_text(text, value, type, environment.time_zone, environment.output_style.has_iso_intervals);
+  return text;
+}
+
 std::string format_text(const Value& value, Type type, const TimeZone& time_zone) {
   if (value.is_null()) return "null";
   std::string text;

@@ -7,7 +7,8 @@
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
-// PostgreSQL's text format, with DateStyle=ISO, IntervalStyle=postgres and extra_float_digits=1.
+// PostgreSQL's text format, with DateStyle=ISO, extra_float_digits=1 and by default
+// IntervalStyle=postgres.
 namespace interlock::sql {
 
 // Validates UTF-8 and applies the modifier of `type` as an assignment does. Throws Error.
@@ -18,7 +19,10 @@ std::optional<bool> parse_boolean(std::string_view text);
 
 // `value` must not be NULL.
 void append_text(std::string& output, const Value& value, Type type, const TimeZone& time_zone);
+void append_text(std::string& output, const Value& value, Type type, const TimeZone& time_zone,
+                 bool has_iso_intervals);
 // Returns "null" for NULL.
 std::string format_text(const Value& value, Type type, const TimeZone& time_zone = {});
+std::string format_session_text(const Value& value, Type type, const Environment& environment);
 
 }  // namespace interlock::sql

@@ -102,8 +102,9 @@ std::string convert_to_upper_case(std::string_view text) {
 
 std::string capitalize_words(std::string_view text) {
   return map_code_points(text, [is_in_word = false](UChar32 code_point) mutable {
-    return std::exchange(is_in_word, u_isalnum(code_point) != 0) ? u_tolower(code_point)
-                                                                 : u_toupper(code_point);
+    const bool is_alphanumeric = u_hasBinaryProperty(code_point, UCHAR_POSIX_ALNUM) != 0;
+    return std::exchange(is_in_word, is_alphanumeric) ? u_tolower(code_point)
+                                                      : u_toupper(code_point);
   });
 }
 

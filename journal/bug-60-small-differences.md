@@ -1,0 +1,38 @@
+# BUG-60: small silent differences from PostgreSQL
+
+**Found by** an independent tester (a model), who compared statements with PostgreSQL 15.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `x IN (a, b)` matched unequal numbers | All items got one type | Items with columns and different types are compared separately |
+| Nested rows with NULLs compared as NULL | They were flattened | Their NULLs are equal and sort last, and a nested row is never NULL |
+| `ORDER BY nextval('s')` called it twice | Only the select list's literal became a parameter | Such a statement is not normalized |
+| Casts, JSON and COPY ignored `IntervalStyle` | Only the result writer knew it | The environment carries it, also to sites |
+| A fixed zone had another name and abbreviation | Abseil names such zones itself | The setting has PostgreSQL's form, and supplies the abbreviation |
+| A `%TYPE` variable ignored its domain | A column has the base type | Each assignment checks the domain's constraints |
+| `corr()` of tiny values was NULL | A fixed scale of 80 | The scale follows the product's |
+| `"char"` and `integer` were cast through text | No rule for them | The integer is the byte's value |
+| `degrees()` overflowed silently; unpadded base64 was accepted | No check | Both fail |
+| `initcap()` split words at Roman numerals | It tested the general category | It tests the POSIX property |
+| Half a microsecond rounded to even | `llrint()` | It rounds toward zero |
+| `concat(true)`, `max(name)` and `coalesce(varchar, name)` had other types | Type resolution | They have PostgreSQL's |
+| `1 / x = 1 OR true` failed; a row that `OFFSET` skips did not | Evaluation order | The constant decides; fallible outputs are computed below the limit |
+| A skipped `CREATE TABLE AS` had the tag `SELECT 0` | The tag was fixed when it was prepared | The result can replace it |
+
+**Option rejected.** Making every cast follow `IntervalStyle` would let a session's setting change the keys of an existing index on `span::text`. So only the casts in a statement's plan follow it.
+
+**Cost.** An index on `span::text` no longer serves a condition. Rows that `OFFSET` skips are computed. An operation's environment has up to a few more bytes, which earlier releases ignore:
+during an upgrade, text that such a site computes has the old style.
+
+## Left as expected failures
+
+| Test | Reason |
+|---|---|
+| `test_k10_*` | Unspecified: PostgreSQL does not define which of two updates of a row in one statement takes effect |
+| `test_k18_increment_*` | Unspecified: PostgreSQL checks uniqueness row by row in physical order, and fails the same UPDATE if the rows were inserted in ascending order |
+| `test_k12_call_beside_*`, `test_k12_failed_batch_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values. Avoiding the second would cost a round before each `nextval()` |
+| `test_k17_result_types`, `test_k19_void_*` | Open: `xid`, `int2vector[]` and `void` would be new types. The manual promises `bigint` ids, and `text` for an undetermined parameter |
+
+Also open: a subquery in a row that `OFFSET` skips does not run; `%TYPE` parameters and `%ROWTYPE` fields ignore domains; `interval[]::text[]` ignores `IntervalStyle`.
+
+**Tests.** `tests/regression/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `tests/cluster/statements/scalar_edge.sql`.
