@@ -28,7 +28,6 @@ during an upgrade, text that such a site computes has the old style.
 
 | Test | Reason |
 |---|---|
-| `test_k10_*` | Unspecified: PostgreSQL does not define which of two updates of a row in one statement takes effect |
 | `test_k18_increment_*` | Unspecified: PostgreSQL checks uniqueness row by row in physical order, and fails the same UPDATE if the rows were inserted in ascending order |
 | `test_k12_call_beside_*`, `test_k12_failed_batch_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values. Avoiding the second would cost a round before each `nextval()` |
 | `test_k17_result_types`, `test_k19_void_*` | Open: `xid`, `int2vector[]` and `void` would be new types. The manual promises `bigint` ids, and `text` for an undetermined parameter |

@@ -40,11 +40,12 @@ void check_domain(const UserType& domain, const Expression& value, Steps& steps)
   for (const CheckConstraint& check : domain.checks) {
     Expression condition = check.condition;
     replace_columns(condition, {{0, value}});
-    steps.push_back(make_branch(
-        make_not(std::move(condition)),
-        {make_failure(
-            error_code::check_violation,
-            fmt::format("value for domain violates check constraint \"{}\"", check.name))}));
+    Step failure =
+        make_failure(error_code::check_violation,
+                     fmt::format("value for domain violates check constraint \"{}\"", check.name));
+    static_assert(procedure::error_fields.back() == "constraint");
+    failure.values.back() = make_text(check.name);
+    steps.push_back(make_branch(make_not(std::move(condition)), {std::move(failure)}));
   }
 }
 
