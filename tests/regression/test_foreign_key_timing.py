@@ -34,3 +34,18 @@ UPDATE children SET b = NULL
 SELECT * FROM children ORDER BY id
 -- expected: 1 | 1 | x / 2 | 1 | x / 3 | NULL | NULL
 """)
+
+
+@pytest.mark.parametrize("statement", ["DELETE FROM parents", "UPDATE parents SET id = id + 10"])
+def test_set_default_to_removed_key_is_not_deferred(start_cluster, statement):
+    assert_script_results(start_cluster(2).connect(), f"""
+CREATE TABLE parents (id integer PRIMARY KEY)
+CREATE TABLE children (parent_id integer DEFAULT 1 REFERENCES parents
+  ON DELETE SET DEFAULT ON UPDATE SET DEFAULT DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO parents VALUES (1), (2)
+INSERT INTO children VALUES (2)
+BEGIN
+{statement} WHERE id = 2
+{statement} WHERE id = 1
+-- expected: ERROR 23503
+""")

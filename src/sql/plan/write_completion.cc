@@ -85,6 +85,7 @@ class CompletionRun {
     KeySet required_keys;    // Children have gained them.
     KeySet removed_keys;     // The parent has lost them, but may have regained them.
     KeySet restricted_keys;  // No child may have them.
+    KeySet defaulted_keys;   // As `removed_keys`, but part of an action, and so never deferred.
   };
 
   // What one write of a parent requires of the children of one foreign key.
@@ -169,6 +170,7 @@ class CompletionRun {
     for (Work& work : work_) {
       const ForeignKeyPlan& plan = *work.plan;
       plan.verify_unreferenced(execution_, work.restricted_keys, true);
+      plan.verify_keys(execution_, std::move(work.defaulted_keys), true);
       if (plan.definition.is_deferrable && try_to_defer(work)) continue;
       plan.verify_keys(execution_, std::move(work.removed_keys), true);
       // An action or a routine may have changed or deleted the child that required a key.
@@ -212,8 +214,8 @@ class CompletionRun {
       return keep_key(work.restricted_keys, std::move(*key));
     if (action == ReferentialAction::no_action) return keep_key(work.removed_keys, std::move(*key));
     // The default, or the new key as the child rounds it, may be the removed key itself.
-    if (action == ReferentialAction::set_default || (!is_delete && plan.may_round_key()))
-      keep_key(work.removed_keys, *key);
+    if (action == ReferentialAction::set_default) keep_key(work.defaulted_keys, *key);
+    if (!is_delete && plan.may_round_key()) keep_key(work.removed_keys, *key);
     if (is_delete) return keep_key(get_action(plan).deleted_keys, std::move(*key));
     Row new_key;
     for (const std::uint32_t column : definition.parent_columns)
