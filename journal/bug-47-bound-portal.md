@@ -9,7 +9,8 @@ Found by an independent tester (a model).
 **Fix.** A write, a schema change or SET first opens the cursor of each bound query. ROLLBACK TO closes the portals bound since its
 savepoint, and keeps the earlier ones. A schema change that gets 55006 for a cursor sends no command tag before it.
 
-**Alternatives and failed attempts.** Opening every cursor at Bind would keep reads from sharing a round.
+**Alternatives and failed attempts.** Opening every cursor at Bind would keep reads from sharing a round. The new cursors showed an older bug: the undo log kept a
+closed cursor alive until the end of its batch, so it blocked a schema change or ran at COMMIT. The transaction skips those.
 
 **Cost.** Such a query runs, and may fail, at the write, even if the client never executes it.
 

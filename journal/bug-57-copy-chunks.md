@@ -7,11 +7,12 @@ Found by an independent tester (a model).
 
 **Cause.** Each chunk began and completed a statement. The reader drops a byte order mark, and the writer did not escape one.
 
-**Fix.** The chunks share one statement's time. A table with a trigger or a reference to itself gets all rows in one chunk.
+**Fix.** The chunks share one statement's time. A table with an AFTER INSERT trigger or a reference to itself gets all rows in one chunk.
 COPY TO escapes or quotes a U+FEFF at the start of its data. An unescaped one, as PostgreSQL writes it, cannot be told from a byte
 order mark, and is still dropped.
 
-**Alternatives and failed attempts.** Deferring only the foreign key checks would leave the triggers wrong.
+**Alternatives and failed attempts.** Deferring only the foreign key checks would leave the triggers wrong. The first version held the rows for any
+trigger, so a large COPY into a table with an UPDATE trigger got 53200.
 
 **Cost.** Such a COPY holds its rows in memory, and gets 53200 beyond the cursors' budget. 500,000 narrow rows and 40,000 rows of 1 KB
 took the same time as before (one run each).

@@ -18,6 +18,9 @@ Found by an independent tester (a model).
 | The block stayed open after COMMIT failed in a cursor | The error was taken for an earlier statement's | Earlier statements finish first |
 | A later ROLLBACK undid `DISCARD ALL` | It was part of the pipeline's transaction | Its settings commit at once |
 
+**Failed attempts.** The first version also committed a `DISCARD ALL` that other statements of its query follow, which gets 25001
+in PostgreSQL. It dropped the scale of a parameter whose type is a domain. Both are fixed.
+
 **Cost.** DECLARE is planned at each execution.
 
 **Tests** (in `tests/regression`). `test_session_state.py`, and `test_message_sequences_match_postgresql` in `test_session_semantics.py`.

@@ -129,7 +129,9 @@ void CommandProcessor::execute_prepare(const sql::ParsedStatement& parsed) {
                                  parsed.query};
   std::vector<sql::Type> types;
   for (const PgQuery__Node* type : sql::NodeList(prepare.argtypes, prepare.n_argtypes)) {
-    types.emplace_back(context.resolve_type(*type->type_name).id);
+    // As in PostgreSQL, only a domain keeps its length or scale.
+    const sql::Type resolved = context.resolve_type(*type->type_name);
+    types.push_back(context.find_user_type(*type->type_name) ? resolved : sql::Type(resolved.id));
   }
   sql::ParsedStatement query = parsed;
   query.node = prepare.query;

@@ -15,7 +15,12 @@ CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Lo
                                    std::uint32_t process_id)
     : stream_(stream),
       session_(engine, *this, std::move(login.user_name), login.user_id, process_id,
-               std::move(login.settings)) {}
+               std::move(login.settings)) {
+  session_.get_transaction().set_closed_cursor_test([this](const sql::Cursor& cursor) {
+    return portals_.has_removed_object(
+        [&](const Portal& portal) { return portal.cursor.get() == &cursor; });
+  });
+}
 
 bool CommandProcessor::has_commands() const {
   constexpr std::array ignored_types = {frontend::sync, frontend::flush, frontend::copy_data,
@@ -130,6 +135,13 @@ Task<> CommandProcessor::execute_statement(sql::CachedStatement& statement, sql:
   if (statement.get_kind() == sql::StatementKind::client_command) {
     return execute_client_command(statement, std::move(parameters), ends_batch,
                                   std::move(write_result));
+  }
+  // The statements of a Query form one transaction, which DISCARD ALL cannot be a part of.
+  if (const PgQuery__Node& node = *statement.get_parsed().node;
+      !ends_batch && !query_.text.empty() && node.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT &&
+      node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
+    throw Error(error_code::active_sql_transaction,
+                "DISCARD ALL cannot run inside a transaction block");
   }
   expect_result(std::move(write_result));
   return session_.execute_statement(statement, std::move(parameters), ends_batch);

@@ -36,16 +36,21 @@ void write_copy_complete(std::string& output, std::uint64_t row_count) {
 bool needs_single_chunk(const sql::Catalog& catalog, const PgQuery__RangeVar& relation) {
   const std::shared_ptr<const sql::Table> table = catalog.find_table(
       catalog.resolve_name(sql::NameKind::relation, sql::get_qualified_name(relation)));
-  return !table->triggers.empty() ||
+  const auto runs_after_insert = [](const sql::Trigger& trigger) {
+    return (trigger.type & (sql::Trigger::on_insert | sql::Trigger::before)) ==
+           sql::Trigger::on_insert;
+  };
+  return std::ranges::any_of(table->triggers, runs_after_insert) ||
          std::ranges::count(table->foreign_keys, table->id, &sql::ForeignKey::parent_id) != 0;
 }
 
 void reserve_row_memory(MemoryReservation& memory, std::span<const sql::Value> row) {
   if (memory.try_resize(memory.get_size() + sql::estimate_row_bytes(row))) return;
-  Error error(error_code::out_of_memory,
-              fmt::format("out of memory: COPY into a table with a trigger or a reference to "
-                          "itself holds all its rows, which need more than {} MiB",
-                          memory.get_size() >> 20));
+  Error error(
+      error_code::out_of_memory,
+      fmt::format("out of memory: COPY into a table with an AFTER INSERT trigger or a reference to "
+                  "itself holds all its rows, which need more than {} MiB",
+                  memory.get_size() >> 20));
   error.hint = "Copy fewer rows at a time, or raise node.query_memory_mib.";
   throw std::move(error);
 }

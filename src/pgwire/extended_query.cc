@@ -13,6 +13,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/session/catalog_tables.h"
 #include "sql/types/binary_format.h"
+#include "sql/types/cast.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
@@ -99,6 +100,10 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
     parameters.push_back(formats.is_binary(index)
                              ? sql::parse_binary(bytes, types[index])
                              : sql::parse_text(bytes, types[index], environment));
+    if (types[index].has_modifier()) {
+      parameters.back() = sql::cast_value(parameters.back(), types[index].id, types[index],
+                                          sql::CastContext::assignment, environment);
+    }
   }
   return parameters;
 }

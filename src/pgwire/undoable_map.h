@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <string>
@@ -44,6 +45,13 @@ class UndoableMap {
   }
   void erase_named() {
     erase_named_if([](const T&) { return true; });
+  }
+
+  // True if `matches` holds for an object that only the undo log keeps alive.
+  template <typename Predicate>
+  bool has_removed_object(const Predicate& matches) const {
+    return std::ranges::any_of(
+        undo_log_, [&](const auto& entry) { return entry.second && matches(*entry.second); });
   }
 
   std::size_t get_mark() const { return undo_log_.size(); }

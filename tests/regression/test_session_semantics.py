@@ -21,6 +21,15 @@ SEQUENCES = [
     [QUERY, "SAVEPOINT s; DELETE FROM queue; ROLLBACK TO s; DELETE FROM queue", FETCH],
     [QUERY, "DELETE FROM queue", "FETCH 2 p", FETCH],
     [QUERY, "TRUNCATE queue"],
+    ["DECLARE c CURSOR FOR TABLE queue", "CLOSE c; TRUNCATE queue"],
+    [encode_parse("SELECT max(id) FROM queue") + encode_bind() + encode_execute(limit=1) + SYNC,
+     "ALTER TABLE queue ADD note text"],
+    ["DECLARE c CURSOR WITH HOLD FOR SELECT 1 / (n - 500000) FROM generate_series(1, 500000) n",
+     "CLOSE c; DROP TABLE queue; COMMIT"],
+    ["ROLLBACK", "SET app.c = 1", "DISCARD ALL; SELECT 1", "SHOW app.c"],
+    ["CREATE DOMAIN amount AS numeric(5, 2); PREPARE q(amount) AS SELECT $1::text",
+     "EXECUTE q(1.239); EXECUTE q('1.239')",
+     encode_bind("1.239", statement="q") + encode_execute() + SYNC],
     [QUERY, "SET search_path = pg_catalog", FETCH],
     ["SAVEPOINT s; INSERT INTO queue VALUES (4)", QUERY, "ROLLBACK TO s", FETCH],
     ["SAVEPOINT s", bind_query("INSERT INTO queue VALUES (4), (5) RETURNING id"),
@@ -125,6 +134,18 @@ def test_copy_that_holds_its_rows_has_a_memory_limit(start_cluster):
     with pytest.raises(psycopg.errors.OutOfMemory, match="COPY"):
         with connection.cursor().copy("COPY notes FROM STDIN CSV") as copy:
             copy.write(("," * 1000 + "\n") * 40_000)
+
+
+def test_copy_holds_no_rows_for_other_triggers(start_cluster):
+    connection = start_cluster(settings=["node.query_memory_mib=16"]).connect()
+    columns = ", ".join(f"c{index} integer" for index in range(100))
+    connection.execute(f"""CREATE TABLE notes ({columns});
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+        CREATE TRIGGER a BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION keep_row();
+        CREATE TRIGGER b AFTER DELETE ON notes FOR EACH ROW EXECUTE FUNCTION keep_row()""")
+    with connection.cursor().copy("COPY notes FROM STDIN CSV") as copy:
+        copy.write(("," * 99 + "\n") * 150_000)
+    assert fetch_value(connection, "SELECT count(*) FROM notes") == 150_000
 
 
 @pytest.mark.parametrize("copy_format", ["text", "csv"])

@@ -179,7 +179,7 @@ Type find_user_type_by_oid(Session& session, std::uint32_t oid) {
                                  *make_prepare_environment(nullptr).system_objects,
                                  session.get_engine().database_name);
   const CatalogObject* object = snapshot.find_object(oid);
-  return object != nullptr && object->kind == ObjectClass::type ? object->type->column.type.id
+  return object != nullptr && object->kind == ObjectClass::type ? object->type->column.type
                                                                 : TypeId::unknown;
 }
 

@@ -27,7 +27,8 @@ std::optional<TypedValue> evaluate_literal(const Node& node, Type parameter_type
     return TypedValue{Value(constant.ival->ival), TypeId::integer};
   }
   if (constant.val_case != PG_QUERY__A__CONST__VAL_SVAL) return std::nullopt;
-  return TypedValue{parse_text(constant.sval->sval, parameter_type, environment), parameter_type};
+  return TypedValue{parse_text(constant.sval->sval, parameter_type, environment),
+                    parameter_type.id};
 }
 
 Task<TypedValue> evaluate_expression(Session& session, const Node& node) {

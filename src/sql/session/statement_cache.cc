@@ -177,6 +177,7 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
   key_.clear();
   for (const Type type : declared_types) {
     append_varint(key_, std::uint64_t{type.get_oid()} + 1);
+    append_varint(key_, static_cast<std::uint32_t>(type.modifier) + 1);
   }
   key_.push_back('\0');
   const bool is_cacheable = text.size() <= max_cached_text_bytes;

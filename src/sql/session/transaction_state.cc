@@ -141,7 +141,7 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
 void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const {
   for (const OpenCursor& open : cursors_) {
     const std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (!cursor || cursor->is_closed() || !get_catalog()) continue;
+    if (!cursor || cursor->is_closed() || is_cursor_closed_(*cursor) || !get_catalog()) continue;
     for (const auto& [name, earlier] : earlier_catalog.get_tables()) {
       if (std::ranges::count(open.table_ids, earlier->id) == 0) continue;
       const auto current = get_catalog()->find_table(name);
@@ -165,8 +165,9 @@ void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
 std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {
   for (const OpenCursor& open : cursors_) {
     std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (cursor && (must_be_holdable ? cursor->needs_completion_before_commit()
-                                    : cursor->needs_completion_before_write()))
+    if (cursor && !is_cursor_closed_(*cursor) &&
+        (must_be_holdable ? cursor->needs_completion_before_commit()
+                          : cursor->needs_completion_before_write()))
       return cursor;
   }
   return nullptr;

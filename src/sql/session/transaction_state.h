@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "sql/catalog/catalog.h"
@@ -81,6 +83,11 @@ class TransactionState {
                   std::vector<std::uint64_t> table_ids);
   // Throws Error (55006) if a table of an open cursor has changed since `earlier_catalog`.
   void check_cursor_tables(const Catalog& earlier_catalog) const;
+  // A cursor whose portal was closed or replaced lives until the end of the batch. `test` tells it
+  // from an open one.
+  void set_closed_cursor_test(std::function<bool(const Cursor&)> test) {
+    is_cursor_closed_ = std::move(test);
+  }
   bool has_cursors() const { return !cursors_.empty(); }
   // Returns null if there is none.
   std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);
@@ -128,6 +135,7 @@ class TransactionState {
   std::uint64_t statement_count_ = 0;
   std::vector<Savepoint> savepoints_;
   std::vector<OpenCursor> cursors_;
+  std::function<bool(const Cursor&)> is_cursor_closed_;
   DeferredChecks deferred_checks_;
   AdvisoryLocks advisory_locks_;
   std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;

@@ -22,6 +22,7 @@ class ConnectionTest : public testing::Test, public ServerEnvironment {
                   "WITH (site_column = 'site'); INSERT INTO t VALUES (1, 100), (2, 100), (3, 0)")),
               "CREATE TABLE, INSERT 0 3, I");
     transactions.rounds.clear();
+    transactions.catalog_rounds.clear();
   }
 
   TimePoint get_time() const override { return now; }

@@ -18,7 +18,7 @@ class FakeTransactions::Attempt final : public kv::Transaction {
 
   void run_round(proto::Round round,
                  std::function<void(Result<proto::RoundResult>)> on_result) override {
-    if (session_id_ != 0) service_.rounds.push_back(round);
+    (session_id_ != 0 ? service_.rounds : service_.catalog_rounds).push_back(round);
     service_.events_.emplace_back([this, round, on_result, token = std::weak_ptr(lifetime_token_)] {
       if (!token.expired()) on_result(execute_round(round));
     });

@@ -31,7 +31,8 @@ class FakeTransactions final : public kv::TransactionService {
   void run_until_idle();
 
   std::function<void()> before_next_round;  // Runs once, before a round of a session.
-  std::vector<proto::Round> rounds;         // Of sessions, so without the reads of the catalog.
+  std::vector<proto::Round> catalog_rounds;
+  std::vector<proto::Round> rounds;  // Of sessions, so without the reads of the catalog.
   int open_transaction_count = 0;
   ClusterVersion cluster_version = latest_cluster_version;
   std::optional<Error> commit_error;  // Fails the next round that has commit=true.

@@ -105,6 +105,15 @@ TEST_F(SchedulingTest, UnknownOutcomeLeavesNothingToRollBack) {
   EXPECT_EQ(exchange(booking), "BEGIN, 40003, I");
 }
 
+TEST_F(SchedulingTest, BatchChecksTheCatalogOnceAndOnlyIfItUsesIt) {
+  exchange(encode_query("BEGIN; SET application_name = 'a'; SELECT 1; COMMIT"));
+  EXPECT_EQ(transactions.catalog_rounds.size(), 0);
+  exchange(booking);
+  EXPECT_EQ(transactions.catalog_rounds.size(), 1);
+  exchange(encode_query("SELECT * FROM t; SELECT n FROM t"));
+  EXPECT_EQ(transactions.catalog_rounds.size(), 2);
+}
+
 TEST_F(SchedulingTest, OldCatalogRepeatsTheBatchOnlyBeforeItsFirstResult) {
   const std::unique_ptr<Server> other_server = create_test_server();
   TestClient other;

@@ -146,6 +146,21 @@ TEST_F(SilentSiteTest, ClientsOfEveryNodeLearnTheirOutcomeRightAfterAnElection) 
   EXPECT_EQ(second->error_code, "40001");
 }
 
+TEST_F(SilentSiteTest, StatementsThatStartWithoutALeaderCommitRightAfterAnElection) {
+  std::vector<SqlClient*> clients = {&connect_client(3)};
+  while (clients.back()->get_node() == clients.front()->get_node()) {
+    clients.push_back(&connect_client(3));
+  }
+  pause_leader(3);
+  const auto& first = cluster.start_query(*clients.front(), make_update("3", 1));
+  const auto& second = cluster.start_query(*clients.back(), make_update("3", 2));
+  wait_for_election(3);
+  run_for(30ms);
+  ASSERT_TRUE(first && second);
+  EXPECT_EQ(first->error_message, "");
+  EXPECT_EQ(second->error_message, "");
+}
+
 TEST(BookingsTest, ReachableSitesKeepTheirRateFromTheStartOfAnOutage) {
   const BookingRecord record =
       run_bookings({.fault = BookingFault::isolate_site, .clients_per_site = 20});
