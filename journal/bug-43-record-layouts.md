@@ -15,9 +15,12 @@ declaration closes its earlier cursor. This replaces three refusals and the spec
 **Options rejected.** Merging on all paths and refusing is safe, but refuses valid routines. Binding every statement for every layout of the routine needs no analysis,
 but multiplies the plan of the common routine that reuses one record for consecutive loops.
 
+**Failed attempts.** At first a condition's variants included the branches of its `IF`, and one of 300 generated routines exceeded a limit (54001). A tester reached it with eight blocks
+whose handlers return. So a condition has its own variants, and a branch or handler that cannot reach its end adds no layouts.
+
 **Cost.** One integer assignment for each row that a record receives. Variants count towards the limit of 1,000 routine statements. A statement with variants does not
 share its round with a following `IF NOT FOUND THEN RAISE`.
 
 **Remaining difference.** Where a field's type changes between two runs of one expression, PostgreSQL raises 42804 and Interlock uses the value.
 
-**Tests.** `tests/regression/test_plpgsql_records.py`, `tests/cluster/statements/plpgsql_layouts.sql`.
+**Tests.** `tests/regression/test_plpgsql_records.py`, `tests/regression/test_generated_record_flows.py`, `tests/cluster/statements/plpgsql_layouts.sql`.

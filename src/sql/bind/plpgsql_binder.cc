@@ -30,6 +30,15 @@ constexpr auto diagnostic_names = std::to_array<std::string_view>(
 
 Expression make_boolean(bool value) { return make_constant(Value(value), TypeId::boolean); }
 
+// False if the last of `statements` always returns, jumps or raises an error.
+bool may_reach_end(std::span<const Statement> statements) {
+  if (statements.empty()) return true;
+  const Statement& last = statements.back();
+  if (last.kind == StatementKind::return_value) return !last.word.empty();
+  if (last.kind == StatementKind::raise) return !last.word.empty() && last.word != "exception";
+  return last.kind != StatementKind::jump || last.sql[0].has_value();
+}
+
 // Lowers the control flow to procedure::Step.
 class ProcedureBinder {
  public:
@@ -205,6 +214,15 @@ class ProcedureBinder {
     }
   }
 
+  // Adds to `results` the layouts with which `statements` reach their end. The target of a jump
+  // merges all layouts of its region instead.
+  void bind_branch(std::span<const Statement> statements, Steps& steps,
+                   RecordTracker::Layouts& results) {
+    RecordTracker::Layouts unused;
+    builder_.records.bind_branch(may_reach_end(statements) ? results : unused,
+                                 [&] { bind_statements(statements, steps); });
+  }
+
   // The handlers of a block do not cover its declarations.
   void bind_block(const Statement& statement, Steps& steps) {
     const RecordTracker::Region region = builder_.records.begin_region();
@@ -217,6 +235,7 @@ class ProcedureBinder {
         bind_statement(member, block.body);
       }
     }
+    RecordTracker::Layouts final_layouts = builder_.records.get_layouts();
     // An error or an EXIT can skip the rest of the body.
     if (!statement.alternatives.empty() || !statement.label.empty())
       builder_.records.merge_region(region);
@@ -239,11 +258,27 @@ class ProcedureBinder {
                       condition);
         alternative.conditions.push_back(*code);
       }
-      bind_statements(handler.body, alternative.body);
-      builder_.records.merge_region(region);
+      bind_branch(handler.body, alternative.body, final_layouts);
     }
+    builder_.records.set_layouts(std::move(final_layouts));
+    if (!statement.label.empty()) builder_.records.merge_region(region);
     current_error_ = outer_error;
     steps.push_back(std::move(block));
+  }
+
+  // The condition has its own variants, so that they do not copy the statements that it controls.
+  Expression bind_condition(const plpgsql::Sql& sql, Steps& steps) {
+    std::optional<Expression> result;
+    builder_.bind_variants(steps, [&](Steps& variant) {
+      Expression value = builder_.bind_value(sql, TypeId::boolean, variant);
+      if (!builder_.records.has_variants()) {
+        result = std::move(value);
+        return;
+      }
+      if (!result) result = builder_.allocate_variable(TypeId::boolean);
+      variant.push_back(make_assignment(*result, std::move(value)));
+    });
+    return std::move(result).value();
   }
 
   // The branches follow each other in a block, so that a long ELSIF chain does not nest.
@@ -260,10 +295,8 @@ class ProcedureBinder {
     Steps* otherwise = is_single ? &steps : &chain.body;
     for (const Statement& alternative :
          std::span(alternatives).first(alternatives.size() - (has_else ? 1 : 0))) {
-      Step branch =
-          make_branch(builder_.bind_value(alternative.sql[0], TypeId::boolean, *otherwise), {});
-      builder_.records.bind_branch(branch_layouts,
-                                   [&] { bind_statements(alternative.body, branch.body); });
+      Step branch = make_branch(bind_condition(alternative.sql[0], *otherwise), {});
+      bind_branch(alternative.body, branch.body, branch_layouts);
       if (!is_single) branch.body.push_back({.kind = StepKind::exit, .label = chain.label});
       otherwise->push_back(std::move(branch));
     }
@@ -291,11 +324,8 @@ class ProcedureBinder {
   void bind_loop(const Statement& statement, Steps& steps) {
     Step loop{StepKind::loop};
     const auto scope = enter_scope(statement, loop);
-    const auto bind_condition = [&](Steps& body) {
-      exit_unless(builder_.bind_value(statement.sql[0], TypeId::boolean, body), loop.label, body);
-    };
     bind_iterations(loop, [&](Steps& body) {
-      if (statement.sql[0]) builder_.bind_variants(body, bind_condition);
+      if (statement.sql[0]) exit_unless(bind_condition(statement.sql[0], body), loop.label, body);
       bind_statements(statement.body, body);
     });
     steps.push_back(std::move(loop));

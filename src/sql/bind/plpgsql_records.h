@@ -56,6 +56,8 @@ class RecordTracker {
   std::vector<Variable>& read_fields(TrackedRecord& record);
   // True if the current statement has read a layout that it may never see at run time.
   bool is_layout_uncertain() const { return is_layout_uncertain_; }
+  // True if the reads so far give the current statement several variants.
+  bool has_variants() const { return !selections_.empty(); }
 
   // Calls `bind` for each variant of a statement, which must read a record before it assigns it or
   // binds a nested statement that does. `label` is an unused Step::label.
@@ -64,6 +66,8 @@ class RecordTracker {
   Steps bind_iterations(absl::FunctionRef<void(Steps&)> bind);
   // Calls `bind`, adds the layouts after it to `results`, and restores those before it.
   void bind_branch(Layouts& results, absl::FunctionRef<void()> bind);
+  const Layouts& get_layouts() const { return layouts_; }
+  void set_layouts(Layouts layouts) { layouts_ = std::move(layouts); }
   void add_layouts(const Layouts& layouts) { layouts_.insert(layouts.begin(), layouts.end()); }
   Region begin_region() const { return {layouts_, assignments_.size()}; }
   // Makes each layout possible that a record had at any point since the start of `region`.
