@@ -17,6 +17,11 @@ was rejected: the replica thread would sort and release any number of locks. The
 the whole table. A plan with `SKIP LOCKED` keeps its lookups, and such a subquery drives its join whatever the estimate. A third cause: `LIMIT 1` behind 5,000
 locked rows took over 5 s, because each skipped row cost a run. After 16 skipped rows, a run gets a copy of their holders' locks, which took that to 7 ms.
 
+Grouping from 10,000 locks on was wrong, as a tester (a model) showed: a second claim skipped the unclaimed rows within the ranges, and batches waited for each other's index ranges.
+Groups start at 100,000 locks, where both remain possible (`test_lock_interference.py`).
+
+A join that the gateway computes still switches to a scan after 32,768 rows, and may then wait.
+
 **Cost.** Up to about 2 log2(n) range requests for each skipped row, and one more run of a bulk statement after a claim. Not timed.
 
 **Tests.** `tests/regression/test_explicit_locks.py` and `test_explicit_lock_conflicts.py`.

@@ -11,6 +11,9 @@
 
 A new test also crashed a node by canceling a wait: the lease's task resumed the destroyed waiter. The request is abandoned only after its future is destroyed.
 
+A tester (a model) then deadlocked three sessions through the queue, which PostgreSQL would reorder. No site sees the whole cycle, so a waiter whose session holds other locks
+ignores earlier waiters after 2 s (`test_lock_interference.py`). Such sessions can starve an exclusive request if each holds the lock for over 2 s.
+
 **Cost.** A waiter that gets the lock takes one more round trip. A failed node's waiter delays those behind it for up to 12 s. A transaction that holds an `xact` lock for over
 25 s needs `transaction_timeout`.
 

@@ -103,3 +103,26 @@ def test_claim_of_one_row_passes_many_locked_rows(start_cluster):
     claim = "SELECT id FROM counters ORDER BY site, id LIMIT {} FOR UPDATE SKIP LOCKED"
     holder.execute("BEGIN; " + claim.format(30000))
     assert fetch_value(consumer, claim.format(1)) == 30001
+
+
+@pytest.mark.xfail(strict=True, reason="BUG-48: the claim waits for the lock on the other copy")
+def test_claim_skips_replicated_row_that_another_site_has_for_share(start_cluster):
+    cluster = start_cluster(2)
+    holder, consumer = cluster.connect(1), cluster.connect(2)
+    holder.execute("CREATE TABLE tariffs (id integer PRIMARY KEY) WITH (replicated = true)")
+    holder.execute("INSERT INTO tariffs VALUES (1), (2)")
+    holder.execute("BEGIN; SELECT FROM tariffs WHERE id = 1 FOR SHARE")
+    assert consumer.execute("SELECT id FROM tariffs FOR UPDATE SKIP LOCKED").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("has_second_claim", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, reason="BUG-49: above 100,000 locks, a claim also locks unclaimed rows"))])
+def test_claim_beyond_limit_of_row_locks(start_cluster, has_second_claim):
+    cluster = start_cluster()
+    holder, consumer = cluster.connect(), cluster.connect()
+    create_counters(holder, 1, 110_000)
+    holder.execute("BEGIN; SELECT FROM counters WHERE site = 1 AND id IN (5, 108000) FOR UPDATE")
+    claim = "SELECT id FROM counters WHERE site = 1 AND id {} 105000 FOR UPDATE SKIP LOCKED"
+    assert consumer.execute("BEGIN").execute(claim.format("<>")).rowcount == 110_000 - 3
+    if has_second_claim:
+        assert holder.execute(claim.format("=")).rowcount == 1

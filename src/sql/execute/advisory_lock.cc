@@ -30,6 +30,7 @@ struct Entry {
   std::uint64_t expiry_time = 0;  // It counts only without `renewal_time`.
   bool is_waiting = false;
   std::optional<kv::LeaderTime> renewal_time;
+  bool may_pass_waiters = false;  // Of the request. It is not stored.
 };
 
 void append_entry(std::string& output, const Entry& entry) {
@@ -73,9 +74,10 @@ bool is_expired(const Entry& entry, const std::optional<kv::LeaderTime>& leader_
 
 std::uint64_t count_blockers(const std::vector<Entry>& entries, const Entry& own) {
   // A session that holds the lock precedes the waiters, which wait for it.
-  bool precedes_waiter = std::ranges::any_of(entries, [&](const Entry& entry) {
-    return entry.session_id == own.session_id && !entry.is_waiting;
-  });
+  bool precedes_waiter =
+      own.may_pass_waiters || std::ranges::any_of(entries, [&](const Entry& entry) {
+        return entry.session_id == own.session_id && !entry.is_waiting;
+      });
   std::uint64_t blocker_count = 0;
   for (const Entry& entry : entries) {
     precedes_waiter |= entry.id == own.id;
@@ -116,7 +118,9 @@ proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request
                            .id = request.holder_id,
                            .is_exclusive = request.is_exclusive,
                            .expiry_time = request.expiry_time});
-  append_varint(arguments, request.should_wait ? 1 : 0);  // Release 0.3.0 omits and ignores it.
+  // Release 0.3.0 omits and ignores these.
+  append_varint(arguments, request.should_wait ? 1 : 0);
+  append_varint(arguments, request.may_pass_waiters ? 1 : 0);
   if (request.action == Action::poll) return operation;
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(request.key);
@@ -136,6 +140,7 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
   const std::uint64_t wall_time = consume_varint(arguments);
   Entry own = consume_entry(arguments);
   const bool should_wait = !arguments.empty() && consume_varint(arguments) != 0;
+  own.may_pass_waiters = !arguments.empty() && consume_varint(arguments) != 0;
   const std::optional<kv::LeaderTime> leader_time = view.get_arrival_time();
   own.renewal_time = leader_time;
 

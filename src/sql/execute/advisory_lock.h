@@ -27,6 +27,7 @@ struct AdvisoryLockRequest {
   std::uint64_t holder_id = 0;
   bool is_exclusive = true;
   bool should_wait = false;  // A refused `acquire` joins the waiters, or renews its lease there.
+  bool may_pass_waiters = false;  // Only holders block its `acquire`.
   // Timestamps of the gateway's wall clock.
   std::uint64_t current_time = 0;
   std::uint64_t expiry_time = 0;

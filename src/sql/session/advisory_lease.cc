@@ -15,6 +15,7 @@ constexpr Duration renewal_interval = 5s;
 // The rest of a lease covers the longest commit, and the difference between the clocks' rates.
 constexpr Duration trusted_duration = 25s;
 constexpr Duration poll_interval_per_blocker = 5ms;
+constexpr Duration deadlock_timeout = 2s;
 constexpr Duration retry_interval = 50ms;
 constexpr Duration max_retry_interval = 500ms;
 // A request that must not wait repeats a failed round for this long, to outlast an election.
@@ -67,6 +68,11 @@ Task<Result<bool>> AdvisoryLease::acquire_lock(TimePoint deadline) {
     if (is_released_) co_return false;
     const bool needs_renewal = get_time() >= renewal_time_ + renewal_interval;
     action = blocker_count == 0 || needs_renewal ? Action::acquire : Action::poll;
+    if (is_session_holder_ && !request_.may_pass_waiters &&
+        get_time() >= start_time + deadlock_timeout) {
+      request_.may_pass_waiters = true;
+      action = Action::acquire;
+    }
   }
 }
 

@@ -28,6 +28,8 @@ class AdvisoryLease {
   static Task<> run(std::shared_ptr<AdvisoryLease> lease, TimePoint deadline,
                     AnswerCallback on_answer);
 
+  // The session holds other locks, so its position in the queue may close a cycle.
+  void mark_session_as_holder() { is_session_holder_ = true; }
   bool is_valid() const;
   void request_release();
   void set_transaction_deadline(TimePoint deadline) { transaction_deadline_ = deadline; }
@@ -50,6 +52,7 @@ class AdvisoryLease {
   TimePoint renewal_time_;
   TimePoint transaction_deadline_ = TimePoint::max();
   bool may_be_listed_ = false;  // In the lock's row, as a holder or a waiter.
+  bool is_session_holder_ = false;
   bool is_held_ = false;
   bool is_released_ = false;
   bool has_ended_ = false;

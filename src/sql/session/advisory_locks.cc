@@ -62,6 +62,7 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
                           .holder_id = environment.draw_random_bits(),
                           .is_exclusive = mode.is_exclusive,
                           .should_wait = should_wait});
+  if (!locks_.empty() || session.get_scheduler().has_written()) lease->mark_session_as_holder();
   const Duration lock_timeout = session.get_settings().get_lock_timeout();
   const Duration timeout = lock_timeout != 0s ? lock_timeout : kv::transaction_timeout;
   // It runs after `answered` is destroyed, whose interrupted waiter it would otherwise resume.
@@ -139,8 +140,9 @@ void AdvisoryLocks::release_locks(bool ends_with_transaction) {
 }
 
 void AdvisoryLocks::roll_back_to_savepoint(std::uint64_t savepoint) {
-  for (std::size_t index = locks_.size(); index-- > 0 && locks_[index].savepoint >= savepoint;) {
-    if (locks_[index].mode.ends_with_transaction) release_lock_at(index);
+  for (std::size_t index = locks_.size(); index-- > 0;) {
+    if (locks_[index].mode.ends_with_transaction && locks_[index].savepoint >= savepoint)
+      release_lock_at(index);
   }
 }
 

@@ -313,6 +313,8 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
       error.message = "could not serialize access due to a concurrent schema change";
   }
   transaction_.fail(error);
+  // The timeout is short, because the error may be that of a cancel or of the deadline.
+  co_await transaction_.get_advisory_locks().wait_for_releases(*this, 1s);
   end_batch();
   co_return error;
 }

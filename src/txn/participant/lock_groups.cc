@@ -13,6 +13,9 @@
 namespace interlock::txn {
 namespace {
 
+// Bounds the time for which their release occupies the replica thread.
+constexpr std::size_t max_ungrouped_lock_count = 100'000;
+
 std::string_view get_key_prefix(const proto::Lock& lock) {
   return std::string_view(lock.key()).substr(0, kv::key_space_size);
 }
@@ -30,7 +33,8 @@ LockGroups::LockGroups(std::vector<proto::Lock>& locks) {
   next_group_size_ = locks_.size();
 }
 
-proto::Lock LockGroups::start_next_group() {
+proto::Lock LockGroups::start_next_group(std::size_t held_lock_count) {
+  if (held_lock_count < max_ungrouped_lock_count) next_group_size_ = 1;
   begin_index_ = end_index_;
   proto::Lock lock = locks_[begin_index_];
   const auto candidates = std::span(locks_).subspan(

@@ -16,8 +16,9 @@ class LockGroups {
   explicit LockGroups(std::vector<proto::Lock>& locks);
 
   bool has_next_group() const { return end_index_ < locks_.size(); }
-  // Returns the lock that covers the group. Requires has_next_group().
-  proto::Lock start_next_group();
+  // Returns the lock that covers the group. Requires has_next_group(). A group is a single key
+  // while `held_lock_count` is small, because others would skip the unclaimed rows of a range.
+  proto::Lock start_next_group(std::size_t held_lock_count);
   // The group's lock would wait. Returns false if it is that of a single key. Otherwise the next
   // group is its first half.
   bool split_group();

@@ -122,7 +122,7 @@ bool plan_lock_group(Branch& branch) {
   if (!round.is_group_step) return false;
   round.steps.clear();
   round.next_step = 0;
-  round.owned_locks = {round.lock_groups->start_next_group()};
+  round.owned_locks = {round.lock_groups->start_next_group(branch.workspace->locks.size())};
   add_step(branch, round.owned_locks.front(), round.result.results_size());
   return true;
 }
