@@ -6,10 +6,18 @@
 
 **Cause.** A site computes a page at a time, and a write first completed every cursor, so that the cursor would not see it.
 
-**Fix.** A cursor has its own plan, which computes fallible outputs at the gateway and keeps an error behind the rows before it. One with side effects reads its tables when it is
-opened, so no write needs to complete it. With `SKIP LOCKED` that would claim every row, so such a cursor still runs to its end at once.
+**Fix.** A cursor has its own plan, which computes fallible outputs at the gateway and keeps an error behind the rows before it. No write completes a cursor
+with side effects that reads no table.
+
+**Open.** A write completes every other cursor, and one that locks rows runs to its end at once. Both call `nextval()` for unfetched rows, as in 0.3.0.
+
+**Failed attempt.** A cursor with side effects read all its tables when it was opened, so that no write had to complete it. An independent tester (a model) showed that this was
+worse than the bug, and it was undone. The reads of set-returning functions and of system tables stayed lazy, and saw later writes. The other reads lost their correlated
+conditions and limits: a lookup by key locked a whole table, an unreached subquery failed, and the first row over 1.6 million took 3 s instead of 0.1 s.
+A fix needs sites that can read a transaction's writes as of an earlier statement.
 
 **Cost.** A cached query with a fallible output keeps its logical plan. A row limit on it ends the batch's round.
 
 **Tests.** `tests/cluster/statements/unfetched.sql`, `row_limit_computes_only_the_fetched_rows` in `test_protocol.py`, `test_k18_cursor_*` and `test_k12_write_*`.
-`cursor_with_skip_locked` in `tests/regression/test_open_sql_differences.py` shows the remainder, and is expected to fail.
+`test_cursor_*` in `tests/regression/test_conditional_evaluation.py` show the attempt's regressions.
+`write_during_cursor`, `cursor_for_update` and `cursor_with_skip_locked` in `test_open_sql_differences.py` show the remainder, and are expected to fail.

@@ -28,6 +28,25 @@ INSERT INTO slots SELECT generate_series(1, 500)
 SELECT count(DISTINCT updated_at) > 1 FROM slots
 -- expected: t
 """),
+    "write_during_cursor": ("BUG-119: a write makes a cursor compute unfetched rows", """
+CREATE SEQUENCE numbers
+CREATE TABLE jobs (id integer PRIMARY KEY)
+INSERT INTO jobs SELECT generate_series(1, 10)
+DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') FROM jobs
+FETCH next_jobs
+INSERT INTO jobs VALUES (11)
+SELECT nextval('numbers')
+-- expected: 2
+"""),
+    "cursor_for_update": ("BUG-119: a cursor with FOR UPDATE computes unfetched rows", """
+CREATE SEQUENCE numbers
+CREATE TABLE jobs (id integer PRIMARY KEY)
+INSERT INTO jobs SELECT generate_series(1, 10)
+DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') FROM jobs FOR UPDATE
+FETCH next_jobs
+SELECT nextval('numbers')
+-- expected: 2
+"""),
     "cursor_with_skip_locked": ("BUG-119: a cursor with SKIP LOCKED computes unfetched rows", """
 CREATE SEQUENCE numbers
 CREATE TABLE jobs (id integer PRIMARY KEY)

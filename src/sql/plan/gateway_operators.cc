@@ -234,10 +234,6 @@ OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan p
   return std::make_unique<Materialization>(std::move(input), std::move(plan));
 }
 
-OperatorPointer make_pause(OperatorPointer input) {
-  return std::make_unique<Preparation>(std::move(input), &Execution::send_page);
-}
-
 OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error) {
   return std::make_unique<Preparation>(
       std::move(input), [value = std::move(value), error](Execution& execution) {

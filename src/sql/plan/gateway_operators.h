@@ -33,9 +33,6 @@ struct MaterializationPlan {
 // Computes the rows of `input` when it starts.
 OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan plan);
 
-// Sends an empty page before it starts `input`, which suspends a cursor until its first FETCH.
-OperatorPointer make_pause(OperatorPointer input);
-
 // Computes `value`, a subquery, before it starts `input`. If that fails, `error` gets the error as
 // the argument of raise_error_function_name, and otherwise NULL.
 OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error);

@@ -121,10 +121,6 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   check_stack_depth();
-  if (&node == paused_node_) {
-    paused_node_ = nullptr;
-    return make_pause(compile(node, demand));
-  }
   return statements_.contains(&node) ? compile_statement(node, demand)
                                      : compile_query(node, demand);
 }

@@ -25,9 +25,6 @@ class GatewayCompiler final : public PlanCompiler {
   GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count,
                   bool is_for_cursor = false);
 
-  // Makes the statement wait for its client's first FETCH before it starts `node`.
-  void pause_before(const LogicalNode& node) { paused_node_ = &node; }
-
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
   ClusterVersion get_cluster_version() const { return version_; }
 
@@ -90,7 +87,6 @@ class GatewayCompiler final : public PlanCompiler {
   SiteId site_count_;
   bool allows_paging_;
   bool is_for_cursor_;
-  const LogicalNode* paused_node_ = nullptr;
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;

@@ -7,7 +7,6 @@
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
 #include "sql/plan/work_limit.h"
-#include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
 namespace {
@@ -41,6 +40,7 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
+  if (plan.pauses_before_rows) execution.send_page();
   const auto add_row = [&] {
     if (++result.row_count > execution.max_row_count) {
       throw_error(error_code::feature_not_supported,
@@ -184,17 +184,10 @@ class PlannedStatement final : public Statement {
 
   std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version, SiteId site_count,
                                                      bool is_for_cursor) const {
-    // A cursor with side effects cannot be completed before its transaction writes, as others are.
-    // So it reads its tables when it is opened.
-    const bool pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may reset it.
     const std::shared_ptr<const LogicalPlan> original = logical_plan_;
-    std::optional<LogicalPlan> copy;
-    if (pauses_before_rows) copy = *original;
-    const LogicalNode* paused_node = copy ? &hoist_all_reads(*copy) : nullptr;
-    const LogicalPlan& logical = copy ? *copy : *original;
+    const LogicalPlan& logical = *original;
     GatewayCompiler compiler(logical, version, site_count, is_for_cursor);
-    if (paused_node != nullptr) compiler.pause_before(*paused_node);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
@@ -213,7 +206,7 @@ class PlannedStatement final : public Statement {
     });
     const TreeSummary summary = summarize_tree(logical, logical.root);
     plan->has_write = summary.has_write;
-    plan->pauses_before_rows = pauses_before_rows;
+    plan->pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
     plan->reads_clock = summary.reads_clock;
     if (!plan->returns_rows && logical.definitions.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());

@@ -81,10 +81,14 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
     for (const logical::Scan* scan : summary.scans)
       description.read_table_ids.push_back(scan->table->id);
     description.changes_rows = summary.has_write;
-    // Reading in advance would make SKIP LOCKED claim every row.
     description.pauses_before_rows =
-        summary.has_side_effects && !summary.has_write &&
-        std::ranges::count(summary.scans, LockWait::skip, &logical::Scan::lock_wait) == 0;
+        summary.has_side_effects && description.effect == StatementEffect::read;
+    const auto record_system_read = [&](const LogicalNode& member) {
+      description.reads_system_tables |= member.get_if<logical::ExternalScan>() != nullptr;
+    };
+    visit_tree(std::as_const(query.node), record_system_read);
+    for (const Subquery& subquery : context.get_plan().subqueries)
+      visit_tree(subquery.query, record_system_read);
     visit_tree(std::as_const(query.node), [&](const LogicalNode& member) {
       description.has_fallible_outputs |= !summary.has_write && is_fallible_projection(member);
     });

@@ -77,7 +77,8 @@ class ReadHoister {
  public:
   explicit ReadHoister(LogicalPlan& plan) : plan_(plan) {}
 
-  void hoist_reads(LogicalNode& statement, const WriteCounts& writes) {
+  void hoist_reads(LogicalNode& statement) {
+    const WriteCounts writes = find_effects(plan_, statement).write_counts;
     if (writes.empty()) return;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
@@ -224,19 +225,7 @@ void infer_volatility(LogicalPlan& plan) {
 }
 
 void hoist_reads_before_writes(LogicalPlan& plan) {
-  for (LogicalNode* statement : list_statements(plan))
-    ReadHoister(plan).hoist_reads(*statement, find_effects(plan, *statement).write_counts);
-}
-
-const LogicalNode& hoist_all_reads(LogicalPlan& plan) {
-  WriteCounts writes;
-  for (const std::uint64_t table_id : find_effects(plan, plan.root).read_tables)
-    writes[table_id] = 1;
-  ReadHoister(plan).hoist_reads(plan.root, writes);
-  const LogicalNode* rest = &plan.root;
-  while (rest->get_if<logical::With>() != nullptr && rest->get_if<logical::With>()->is_eager)
-    rest = &rest->inputs[1];
-  return *rest;
+  for (LogicalNode* statement : list_statements(plan)) ReadHoister(plan).hoist_reads(*statement);
 }
 
 }  // namespace interlock::sql

@@ -14,7 +14,4 @@ void infer_volatility(LogicalPlan& plan);
 // Moves each read that might follow a write of its table to the start of its statement.
 void hoist_reads_before_writes(LogicalPlan& plan);
 
-// Moves each read of a statement that does not write to its start. Returns the rest of it.
-const LogicalNode& hoist_all_reads(LogicalPlan& plan);
-
 }  // namespace interlock::sql

@@ -17,9 +17,9 @@ namespace interlock::sql {
 class Session;
 
 struct CursorOptions {
-  bool is_scrollable = false;     // It keeps the rows that it has passed, and so can move backward.
-  bool is_holdable = false;       // It outlives its transaction's commit.
-  bool has_side_effects = false;  // It has read its tables, and computes only the fetched rows.
+  bool is_scrollable = false;   // It keeps the rows that it has passed, and so can move backward.
+  bool is_holdable = false;     // It outlives its transaction's commit.
+  bool ignores_writes = false;  // It reads no table, so a later write cannot change its rows.
 };
 
 // A result that the client reads at its own pace, between other statements. Its statement stays
@@ -41,7 +41,7 @@ class Cursor {
   void set_statement_bytes(std::size_t byte_count) { statement_bytes_ = byte_count; }
   void mark_complete() { is_complete_ = true; }
 
-  bool needs_completion_before_write() const { return statement_ && !options_.has_side_effects; }
+  bool needs_completion_before_write() const { return statement_ && !options_.ignores_writes; }
   bool needs_completion_before_commit() const {
     return options_.is_holdable && (statement_ || next_row_error_);
   }

@@ -209,7 +209,9 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
                                                    Row parameters, CursorOptions options,
                                                    std::optional<std::uint64_t> statement_number) {
   const bool is_write = plan->get_description().effect != StatementEffect::read;
-  options.has_side_effects = plan->get_description().pauses_before_rows;
+  const StatementDescription& description = plan->get_description();
+  options.ignores_writes = description.pauses_before_rows && description.read_table_ids.empty() &&
+                           !description.reads_system_tables;
   const auto cursor = std::make_shared<Cursor>(*this, options);
   if (is_write) co_await complete_cursors(false);  // It may open other cursors.
   opening_cursor_ = cursor;
@@ -217,7 +219,7 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   Task<> execution = execute_part(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
-  if (is_write && !options.has_side_effects) co_await cursor->run_to_end();
+  if (is_write) co_await cursor->run_to_end();
   transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
                           plan->get_description().read_table_ids);
   co_return std::exchange(opening_cursor_, nullptr);
