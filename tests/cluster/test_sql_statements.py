@@ -315,7 +315,7 @@ def test_generated_schemas_have_the_results_of_postgresql(comparison):
     count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 12))
     generator = schema_generator.SchemaGenerator(int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)))
     comparison.unordered_error_class = b"23"
-    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with an AFTER trigger", b"40001")
+    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with an AFTER trigger",)
     write_count = 0
     for index in range(count):
         statements = generator.draw_schema()
