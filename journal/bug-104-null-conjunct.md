@@ -8,6 +8,8 @@
 
 **Fix.** `evaluate_condition()` does the same. `CASE` keeps the three-valued evaluation, as in PostgreSQL.
 
+An independent tester (a model) found the same mistake in a partial index's predicate and a trigger's `WHEN`. They, and the query that fills a partial global key, stop there too.
+
 **Cost.** None.
 
-**Tests.** `tests/regression/test_null_conjuncts.py`.
+**Tests.** `tests/regression/test_null_conjuncts.py`, and `test_null_conjunct_*` in `test_conditional_evaluation.py`.

@@ -16,7 +16,14 @@ the effect of each such `set_config()`. `ScopeTracker` verifies the names and pr
 execution has had no effect yet, it is repeated with a plan for the observed values. So a computed or conditional path works
 at the start of a routine, and a constant one, or a role, anywhere.
 
+An independent tester (a model) found two needless 0A000 errors in the first version. It predicted that a change in a branch
+runs, so a trigger failed whenever that branch was not taken. A change in a branch, a loop, a handler or a trigger with `WHEN`
+is therefore predicted only within it. It also made every session function depend on the whole path; `may_use_search_path()`
+exempts those that cannot. `tests/regression/test_conditional_evaluation.py` shows both.
+
 ## Open
+
+After an effect, a constant change that an earlier `RETURN`, an error or a `WHERE` skips gets 0A000 if it would change a name.
 
 A loop over several paths, and a computed path after a write, a sequence call, a row or a notice, or in a cursor,
 get 0A000 if a name would

@@ -43,6 +43,14 @@ std::optional<std::size_t> ScopePredictor::add_change(PathFrameId frame, const E
   return index;
 }
 
+void ScopePredictor::bind_conditionally(absl::FunctionRef<void()> bind_body) {
+  std::map<PathFrameId, Prediction> previous_predictions = predictions_;
+  bind_body();
+  for (auto& [frame, prediction] : predictions_) {
+    if (prediction.is_uncertain) prediction.setting = previous_predictions[frame].setting;
+  }
+}
+
 ScopePoint ScopePredictor::add_statement() {
   const ScopePoint point{changes_.changes.size(), ++statement_count_};
   apply_observation(point);

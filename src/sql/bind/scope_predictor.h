@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -19,6 +21,9 @@ class ScopePredictor {
   // Registers set_config(`name`, `value`, ...). Returns its index, unless it is no scope change.
   std::optional<std::size_t> add_change(PathFrameId frame, const Expression& name,
                                         const Expression& value);
+
+  // Calls `bind_body` for code that may not run. Its changes are predicted only within it.
+  void bind_conditionally(absl::FunctionRef<void()> bind_body);
 
   // Registers the start of a routine's statement.
   ScopePoint add_statement();

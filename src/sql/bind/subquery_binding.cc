@@ -3,13 +3,17 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <span>
+#include <string_view>
 
+#include "base/ascii.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/query_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
+#include "sql/parse/relation_name.h"
 
 namespace interlock::sql {
 namespace {
@@ -22,6 +26,26 @@ bool is_bound_name(const BindContext& context, const Expression& name) {
            return context.catalog.format_qualified_name(relation.second.current_name) ==
                   name.value.get_string();
          });
+}
+
+// Returns false only if the call of the session function `name` is the same for every search path.
+bool may_use_search_path(std::string_view name, std::span<const Expression> arguments) {
+  if (name == "current_schema" || name == "current_schemas") return true;
+  if (arguments.empty() || name == "pg_sleep" || name == "pg_notify" ||
+      name.starts_with("pg_advisory_") || name.starts_with("pg_try_advisory_"))
+    return false;
+  const Expression& argument = arguments.front();
+  if (argument.kind != ExpressionKind::constant || argument.type.id != TypeId::text ||
+      argument.value.is_null())
+    return true;
+  if (name == "current_setting")
+    return equals_ignoring_case(argument.value.get_string(), "search_path");
+  if (!takes_relation_name(name)) return true;
+  try {
+    return parse_qualified_name(argument.value.get_string()).first.empty();
+  } catch (const Error&) {
+    return true;  // Its evaluation reports that.
+  }
 }
 
 }  // namespace
@@ -158,7 +182,7 @@ Expression ExpressionBinder::add_session_call(const SessionFunction& function,
                                               std::vector<Expression> arguments) {
   RoutineScope scope{context_.definer_role};
   if (function.name != "set_config") {
-    scope = context_.use_routine_scope();
+    if (may_use_search_path(function.name, arguments)) scope = context_.use_routine_scope();
   } else if (const auto index = context_.shared->scopes.add_change(context_.path_frame,
                                                                    arguments[0], arguments[1])) {
     arguments.push_back(make_constant(Value(*index), TypeId::bigint));

@@ -171,12 +171,18 @@ class TriggerBinder {
     BindContext nested =
         context_.make_nested(fmt::format("trigger {} on {}", trigger.name, table_.name), nullptr);
     nested.is_trigger = true;
-    BoundQuery query =
-        bind_routine_body(nested, context_.catalog.find_routine(trigger.function_name),
-                          std::move(arguments), &signature);
-    if (trigger.condition)
+    BoundQuery query;
+    const auto bind_body = [&] {
+      query = bind_routine_body(nested, context_.catalog.find_routine(trigger.function_name),
+                                std::move(arguments), &signature);
+    };
+    if (trigger.condition) {
+      context_.shared->scopes.bind_conditionally(bind_body);
       add_condition(trigger.condition->value, condition_columns,
                     *query.node.get_if<logical::Call>());
+    } else {
+      bind_body();
+    }
     return query;
   }
 
@@ -193,6 +199,11 @@ class TriggerBinder {
         unchanged_row.values.push_back(parameters[column]);
     }
     replace_columns(condition, parameters);
+    // As in WHERE, a conjunct that is NULL keeps the later ones from failing.
+    std::vector<Expression> conjuncts;
+    for (const Expression* conjunct : split_conjuncts(condition))
+      conjuncts.push_back(make_coalesce({*conjunct, make_constant(Value(false), TypeId::boolean)}));
+    if (conjuncts.size() > 1) condition = make_and(std::move(conjuncts));
     std::vector<Step>& body = call.procedure.value().block.body;
     body.insert(body.begin(), {StepKind::branch,
                                {},

@@ -79,14 +79,22 @@ EntryQuery make_entry_query(const Catalog& catalog, const Table& table, const In
                          ? quote_identifier(table.columns[column].name)
                          : format_stored(index.expressions[column - first_expression_column]));
   }
+  // As in has_index_entry(), a conjunct that is NULL keeps the later ones from failing.
+  std::string condition = "true";
+  if (index.predicate) {
+    for (const Expression* conjunct : split_conjuncts(index.predicate->value)) {
+      condition +=
+          fmt::format(" AND coalesce({}, false)",
+                      format_expression(catalog, *conjunct, index.predicate->text, table, false));
+    }
+  }
   return {fmt::format("INSERT INTO public.{0} SELECT {1}({2}, {3}), {3}, {4} FROM {5} AS {6} WHERE "
                       "CASE WHEN {7} THEN num_nulls({3}) = 0 END",
                       entries.name, key_site_function_name, index.global_site_count,
                       fmt::join(values, ", "),
                       quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
                       catalog.format_qualified_name(table.name),
-                      quote_identifier(catalog.split_name(table.name).name),
-                      index.predicate ? format_stored(*index.predicate) : "true"),
+                      quote_identifier(catalog.split_name(table.name).name), condition),
           entries.name, std::make_shared<const Catalog>(catalog.apply_change(renaming))};
 }
 

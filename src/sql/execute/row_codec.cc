@@ -39,7 +39,9 @@ const Value& get_index_value(const Index& index, std::uint32_t column, std::span
 }  // namespace
 
 bool has_index_entry(const Index& index, std::span<const Value> row) {
-  return !index.predicate || evaluate_for_index(*index.predicate, row).is_true();
+  if (!index.predicate) return true;
+  Environment environment;
+  return evaluate_condition(index.predicate->value, {row, {}, environment});
 }
 
 Row compute_index_values(const Index& index, std::span<const Value> row) {
