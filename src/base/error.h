@@ -32,7 +32,8 @@ struct Error : std::exception {
   std::string table_name;
   std::string column_name;
   std::string constraint_name;
-  int position = 0;  // Character offset in the statement, from 1. 0 means none.
+  int position = 0;        // Character offset in the statement, from 1. 0 means none.
+  bool is_raised = false;  // RAISE supplied its text.
 };
 
 // Throws an Error with `code` and a formatted message.

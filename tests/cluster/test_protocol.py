@@ -87,10 +87,12 @@ SCRIPTS = {
         encode_parse("SELECT 1; SELECT 2") + SYNC, encode_close("S", "absent") + SYNC],
     "row_limit_computes_only_the_fetched_rows": [
         "BEGIN; CREATE SEQUENCE fetched",
-        encode_parse("SELECT nextval('fetched') FROM stock") + encode_bind(portal="p")
-        + encode_execute("p", 1)
+        encode_parse("SELECT nextval('fetched') FROM generate_series(1, 4)")
+        + encode_bind(portal="p") + encode_execute("p", 1)
         + encode_parse("SELECT 6 / (2 - n) FROM generate_series(1, 3) n") + encode_bind(portal="q")
         + encode_execute("q", 1) + take_at(1) + encode_execute("p", 1) + SYNC,
+        encode_parse("SELECT nextval('fetched') FROM stock") + encode_bind(portal="r")
+        + encode_execute("r", 1) + encode_execute("r", 1) + SYNC,
         "SELECT nextval('fetched')", encode_execute("q", 1) + SYNC, "ROLLBACK"],
     "row_limits": ["BEGIN",
                    encode_parse("SELECT id FROM stock ORDER BY site, id") + encode_bind(portal="p")

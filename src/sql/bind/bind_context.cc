@@ -147,6 +147,12 @@ const SearchPath& BindContext::get_search_path() const {
   return routine_search_path ? *routine_search_path : catalog.get_search_path();
 }
 
+const SearchPath& BindContext::get_unfiltered_search_path() const {
+  const SearchPath& path = catalog.get_role_schemas().unfiltered_path;
+  return path.empty() || stored_bindings != nullptr || routine_search_path ? get_search_path()
+                                                                           : path;
+}
+
 std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
   std::string stored_name = stored_bindings != nullptr
                                 ? catalog.resolve_bound_name(kind, name, *stored_bindings)

@@ -121,6 +121,9 @@ struct BindContext {
   const SearchPath& get_search_path() const;
   // Returns the scope for a session function or a system view of the text.
   RoutineScope use_routine_scope() const;
+  // As get_search_path(), for a definition that was stored without bindings. It skips no schema, so
+  // that the caller's privileges cannot make a name refer to another object.
+  const SearchPath& get_unfiltered_search_path() const;
   // These return the stored name. Binders look up every name through them, because `catalog` knows
   // only the session's path.
   std::string resolve_name(NameKind kind, QualifiedName name) const;

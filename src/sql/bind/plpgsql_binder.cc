@@ -175,7 +175,11 @@ class ProcedureBinder {
   void bind_statements(std::span<const Statement> statements, Steps& steps) {
     // A loop must not check the records of its body before it starts.
     builder_.scope.unchecked_records = nullptr;
-    for (const Statement& statement : statements) bind_statement(statement, steps);
+    // They are the body of a branch, a loop or a handler.
+    context_.shared->scopes.bind_conditionally([&] {
+      for (const Statement& statement : statements) bind_statement(statement, steps);
+    });
+    context_.update_search_path();
   }
 
   void bind_statement(const Statement& statement, Steps& steps) {

@@ -214,7 +214,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   if (context.recorded_bindings != nullptr)
     context.recorded_bindings->routines.insert(routine->name);
   const NameBindings header_bindings =
-      get_header_bindings(context.catalog, *routine, context.get_search_path());
+      get_header_bindings(context.catalog, *routine, context.get_unfiltered_search_path());
   const ParsedStatement parsed =
       parse_bound_text(routine->definition, context.catalog, header_bindings);
   BindContext header = context.make_nested("routine " + routine->name, &header_bindings);

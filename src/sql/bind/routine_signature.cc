@@ -213,8 +213,9 @@ NameBindings get_header_bindings(const Catalog& catalog, const Routine& routine,
 RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
                           const Routine* stored, Signature& signature) {
   const NameBindings known =
-      stored != nullptr ? get_header_bindings(context.catalog, *stored, context.get_search_path())
-                        : NameBindings{.search_path = context.get_search_path()};
+      stored != nullptr
+          ? get_header_bindings(context.catalog, *stored, context.get_unfiltered_search_path())
+          : NameBindings{.search_path = context.get_search_path()};
   RoutineHeader header{{.search_path = known.search_path,
                         .time_zone = known.time_zone,
                         .timestamp = known.timestamp}};
@@ -241,7 +242,7 @@ RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunct
 Signature bind_routine_signature(const BindContext& context, const Routine& routine,
                                  const PgQuery__CreateFunctionStmt& node) {
   const NameBindings bindings =
-      get_header_bindings(context.catalog, routine, context.get_search_path());
+      get_header_bindings(context.catalog, routine, context.get_unfiltered_search_path());
   return bind_signature(context.make_nested("header of " + routine.name, &bindings), node,
                         &routine);
 }

@@ -18,10 +18,15 @@
 namespace interlock::sql {
 namespace {
 
-// True if `name` is a literal that parse_bound_text() has resolved.
+// True if `name` is a regclass value, or a literal that parse_bound_text() has resolved.
 bool is_bound_name(const BindContext& context, const Expression& name) {
-  return context.stored_bindings != nullptr && name.kind == ExpressionKind::constant &&
-         name.type.id == TypeId::text && !name.value.is_null() &&
+  if (name.kind == ExpressionKind::cast && name.arguments[0].type.id == TypeId::regclass)
+    return true;
+  if (context.stored_bindings == nullptr || name.kind != ExpressionKind::constant ||
+      name.type.id != TypeId::text || name.value.is_null())
+    return false;
+  // Text from before cluster version 4 has no bindings for its literals.
+  return !context.stored_bindings->is_complete ||
          std::ranges::any_of(context.stored_bindings->relations, [&](const auto& relation) {
            return context.catalog.format_qualified_name(relation.second.current_name) ==
                   name.value.get_string();

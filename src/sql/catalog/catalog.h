@@ -63,6 +63,8 @@ struct RoleSchemas {
 
   std::string current_role;
   std::string administrator;  // The catalog does not store the name of the bootstrap role.
+  // The search path with the schemas that the current role may not use. Empty if it has none.
+  SearchPath unfiltered_path;
 };
 
 // An immutable snapshot of the schema. Thread-safe. Look-ups return null for an unknown name.

@@ -262,6 +262,7 @@ class ProcedureRun {
               fmt::format("unrecognized exception condition \"{}\"", error.code)};
     }
     error.code = *code;
+    error.is_raised = true;
     return error;
   }
 

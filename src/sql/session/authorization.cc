@@ -186,6 +186,7 @@ void Authorization::check_superuser(std::string_view action) {
 }
 
 void Authorization::hide_row(Error& error) {
+  if (error.is_raised) return;
   const bool is_lock_error = error.is_retryable() || error.code == error_code::lock_not_available;
   if ((!error.code.starts_with("23") && !is_lock_error) || error.table_name.empty()) return;
   // The statement's check_plan() has resolved the identity, and this method must not throw.

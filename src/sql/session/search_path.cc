@@ -22,10 +22,12 @@ std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
   // As in PostgreSQL, the path skips a schema without USAGE. A long read may predate the role.
   if (find_role(*catalog, role)) {
     const RolePrivileges privileges(*catalog, role);
+    role_schemas.unfiltered_path = path;
     std::erase_if(path, [&](const std::string& schema) {
       return catalog->has_schema(schema) &&
              !privileges.has_privilege({identify_schema(schema), privilege::usage});
     });
+    if (role_schemas.unfiltered_path == path) role_schemas.unfiltered_path.clear();
   }
   if (path == catalog->get_search_path() && role_schemas == catalog->get_role_schemas())
     return catalog;
