@@ -17,3 +17,5 @@ can no longer exchange cascading keys between sites.
 
 **Tests.** `tests/regression/test_stored_rows.py`, `tests/regression/test_cascade_after_move.py` and
 `tests/cluster/statements/write_completion.sql`.
+
+**Open.** A cascade deletes a child that its statement inserts, where PostgreSQL gives 23503. `cascade_before_check` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.

@@ -17,3 +17,5 @@ client has received a fatal error.
 still gives 40003 rather than its result: it is formatted only as the client reads.
 
 **Tests** (in `tests/regression`). `test_error_after_commit.py`, and the tests with `commit` in their name in `test_protocol_results.py`.
+
+**Open.** `test_committed_write_with_an_oversized_row_has_a_definite_outcome` in `test_open_session_defects.py` shows that 40003, and is expected to fail. No fix was attempted yet.

@@ -17,3 +17,5 @@ that catalog until the transaction changes the schema itself. COPY TO in a long 
 
 **Tests** (in `tests/regression`). `test_dump_during_migration_has_every_row` in `test_dump_restore.py`, and
 `test_listed_tables_and_rows_are_of_one_snapshot` in `test_catalog_freshness.py`.
+
+**Open.** `pg_roles` and the privilege views are not read on the snapshot. `test_roles_are_read_on_the_snapshot` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.

@@ -25,3 +25,5 @@ With a BEFORE trigger that counts rows by an index, in one run each on a busy ma
 | The same on a mirrored table | 0.03 s | 0.04 s |
 
 **Tests.** `tests/regression/test_stored_rows.py` and `tests/cluster/statements/row_by_row.sql`.
+
+**Open.** A function that runs for each row of a writing WITH query sees its later rows too. `function_after_writing_with` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.

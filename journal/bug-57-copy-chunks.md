@@ -18,3 +18,5 @@ trigger, so a large COPY into a table with an UPDATE trigger got 53200.
 took the same time as before (one run each).
 
 **Tests** (in `tests/regression`). `test_copy_statement.py`, `test_copy_chunks.py`, and the tests of COPY in `test_session_semantics.py`.
+
+**Open.** For PostgreSQL's unescaped U+FEFF, `test_copy_keeps_leading_zero_width_space_from_postgresql` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.

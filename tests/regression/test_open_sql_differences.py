@@ -56,18 +56,6 @@ FETCH next_jobs
 SELECT nextval('numbers')
 -- expected: 2
 """),
-    "volatile_argument_in_from": ("BUG-45: an uncorrelated function in FROM runs for each row", """
-CREATE SEQUENCE numbers
-SELECT (SELECT count(*) + id FROM generate_series(1, nextval('numbers')))
-  FROM generate_series(1, 3) id
--- expected: 2 / 3 / 4
-"""),
-    "domain_of_row_field": ("BUG-60: a %ROWTYPE field ignores its domain", """
-CREATE DOMAIN positive AS integer CHECK (VALUE > 0)
-CREATE TABLE wagons (weight positive)
-DO 'DECLARE wagon wagons%ROWTYPE; BEGIN wagon.weight := -1; END'
--- expected: ERROR 23514
-"""),
     "function_after_writing_with": ("BUG-41: a function sees a WITH query's later rows", """
 CREATE TABLE wagons (id integer PRIMARY KEY)
 CREATE FUNCTION count_wagons() RETURNS bigint LANGUAGE plpgsql

@@ -1,0 +1,67 @@
+"""Valid requests that still fail because of a size, a limit or another session."""
+
+import psycopg
+import pytest
+
+from support import SUCCESS, insert_series, start_call, try_statement, wait_until
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-16: a committed write with a row above 128 MiB gets 40003")
+def test_committed_write_with_an_oversized_row_has_a_definite_outcome(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE labels (name char(10000000))")
+    sql = "INSERT INTO labels VALUES ('a') RETURNING " + ", ".join(["name"] * 20)
+    assert try_statement(connection, sql) in (SUCCESS, "54000")
+
+
+@pytest.mark.parametrize("function", [
+    "now",
+    pytest.param("clock_timestamp", marks=pytest.mark.xfail(
+        strict=True, raises=psycopg.errors.OutOfMemory,
+        reason="BUG-145: the gateway holds every row of an UPDATE that assigns the clock")),
+])
+def test_bulk_update_of_a_timestamp(start_cluster, function):
+    connection = start_cluster(settings=["node.query_memory_mib=16"]).connect()
+    connection.execute("CREATE TABLE slots (id integer PRIMARY KEY, updated_at timestamptz)")
+    insert_series(connection, "slots", "n", 200_000)
+    connection.execute(f"UPDATE slots SET updated_at = {function}()")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
+                   reason="BUG-146: a user's open ALTER USER blocks an administrator's REVOKE")
+def test_open_password_change_does_not_block_revoke(start_cluster):
+    cluster = start_cluster()
+    administrator = cluster.connect()
+    administrator.execute("CREATE USER clerk PASSWORD 'secret'; CREATE TABLE notes (body text); "
+                          "GRANT SELECT ON notes TO clerk")
+    cluster.connect(user="clerk", password="secret").execute(
+        "BEGIN; ALTER USER clerk PASSWORD 'other'")
+    administrator.execute("REVOKE SELECT ON notes FROM clerk")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.OperationalError,
+                   reason="BUG-147: no connection is reserved for an administrator")
+def test_administrator_connects_at_the_connection_limit(start_cluster):
+    cluster = start_cluster(settings=["sql.max_connections=10"])
+    cluster.connect().execute("CREATE USER clerk PASSWORD 'secret'")
+    with pytest.raises(psycopg.OperationalError):
+        for _ in range(11):
+            cluster.connect(user="clerk", password="secret")
+    cluster.connect()
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
+                   reason="BUG-148: a schema change that waits for a dump blocks other tables")
+def test_schema_change_behind_a_dump_does_not_block_other_tables(start_cluster):
+    cluster = start_cluster()
+    dump, client = cluster.connect(), cluster.connect()
+    dump.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    dump.execute("BEGIN READ ONLY")
+    dump.execute("LOCK TABLE notes IN ACCESS SHARE MODE")
+    client.execute("SET lock_timeout = '2s'")
+    change = start_call(try_statement, cluster.connect(),
+                        "SET lock_timeout = '15s'; ALTER TABLE notes ADD body text")
+    assert wait_until(lambda: client.execute("SELECT 1 FROM pg_locks WHERE NOT granted").rowcount,
+                      15), change.result()
+    client.execute("CREATE TABLE slots (id integer)")
