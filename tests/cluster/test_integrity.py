@@ -196,8 +196,12 @@ def test_schemas_have_privileges(cluster, table_name):
     cluster.execute(SCHEMA.format(table_name) + f"; CREATE ROLE {table_name}")
     with cluster.connect() as connection:
         connection.execute(f"SET ROLE {table_name}; SET search_path = {table_name}")
+        # As in PostgreSQL, the path skips a schema without USAGE.
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            connection.execute("TABLE customers")
         for statement, grants in [
-                ("TABLE customers", ["SELECT ON ALL TABLES IN SCHEMA {}", "USAGE ON SCHEMA {}"]),
+                (f"TABLE {table_name}.customers",
+                 ["SELECT ON ALL TABLES IN SCHEMA {}", "USAGE ON SCHEMA {}"]),
                 ("CREATE TYPE state AS ENUM ()", ["CREATE ON SCHEMA {}"]),
                 ("CREATE TABLE notes (id bigint REFERENCES customers)",
                  ["REFERENCES ON {}.customers"]),

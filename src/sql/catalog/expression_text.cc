@@ -79,9 +79,10 @@ bool collect_concat_arguments(const Expression& node, std::vector<Expression>& a
   }
   if (node.kind != ExpressionKind::coalesce) return false;
   const Expression* argument = &node.arguments.front();
+  const Expression text = make_cast(node, TypeId::text, CastContext::explicit_cast);
   std::optional<Expression> innermost;
   for (;; argument = &argument->arguments.front()) {
-    if (make_call("concat", {*argument}) == node) innermost = *argument;
+    if (make_call("concat", {*argument}) == text) innermost = *argument;
     if (argument->kind != ExpressionKind::cast && !is_padding(*argument)) break;
   }
   if (innermost) arguments.push_back(std::move(*innermost));
