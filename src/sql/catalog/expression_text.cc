@@ -79,7 +79,7 @@ bool collect_concat_arguments(const Expression& node, std::vector<Expression>& a
   }
   if (node.kind != ExpressionKind::coalesce) return false;
   const Expression* argument = &node.arguments.front();
-  const Expression text = make_cast(node, TypeId::text, CastContext::explicit_cast);
+  const Expression text = make_cast(node, TypeId::text, CastContext::implicit);
   std::optional<Expression> innermost;
   for (;; argument = &argument->arguments.front()) {
     if (make_call("concat", {*argument}) == text) innermost = *argument;
