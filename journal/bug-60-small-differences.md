@@ -29,7 +29,8 @@ during an upgrade, text that such a site computes has the old style.
 | Test | Reason |
 |---|---|
 | `test_k18_increment_*` | Unspecified: PostgreSQL checks uniqueness row by row in physical order, and fails the same UPDATE if the rows were inserted in ascending order |
-| `test_k12_call_beside_*`, `test_k12_failed_batch_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values. Avoiding the second would cost a round before each `nextval()` |
+| `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
+| `test_k12_failed_batch_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. A fix costs a round before each `nextval()` |
 | `test_k17_result_types`, `test_k19_void_*` | Open: `xid`, `int2vector[]` and `void` would be new types. The manual promises `bigint` ids, and `text` for an undetermined parameter |
 
 Also open: a subquery in a row that `OFFSET` skips does not run; `%TYPE` parameters and `%ROWTYPE` fields ignore domains; `interval[]::text[]` ignores `IntervalStyle`.
