@@ -79,10 +79,12 @@ bool collect_concat_arguments(const Expression& node, std::vector<Expression>& a
   }
   if (node.kind != ExpressionKind::coalesce) return false;
   const Expression* argument = &node.arguments.front();
-  const Expression text = make_cast(node, TypeId::text, CastContext::implicit);
   std::optional<Expression> innermost;
   for (;; argument = &argument->arguments.front()) {
-    if (make_call("concat", {*argument}) == text) innermost = *argument;
+    // Only the whole call is cast to text.
+    const Expression call = make_call("concat", {*argument});
+    if ((call.kind == ExpressionKind::cast ? call.arguments.front() : call) == node)
+      innermost = *argument;
     if (argument->kind != ExpressionKind::cast && !is_padding(*argument)) break;
   }
   if (innermost) arguments.push_back(std::move(*innermost));
