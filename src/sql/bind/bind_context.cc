@@ -105,8 +105,9 @@ BindContext BindContext::make_nested(std::string_view description,
   context.assumptions = assumptions;
   context.routine_search_path = routine_search_path;
   if (bindings != nullptr && !bindings->time_zone.empty()) {
-    context.literal_environment = {find_time_zone(bindings->time_zone).value_or(TimeZone()),
-                                   bindings->timestamp};
+    context.literal_environment = {
+        .time_zone = find_time_zone(bindings->time_zone).value_or(TimeZone()),
+        .transaction_timestamp = bindings->timestamp};
   }
   return context;
 }

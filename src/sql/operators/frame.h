@@ -129,7 +129,8 @@ class Frame : public SubqueryEvaluator {
 template <typename T>
 class [[nodiscard]] ScopedValue {
  public:
-  ScopedValue(T& variable, T value) : variable_(variable), saved_(std::exchange(variable, value)) {}
+  ScopedValue(T& variable, T value)
+      : variable_(variable), saved_(std::exchange(variable, std::move(value))) {}
   ScopedValue(const ScopedValue&) = delete;
   ScopedValue& operator=(const ScopedValue&) = delete;
   ~ScopedValue() { variable_ = saved_; }
