@@ -1,4 +1,7 @@
-"""Fixtures for every test that needs a running server. See cluster/servers.py."""
+"""Fixtures for every test that needs a running server. See cluster/servers.py.
+
+No server outlives a test file. Otherwise a result could depend on which files a worker ran before.
+"""
 import contextlib
 import uuid
 
@@ -7,9 +10,9 @@ import pytest
 from servers import run_cluster, run_postgresql
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster():
-    """3 sites of 3 nodes, 4 to 8 ms apart. It is shared: use unique names and inject no faults."""
+    """3 sites of 3 nodes, 4 to 8 ms apart. A file shares it: use unique names, inject no faults."""
     with run_cluster() as shared_cluster:
         yield shared_cluster
 
@@ -21,9 +24,9 @@ def create_cluster():
         yield lambda **options: stack.enter_context(run_cluster(**options))
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def postgresql():
-    """A shared PostgreSQL 15 server, as the reference for results."""
+    """A PostgreSQL 15 server that a file shares, as the reference for results."""
     with run_postgresql() as server:
         yield server
 
