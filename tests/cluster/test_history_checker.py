@@ -140,7 +140,8 @@ INCORRECT_HISTORIES = [
                         StatusAnswer(7, 101, "in progress"), make_final_state()]),
     ({"reused_id"}, [make_transaction(1, server_id=7), make_transaction(2, server_id=7),
                      make_final_state()]),
-    ({"late_answer"}, [make_transaction(1, times=(6, 36.5)), NODE_FAULT, make_final_state()]),
+    ({"late_answer", "stall"},
+     [make_transaction(1, times=(6, 36.5)), NODE_FAULT, make_final_state()]),
     ({"non_retryable_error"}, [make_unknown_write(), Fault("kill", 0, 5, ["127.0.0.1:2"]),
                                make_final_state()]),
     ({"non_retryable_error"}, [make_unknown_write(times=(6, 7)), NODE_FAULT, make_final_state()]),
@@ -181,8 +182,36 @@ def test_read_may_be_stale_only_as_documented(fields, expected_kinds):
                        make_final_state([1])]) == expected_kinds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-76: the checker accepts a hang that ends in a retryable abort")
-def test_hang_without_a_fault_is_an_anomaly():
+@pytest.mark.parametrize("faults, expected_kinds", [
+    ([], {"stall"}),
+    ([Fault("partition", 0, 4, [])], {"stall"}),
+    ([NODE_FAULT], set())])
+def test_hang_is_an_anomaly_unless_its_node_had_a_fault(faults, expected_kinds):
     assert find_kinds([make_transaction(1, outcome="aborted", error_code="40001", times=(0, 25)),
-                       make_final_state()])
+                       *faults, make_final_state()]) == expected_kinds
+
+
+@pytest.mark.parametrize("commit_times, faulty_endpoints, expected_kinds", [
+    ((4, 8, 12), [], set()),
+    ((4, 12), [], {"halted_site"}),
+    ((4, 12), ["127.0.0.1:2"], {"halted_site"}),
+    ((4, 8), [], {"halted_site"}),
+    ((4, 12), [NODE], set())])
+def test_site_must_commit_during_the_fault_of_another(commit_times, faulty_endpoints,
+                                                      expected_kinds):
+    commits = [make_transaction(time, append(0, time), times=(time - 1, time))
+               for time in commit_times]
+    aborts = [make_transaction(100 + time, outcome="aborted", error_code="40001",
+                               times=(time, time + 1)) for time in range(15)]
+    assert find_kinds([*commits, *aborts, Fault("pause", 0, 15, faulty_endpoints),
+                       make_final_state(list(commit_times))]) == expected_kinds
+
+
+@pytest.mark.parametrize("last_use_time, expected_kinds",
+                         [(4, set()), (6, {"non_retryable_error"})])
+def test_fault_excuses_only_a_connection_that_has_not_answered_since(last_use_time, expected_kinds):
+    transactions = [make_transaction(1, times=(last_use_time, 7)),
+                    make_transaction(2, outcome="aborted", error_code="closed", times=(8, 9))]
+    for transaction in transactions:
+        transaction.connect_time = 0
+    assert find_kinds([*transactions, NODE_FAULT, make_final_state()]) == expected_kinds

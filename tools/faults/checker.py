@@ -9,6 +9,7 @@ from faults.connection import RETRYABLE_CODES
 from faults.history import (BookingRun, Fault, FinalState, Record, StatusAnswer, Transaction,
                             select_records)
 from faults.isolation import Anomaly, IsolationChecker
+from faults.progress import find_halted_sites, find_stalls
 
 MAX_ANSWER_SECONDS = 30
 NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
@@ -29,6 +30,8 @@ class Checker:
     def find_anomalies(self) -> list[Anomaly]:
         return [*self._isolation.find_anomalies(), *self._check_answers(), *self._check_statuses(),
                 *self._check_bookings(), *self._check_final_keys(),
+                *find_stalls(self._transactions, self._faults),
+                *find_halted_sites(self._transactions, self._faults),
                 *(("leftover", leftover) for leftover in self._final_state.leftovers)]
 
     def summarize_history(self) -> dict[str, Any]:
@@ -55,18 +58,22 @@ class Checker:
         }
 
     def _has_fault(self, endpoint: str, start_time: float, end_time: float) -> bool:
-        return any(endpoint in fault.endpoints and fault.start_time <= end_time
-                   and start_time <= fault.end_time for fault in self._faults)
+        return any(fault.affects(endpoint, start_time, end_time) for fault in self._faults)
 
     def _check_answers(self) -> Iterator[Anomaly]:
-        for item in self._transactions:
+        # A connection that has answered since a fault was not broken by it.
+        last_use_times: dict[tuple[str, float], float] = {}
+        for item in sorted(self._transactions, key=lambda item: item.start_time):
+            last_use_time = last_use_times.get((item.endpoint, item.connect_time),
+                                               item.connect_time)
+            last_use_times[item.endpoint, item.connect_time] = item.start_time
             if (item.end_time - item.start_time > MAX_ANSWER_SECONDS
                     and not self._has_fault(item.endpoint, item.start_time, item.end_time)):
                 yield "late_answer", str(item)
             if item.error_code in ("", CHECK_VIOLATION, *RETRYABLE_CODES):
                 continue
             if (item.error_code not in NODE_FAILURE_CODES
-                    or not self._has_fault(item.endpoint, item.connect_time, item.end_time)):
+                    or not self._has_fault(item.endpoint, last_use_time, item.end_time)):
                 yield "non_retryable_error", str(item)
 
     def _check_statuses(self) -> Iterator[Anomaly]:

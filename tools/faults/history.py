@@ -94,6 +94,10 @@ class Fault:
     end_time: float
     endpoints: list[str]
 
+    def affects(self, endpoint: str, start_time: float, end_time: float) -> bool:
+        return (endpoint in self.endpoints and self.start_time <= end_time
+                and start_time <= self.end_time)
+
 
 @dataclass
 class BookingRun:
