@@ -5,8 +5,13 @@
 **How it showed.** `ALTER TABLE` waited for the lock of a `pg_dump`. Meanwhile 4 of 4 updates of that table got 40P01, as did an unrelated `CREATE TABLE`.
 A new connection's first statement on another table took 0.6 s.
 
-**Cause.** Suspected: the change holds the catalog's lock at every site while it waits. Before the fix of [BUG-48](bug-48-explicit-locks.md), a dump held no lock.
+**Cause.** The dump held a shared lock on the table's version. The change queued for it with priority, so the table's statements queued behind the change, which
+already held the catalog's lock. Before the fix of [BUG-48](bug-48-explicit-locks.md), a dump held no lock.
 
-**Open.** No fix was attempted yet.
+**Fix.** A read-only transaction holds a table lease instead (`src/sql/session/table_leases.h`). A schema change polls the leases of its tables, without locks, until there are none.
+Its own round then locks their rows, and fails with `stale_catalog` if a lease has appeared, which repeats the statement.
 
-**Tests.** `test_schema_change_behind_a_dump_does_not_block_other_tables` in `tests/regression/test_open_session_defects.py`, expected to fail.
+**Cost.** A transaction's first change of an existing table takes one more round trip. The change is not queued, so read-only transactions whose locks keep overlapping can
+make it time out. A transaction that already holds locks keeps them during its wait, which is then at most 2 s by default.
+
+**Tests.** `test_schema_change_behind_a_dump_blocks_nobody` in `tests/regression/test_weak_table_locks.py`.

@@ -1,4 +1,4 @@
-# BUG-97: an UPDATE returns while another session has the row FOR UPDATE (partly open)
+# BUG-97: an UPDATE returns while another session has the row FOR UPDATE
 
 **Found by** an independent tester (a model).
 
@@ -9,11 +9,14 @@ read, (b) of a replicated row that was locked at another site. The write waits a
 
 **Fix of (b).** Those writes are deferred only while the transaction speculates. **Cost:** otherwise each write of a replicated table that does not share its round with COMMIT takes a round trip.
 
-**Failed attempt at (a).** `LocalView::change_row()` refused a row that had only a read lock. That passes the tester's case, but `SELECT` and then `UPDATE` take two round trips (85 ms
-for the UPDATE, against a limit of 20 ms). Three tests require the deferral: `ContentionTest.LockedRowIsReadAndWrittenAtHome`, `ContentionTest.CancelUnderASavepointKeepsEarlierDeferredWrites` and
-`SpeculationTest.ForUpdateLocksRowThatWasUpdatedAtHome`. The last one sets `interlock.speculation = off`, so restricting the change to that setting fails too. It was undone.
+**Fix of (a).** Unless the transaction speculates, the gateway answers a write only if the row's reported lock already conflicts with `FOR SHARE`. No fix keeps the deferral after a
+plain read: a read lock does not conflict with `FOR UPDATE`, so another transaction can take the row at any time, and the gateway cannot know it without a message.
+
+**Cost of (a).** `SELECT` and then `UPDATE` of a remote row take two round trips until the site has learned the upgrade, after six transactions, and whenever at most half of that read's
+transactions write. `UpgradePredictor` now also learns a remote transaction's assignment of columns that it has not read. A first attempt was undone because three
+simulation tests required the deferral after a plain read. They now read `FOR UPDATE` or speculate, and `WriteAfterAPlainReadIsAnsweredAtHomeOnceTheSiteHasLearnedIt` covers the plain read.
 
 **A regression that hid (a).** The tester's case passed on real nodes without any fix. Commit 647c547 had given the gateway its own executor, whose cache of table descriptors
 stayed empty without mirrors, so no locked row was served at home. The simulator has one executor, and did not show it. Nodes share one again, and `predict_operation()` omits the check of the site.
 
-**Tests.** `tests/regression/test_deferred_write_locks.py`; (a) is expected to fail.
+**Tests.** `tests/regression/test_deferred_write_locks.py`.

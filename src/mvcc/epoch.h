@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <atomic>
+#include <cstdint>
 #include <memory>
 
 #include "base/ids.h"
@@ -22,6 +25,14 @@ struct Epoch {
   const LogicalTime max_timestamp;  // No commit in the base has a later one.
   const ClockSample clock_sample;   // The newest one when the base was pinned.
   VersionList commits;
+};
+
+// What a store keeps for the reads at one old timestamp. Thread-safe.
+struct HeldVersions {
+  std::shared_ptr<const Epoch> epoch;  // It has only the batches with a vote up to the timestamp.
+  // By home site, the lowest vote of a commit that `epoch` omits, or 0 if there is none. A read
+  // must not ignore such a commit if it is uncertain.
+  std::array<std::atomic<std::uint64_t>, max_site_count + 1> min_omitted_votes{};
 };
 
 }  // namespace interlock::mvcc

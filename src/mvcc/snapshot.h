@@ -23,8 +23,10 @@ struct ReadPoint {
   // read began. It was not if it voted here after that, or if its home site's clock, read after
   // that, is at most `timestamp`. The read must not miss an uncertain write.
   bool is_uncertain(const Version& version) const {
-    return version.vote <= observed_clock &&
-           (collected_sites >> get_home_site(version.id) & 1) == 0;
+    return is_uncertain(get_home_site(version.id), version.vote);
+  }
+  bool is_uncertain(SiteId home_site, LogicalTime vote) const {
+    return vote <= observed_clock && (collected_sites >> home_site & 1) == 0;
   }
 
   LogicalTime timestamp = 0;

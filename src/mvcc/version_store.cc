@@ -119,7 +119,7 @@ void VersionStore::publish_view() {
     VersionView::History history{.prepares = prepare_list_};
     history.epochs.reserve(epochs_.size());
     for (const RecentEpoch& recent : epochs_) history.epochs.push_back(recent.epoch);
-    for (const auto& [timestamp, hold] : holds_) history.holds.emplace(timestamp, hold.epoch);
+    for (const auto& [timestamp, hold] : holds_) history.holds.emplace(timestamp, hold.versions);
     history_ = std::make_shared<VersionView::History>(std::move(history));
   }
   auto view = std::make_shared<VersionView>();
@@ -139,8 +139,18 @@ void VersionStore::add_batch(const std::shared_ptr<const VersionBatch>& batch) {
   epochs_.back().epoch->commits.add_batch(batch);
   epochs_.back().byte_count += batch->get_byte_count();
   recent_bytes_ += batch->get_byte_count();
-  for (auto hold = holds_.lower_bound(batch->get_min_vote()); hold != holds_.end(); ++hold) {
-    hold->second.epoch->commits.add_batch(batch);
+  for (const auto& [timestamp, hold] : holds_) hold.add_batch(batch, timestamp);
+}
+
+void VersionStore::Hold::add_batch(const std::shared_ptr<const VersionBatch>& batch,
+                                   LogicalTime timestamp) const {
+  if (batch->get_min_vote() <= timestamp) return epoch->commits.add_batch(batch);
+  for (const Version& version : batch->get_versions()) {
+    std::atomic<std::uint64_t>& min_vote =
+        versions->min_omitted_votes.at(get_home_site(version.id));
+    const std::uint64_t earlier_vote = min_vote.load(std::memory_order_relaxed);
+    if (earlier_vote == 0 || version.vote < earlier_vote)
+      min_vote.store(version.vote, std::memory_order_relaxed);
   }
 }
 
@@ -198,7 +208,7 @@ void VersionStore::update_holds(std::span<const std::uint64_t> timestamps, TimeP
   for (const LogicalTime timestamp : timestamps) {
     if (!holds_.contains(timestamp)) {
       if (timestamp < get_oldest_timestamp()) continue;
-      holds_[timestamp] = {create_held_epoch(timestamp)};
+      holds_[timestamp] = create_hold(timestamp);
       history_.reset();
     }
     holds_[timestamp].expiry = now + options_.hold_duration;
@@ -235,18 +245,19 @@ LogicalTime VersionStore::get_resolved_timestamp() const {
                                std::max<LogicalTime>(*undecided_votes_.begin(), 1) - 1);
 }
 
-std::shared_ptr<Epoch> VersionStore::create_held_epoch(LogicalTime timestamp) const {
+VersionStore::Hold VersionStore::create_hold(LogicalTime timestamp) const {
   auto recent = std::ranges::upper_bound(epochs_, timestamp, {}, [](const RecentEpoch& candidate) {
     return candidate.epoch->max_timestamp;
   });
   --recent;
-  auto held = std::make_shared<Epoch>(store_owner_, recent->epoch->base, timestamp, ClockSample());
+  Hold hold{std::make_shared<Epoch>(store_owner_, recent->epoch->base, timestamp, ClockSample()),
+            std::make_shared<HeldVersions>()};
+  hold.versions->epoch = hold.epoch;
   for (; recent != epochs_.end(); ++recent) {
-    for (auto& batch : recent->epoch->commits.list_batches()) {
-      if (batch->get_min_vote() <= timestamp) held->commits.add_batch(std::move(batch));
-    }
+    for (const auto& batch : recent->epoch->commits.list_batches())
+      hold.add_batch(batch, timestamp);
   }
-  return held;
+  return hold;
 }
 
 std::unique_ptr<Snapshot> VersionStore::create_snapshot(

@@ -107,7 +107,11 @@ class VersionStore {
     std::size_t byte_count = 0;
   };
   struct Hold {
-    std::shared_ptr<Epoch> epoch;  // As in VersionView::History.
+    // Keeps `batch`, or records its votes if no read at `timestamp` includes it.
+    void add_batch(const std::shared_ptr<const VersionBatch>& batch, LogicalTime timestamp) const;
+
+    std::shared_ptr<Epoch> epoch;  // That of `versions`.
+    std::shared_ptr<HeldVersions> versions;
     TimePoint expiry;
   };
 
@@ -125,7 +129,7 @@ class VersionStore {
   void seal_entry();
   void start_epoch(TimePoint now);
   void drop_oldest_epoch();
-  std::shared_ptr<Epoch> create_held_epoch(LogicalTime timestamp) const;
+  Hold create_hold(LogicalTime timestamp) const;
   void update_holds(std::span<const std::uint64_t> timestamps, TimePoint now);
   void discard_epoch(std::shared_ptr<const Epoch> epoch);
   void publish_view();

@@ -4,6 +4,17 @@
 #include <ranges>
 
 namespace interlock::mvcc {
+namespace {
+
+bool omits_uncertain_commit(const HeldVersions& held, const ReadPoint& point) {
+  for (SiteId site = 0; site < held.min_omitted_votes.size(); ++site) {
+    const std::uint64_t vote = held.min_omitted_votes[site].load(std::memory_order_relaxed);
+    if (vote != 0 && point.is_uncertain(site, vote)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 std::optional<TimePoint> VersionView::get_closed_time(LogicalTime timestamp) const {
   ClockSample sample = clock_sample_;
@@ -30,8 +41,9 @@ std::unique_ptr<Snapshot> VersionView::create_snapshot(
   auto epochs = find_epochs(point.timestamp);
   if (epochs.empty()) {
     const auto hold = history_->holds.find(point.timestamp);
-    if (hold == history_->holds.end() || point.observed_clock > point.timestamp) return nullptr;
-    epochs = {&hold->second, 1};
+    if (hold == history_->holds.end() || omits_uncertain_commit(*hold->second, point))
+      return nullptr;
+    epochs = {&hold->second->epoch, 1};
   }
   return std::make_unique<Snapshot>(point,
                                     Snapshot::Sources{history_, epochs.front()->base.get(), epochs,

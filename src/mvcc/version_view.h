@@ -45,8 +45,7 @@ class VersionView {
   // The views of one epoch share this. Its lists go on growing, so a view ignores later entries.
   struct History {
     std::vector<std::shared_ptr<const Epoch>> epochs;  // Oldest first; not empty.
-    // Each has only the batches with a vote up to the held timestamp.
-    absl::btree_map<LogicalTime, std::shared_ptr<const Epoch>> holds;
+    absl::btree_map<LogicalTime, std::shared_ptr<const HeldVersions>> holds;
     std::shared_ptr<const VersionList> prepares;  // All that were undecided in the last epoch.
   };
 

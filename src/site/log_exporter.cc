@@ -141,11 +141,7 @@ void LogExporter::send_rows(const proto::LogPageRequest& request, Callback on_pa
   }
   const auto fill_page = [request, snapshot, &rows = resources_.rows](proto::LogPage& page) {
     page.set_read_timestamp(request.read_timestamp());
-    try {
-      copy_rows(snapshot ? *snapshot : rows, request.copy(), *page.mutable_copy());
-    } catch (const Error& error) {  // The table was truncated or dropped. A retry cannot succeed.
-      throw Error(snapshot_too_old, error.message);
-    }
+    copy_rows(snapshot ? *snapshot : rows, request.copy(), *page.mutable_copy());
   };
   send_page(request, fill_page, std::move(on_page));
 }

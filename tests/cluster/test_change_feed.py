@@ -262,7 +262,8 @@ def test_copy_in_postgresql_equals_its_source(create_cluster, postgresql, table_
             assert sorted(map(repr, copied_rows)) == sorted(map(repr, source_rows))
 
 
-def test_initial_scan_starts_again_if_a_table_is_truncated(small_cluster):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_initial_scan_survives_truncation_or_starts_again(small_cluster, has_restart):
     small_cluster.execute("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes "
                           "SELECT n, repeat('x', 1000) FROM generate_series(1, 5000) n")
     command = make_command(small_cluster, "changes", "--initial-scan")
@@ -271,7 +272,13 @@ def test_initial_scan_starts_again_if_a_table_is_truncated(small_cluster):
         assert next(lines)["changes"][0]["operation"] == "define"
         # The full pipe blocks the scan in its first page.
         small_cluster.execute("TRUNCATE notes; INSERT INTO notes VALUES (0, 'new')")
+        if has_restart:
+            small_cluster.run_command("restart", site=1, node=1)
         changes = [change for line in itertools.takewhile(lambda line: "cursor" not in line, lines)
                    for change in line["changes"]]
+    if not has_restart:
+        assert {change["operation"] for change in changes} == {"upsert"}
+        assert changes[-1]["row"]["id"] == "5000"
+        return
     assert summarize_changes(changes[-3:]) == [
         ("drop", None), ("define", None), ("upsert", {"id": "0", "body": "new"})]

@@ -1,5 +1,6 @@
 """Errors that transactions which only read must not get."""
 
+import contextlib
 import threading
 import time
 
@@ -12,12 +13,7 @@ from support import (CONNECTION_FAILURE, RETRYABLE_ABORTS, SUCCESS, create_count
 INCREMENT = "UPDATE counters SET amount = amount + 1 WHERE site = 2 AND id = 1"
 
 
-@pytest.mark.parametrize("is_partitioned", [
-    pytest.param(True, marks=pytest.mark.xfail(
-        strict=True, raises=SerializationFailure,
-        reason="BUG-99: a site that was silent at the start keeps no versions for a long read")),
-    False,
-], ids=["partition", "control"])
+@pytest.mark.parametrize("is_partitioned", [True, False], ids=["partition", "control"])
 def test_long_read_that_began_in_a_short_partition_has_no_time_limit(start_cluster, is_partitioned):
     cluster = start_cluster(2)
     reader, writer = cluster.connect(), cluster.connect()
@@ -33,16 +29,43 @@ def test_long_read_that_began_in_a_short_partition_has_no_time_limit(start_clust
         time.sleep(1)
 
 
+@pytest.mark.parametrize("wait_s", [0, 12], ids=["recent", "held"])
+def test_long_read_does_not_miss_a_write_of_a_silent_site(start_cluster, wait_s):
+    cluster = start_cluster(2)
+    reader, writer = cluster.connect(), cluster.connect(2)
+    create_counters(writer, 2, 10)
+    cluster.run_local("partition", "--site", 2)
+    assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 20)
+    reader.execute("BEGIN READ ONLY DEFERRABLE")
+    reader.execute("SELECT count(*) FROM counters WHERE site = 1")
+    cluster.run_local("heal")
+    other = cluster.connect()
+    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    time.sleep(wait_s)  # A site keeps recent versions for 10 s.
+    with contextlib.suppress(SerializationFailure):
+        assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=SerializationFailure,
+                   reason="BUG-99: a silent site's write may have preceded the read")
+def test_long_read_ignores_a_later_write_of_a_silent_site(start_cluster):
+    cluster = start_cluster(2)
+    reader, writer = cluster.connect(), cluster.connect(2)
+    create_counters(writer, 2, 10)
+    cluster.run_local("partition", "--site", 2)
+    reader.execute("BEGIN READ ONLY DEFERRABLE")
+    reader.execute("SELECT count(*) FROM counters WHERE site = 1")
+    assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 20)
+    cluster.run_local("heal")
+    other = cluster.connect()
+    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
+
+
 @pytest.mark.parametrize("change", [
-    # Not strict: the read fails only after a flush, which machine load can delay.
-    pytest.param("DROP INDEX counters_amount", marks=pytest.mark.xfail(
-        strict=False, raises=SerializationFailure,
-        reason="BUG-140: DROP INDEX aborts a long read")),
-    pytest.param("ALTER TABLE counters ADD COLUMN position serial", marks=pytest.mark.xfail(
-        strict=False, raises=SerializationFailure,
-        reason="BUG-140: a table rewrite aborts a long read")),
-    "ALTER TABLE counters ADD COLUMN position integer",
-], ids=["drop_index", "rewrite", "control"])
+    "DROP INDEX counters_amount", "ALTER TABLE counters ADD COLUMN position serial",
+    "ALTER TABLE counters ADD COLUMN position integer", "TRUNCATE counters", "DROP TABLE counters",
+], ids=["drop_index", "rewrite", "control", "truncate", "drop_table"])
 def test_long_read_survives_schema_change(start_cluster, change):
     cluster = start_cluster()
     reader, writer = cluster.connect(), cluster.connect()
@@ -54,23 +77,24 @@ def test_long_read_survives_schema_change(start_cluster, change):
     writer.execute(change)
     time.sleep(2)  # Until the erased range is flushed.
     assert fetch_value(reader, query) == 100_000
+    assert fetch_value(reader, "SELECT sum(id) FROM counters") == 5_000_050_000
+    assert fetch_value(reader, "SELECT amount FROM counters WHERE site = 1 AND id = 7") == 0
 
 
-@pytest.mark.parametrize("order", [
-    # Not strict: the read succeeds if machine load stalls the writer.
-    pytest.param("ORDER BY amount, id", marks=pytest.mark.xfail(
-        strict=False, raises=AssertionError,
-        reason="BUG-98: a sorted result that then reads a further site gets 40001")),
-    "",
-], ids=["sorted", "control"])
-def test_streamed_result_can_read_a_further_site(start_cluster, order):
+@pytest.mark.parametrize("order, late_read", [
+    ("ORDER BY amount, id", "get_amount(1)"),
+    ("GROUP BY id", "get_amount(1)"),
+    ("ORDER BY amount, id", "(SELECT amount FROM counters WHERE site = 2 AND id = 1)"),
+    ("", "get_amount(1)"),
+], ids=["sorted", "grouped", "subquery", "control"])
+def test_streamed_result_can_read_a_further_site(start_cluster, order, late_read):
     cluster = start_cluster(2, rtt_ms="80:80")
     reader, writer = cluster.connect(), cluster.connect(2)
     create_counters(reader, 2, 100_000)
     reader.execute("CREATE FUNCTION get_amount(key integer) RETURNS bigint STABLE "
                    "LANGUAGE plpgsql AS $$ BEGIN "
                    "RETURN (SELECT amount FROM counters WHERE site = 2 AND id = key); END $$")
-    query = ("SELECT id, repeat('x', 50), CASE WHEN id = 99999 THEN get_amount(1) END "
+    query = (f"SELECT id, repeat('x', 50), CASE WHEN id = 99999 THEN {late_read} END "
              f"FROM (SELECT id FROM counters WHERE site = 1 {order} OFFSET 0) AS home")
     is_stopped = threading.Event()
 
@@ -82,7 +106,7 @@ def test_streamed_result_can_read_a_further_site(start_cluster, order):
     sqlstates = [try_statement(reader, query) for _ in range(5)]
     is_stopped.set()
     increments.result()
-    assert SUCCESS in sqlstates
+    assert sqlstates == [SUCCESS] * 5
 
 
 @pytest.mark.parametrize("sql", ["SELECT * FROM counters WHERE id = 1", INCREMENT],

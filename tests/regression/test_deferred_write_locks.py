@@ -1,5 +1,7 @@
 """Without speculation, a write that has returned holds its lock."""
 
+import itertools
+
 import pytest
 
 from support import create_counters, try_statement
@@ -7,21 +9,32 @@ from support import create_counters, try_statement
 ROW = "site = 2 AND id = 1"
 
 
-@pytest.mark.parametrize("is_read_first", [
-    pytest.param(True, marks=pytest.mark.xfail(
-        strict=True, reason="BUG-97: the UPDATE of a remote row that was read defers its lock")),
-    False])
-def test_for_update_blocks_a_writer_at_another_site(start_cluster, is_read_first):
+@pytest.mark.parametrize("has_mirror", [False, True])
+def test_locking_clause_blocks_a_writer_at_another_site(start_cluster, has_mirror):
     cluster = start_cluster(2)
     writer, holder = cluster.connect(1), cluster.connect(2)
-    create_counters(writer, 2, 1)
-    holder.execute(f"BEGIN; SELECT * FROM counters WHERE {ROW} FOR UPDATE")
-    writer.execute("SET interlock.speculation = off; SET lock_timeout = '500ms'; BEGIN")
-    writer.execute("UPDATE counters SET amount = 1 WHERE site = 1 AND id = 1")
-    if is_read_first:
-        writer.execute(f"SELECT amount FROM counters WHERE {ROW}")
-    sqlstate = try_statement(writer, f"UPDATE counters SET amount = 1 WHERE {ROW} AND amount = 0")
-    assert sqlstate in ("40P01", "55P03")
+    if has_mirror:
+        writer.execute("CREATE TABLE seats (site integer PRIMARY KEY) "
+                       "WITH (site_column = 'site', mirrored = true)")
+        writer.execute("SET interlock.speculation = off")
+    for clause, read, write in itertools.product(
+            ("FOR UPDATE", "FOR SHARE"), ("SELECT 1", f"SELECT * FROM counters WHERE {ROW}"),
+            (f"UPDATE counters SET amount = 1 WHERE {ROW} AND amount = 0",
+             f"UPDATE counters SET amount = amount WHERE {ROW}",
+             f"UPDATE counters SET amount = amount + 1 WHERE {ROW}",
+             f"UPDATE counters SET note = 'taken' WHERE {ROW}",
+             f"DELETE FROM counters WHERE {ROW}")):
+        # With an earlier case's table, the site would have learned to lock at the read.
+        writer.execute("DROP TABLE IF EXISTS counters")
+        create_counters(writer, 2, 1)
+        writer.execute("ALTER TABLE counters ADD note text")
+        holder.execute(f"BEGIN; SELECT * FROM counters WHERE {ROW} {clause}")
+        writer.execute("BEGIN; UPDATE counters SET amount = 1 WHERE site = 1 AND id = 1")
+        writer.execute(read)
+        writer.execute("SET LOCAL lock_timeout = '50ms'")
+        assert try_statement(writer, write) == "40P01", (clause, read, write)
+        writer.execute("ROLLBACK")
+        holder.execute("ROLLBACK")
 
 
 @pytest.mark.parametrize("holder_site", [2, 1])

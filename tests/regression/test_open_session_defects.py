@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from support import SUCCESS, insert_series, start_call, try_statement, wait_until
+from support import SUCCESS, insert_series, try_statement
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -49,19 +49,3 @@ def test_administrator_connects_at_the_connection_limit(start_cluster):
         for _ in range(11):
             cluster.connect(user="clerk", password="secret")
     cluster.connect()
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
-                   reason="BUG-148: a schema change that waits for a dump blocks other tables")
-def test_schema_change_behind_a_dump_does_not_block_other_tables(start_cluster):
-    cluster = start_cluster()
-    dump, client = cluster.connect(), cluster.connect()
-    dump.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
-    dump.execute("BEGIN READ ONLY")
-    dump.execute("LOCK TABLE notes IN ACCESS SHARE MODE")
-    client.execute("SET lock_timeout = '2s'")
-    change = start_call(try_statement, cluster.connect(),
-                        "SET lock_timeout = '15s'; ALTER TABLE notes ADD body text")
-    assert wait_until(lambda: client.execute("SELECT 1 FROM pg_locks WHERE NOT granted").rowcount,
-                      15), change.result()
-    client.execute("CREATE TABLE slots (id integer)")

@@ -2,9 +2,13 @@
 
 import time
 
+import psycopg
 import pytest
 
-from support import SUCCESS, fetch_value, try_statement, wait_until
+from support import SUCCESS, fetch_value, start_call, try_statement, wait_until
+
+LOCK_NOTES = "LOCK TABLE notes IN ACCESS SHARE MODE"
+LOCK_TIMEOUT = "40P01"
 
 
 @pytest.mark.parametrize(("has_earlier_write", "has_mirror"),
@@ -28,3 +32,80 @@ def test_row_exclusive_lock_blocks_drop_table(start_cluster, has_earlier_write, 
     holder.execute("LOCK TABLE jobs IN ROW EXCLUSIVE MODE")
     is_dropped = try_statement(other, "DROP TABLE jobs") == SUCCESS
     assert (is_dropped, try_statement(holder, "INSERT INTO jobs VALUES (1)")) == (False, SUCCESS)
+
+
+@pytest.mark.parametrize("event", ["none", "stale_read", "deadline", "failover"])
+def test_lock_of_read_only_transaction_lasts_until_it_ends(start_cluster, event):
+    cluster = start_cluster(2, 3 if event == "failover" else 1)
+    holder = cluster.connect(1, cluster.find_node("follower") if event == "failover" else 1)
+    other = cluster.connect(2)
+    holder.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    if event == "stale_read":
+        holder.execute("SET interlock.max_staleness = '1min'")
+    holder.execute("BEGIN READ ONLY DEFERRABLE")
+    holder.execute(LOCK_NOTES)
+    if event == "deadline":
+        time.sleep(26)  # The locks of the lock table end after 25 s.
+    if event == "failover":
+        cluster.run_local("kill", "--site", 1, "--node", cluster.find_node("leader"))
+        assert wait_until(lambda: try_statement(other, "DELETE FROM notes") == SUCCESS, 30)
+    other.execute("SET lock_timeout = '100ms'")
+    for change in ("ALTER TABLE notes ADD body text", "TRUNCATE notes", "DROP TABLE notes",
+                   "CREATE INDEX ON notes (id)"):
+        assert try_statement(other, change) == LOCK_TIMEOUT, change
+    holder.execute("COMMIT")
+    other.execute("RESET lock_timeout; DROP TABLE notes")
+
+
+def test_lock_of_read_only_transaction_ends_with_savepoint_and_connection(start_cluster):
+    cluster = start_cluster()
+    holder, other = cluster.connect(), cluster.connect()
+    holder.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    process_id = fetch_value(holder, "SELECT pg_backend_pid()")
+    holder.execute(f"BEGIN READ ONLY; SAVEPOINT unlocked; {LOCK_NOTES}; ROLLBACK TO unlocked")
+    other.execute("TRUNCATE notes")
+    holder.execute(f"ROLLBACK; BEGIN READ ONLY; {LOCK_NOTES}; {LOCK_NOTES}")
+    with pytest.raises(psycopg.errors.DeadlockDetected, match=f"in process {process_id}"):
+        other.execute("SET LOCAL lock_timeout = '50ms'; DROP TABLE notes")
+    holder.close()
+    other.execute("DROP TABLE notes")
+
+
+def test_schema_change_behind_a_dump_blocks_nobody(start_cluster):
+    cluster = start_cluster(2)
+    dump, client = cluster.connect(), cluster.connect(2)
+    dump.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    dump.execute("BEGIN READ ONLY DEFERRABLE")
+    dump.execute(LOCK_NOTES)
+    change = start_call(try_statement, cluster.connect(2),
+                        "SET lock_timeout = '20s'; ALTER TABLE notes ADD body text")
+    activity = "SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%ADD' || ' %'"
+    assert wait_until(lambda: client.execute(activity).rowcount, 15), change.result()
+    for number in range(5):
+        client.execute(f"INSERT INTO notes VALUES ({number})")
+        client.execute(f"CREATE TABLE slots_{number} (id integer)")
+    client.execute("GRANT SELECT ON notes TO PUBLIC")
+    assert not change.done()
+    dump.execute("COMMIT")
+    assert change.result() == SUCCESS
+
+
+@pytest.mark.parametrize("modes", ["READ WRITE", "READ ONLY"])
+def test_weak_lock_behind_open_schema_change(start_cluster, modes):
+    cluster = start_cluster(2)
+    holder, other = cluster.connect(1), cluster.connect(2)
+    other.execute("CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE slots (id integer)")
+    other.execute("BEGIN; DROP TABLE notes")
+    for statement, expected_sqlstate in (
+            ("LOCK TABLE slots IN ACCESS SHARE MODE NOWAIT", SUCCESS),
+            (f"{LOCK_NOTES} NOWAIT", "55P03"),
+            ("LOCK TABLE slots, notes IN ROW SHARE MODE NOWAIT", "55P03"),
+            (f"SET LOCAL lock_timeout = '50ms'; {LOCK_NOTES}", LOCK_TIMEOUT)):
+        assert try_statement(holder, f"BEGIN {modes}; {statement}") == expected_sqlstate, statement
+        holder.execute("ROLLBACK")
+    lock = start_call(try_statement, holder,
+                      f"BEGIN {modes}; SET LOCAL lock_timeout = '20s'; {LOCK_NOTES}")
+    assert wait_until(lambda: cluster.connect().execute(
+        "SELECT FROM pg_locks WHERE NOT granted").rowcount, 15)
+    other.execute("COMMIT")
+    assert lock.result() in ("42P01", "40001")

@@ -126,6 +126,11 @@ std::string make_advisory_lock_key(std::string_view name) {
   return make_key_prefix(advisory_lock_key_space).append(name);
 }
 
+// The name is longer than that of any lock on one or two integers.
+std::string make_table_lease_key(std::uint64_t table_id) {
+  return make_advisory_lock_key("lease on the definition of table " + std::to_string(table_id));
+}
+
 kv::KeyRange get_job_range() { return get_key_range(job_key_space); }
 
 kv::KeyRange get_job_range(KeySpace index) {

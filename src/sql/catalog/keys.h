@@ -66,6 +66,8 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id);
 
 // The holders of an advisory lock. It is outside the catalog range.
 std::string make_advisory_lock_key(std::string_view name);
+// Likewise, of a table lease (sql/session/table_leases.h).
+std::string make_table_lease_key(std::uint64_t table_id);
 
 // Its row has the term of the last forced recovery that the site has repaired.
 std::string make_recovery_key();

@@ -13,6 +13,7 @@
 #include "sql/ddl/global_keys.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
+#include "sql/execute/advisory_lock.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/expression/builtin_function.h"
 
@@ -144,7 +145,7 @@ bool SchemaContext::check_new_relation(std::string_view name, bool allows_existi
 }
 
 Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
-  SiteOperations operations = build_change_operations(change);
+  SiteOperations operations = co_await build_change_operations(change);
   Catalog after = catalog_->apply_change(change);
   co_await run_checks_of_removed_keys(*this, after);
   co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
@@ -184,7 +185,7 @@ void SchemaContext::require_version_3(std::string_view construct) const {
             fmt::format("{} before every node is upgraded", construct));
 }
 
-SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
+Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& change) {
   check_change_permitted(*this, change);
   update_sequences(*this, change);
   update_foreign_keys(*this, change);
@@ -205,11 +206,27 @@ SiteOperations SchemaContext::build_change_operations(CatalogChange& change) {
   add_history_row(*catalog_, session_.get_cluster_version(), change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
+  std::vector<std::shared_ptr<const Table>> leasable_tables;
+  if (session_.get_cluster_version() >= ClusterVersion::v4) {
+    for (const auto& [name, table] : catalog_->get_tables()) {
+      if (change.writes.contains(make_table_version_key(table->id)))
+        leasable_tables.push_back(table);
+    }
+  }
+  if (!leasable_tables.empty()) {
+    Task<> wait = session_.wait_for_table_leases(leasable_tables);
+    co_await wait;
+  }
   SiteOperations operations;
   for (SiteId site = 1; site <= session_.get_site_count(); ++site) {
+    for (const std::shared_ptr<const Table>& table : leasable_tables) {
+      operations.push_back(
+          {site, make_table_lease_operation(AdvisoryLockRequest::Action::exclude, table->id,
+                                            session_.get_process_id())});
+    }
     operations.push_back({site, operation});
   }
-  return operations;
+  co_return operations;
 }
 
 void SchemaContext::set_catalog(Catalog catalog) {

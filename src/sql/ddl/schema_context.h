@@ -70,8 +70,8 @@ class SchemaContext {
   Task<> run_access_statement(ParsedStatement parsed);
   PrepareEnvironment make_environment() const;
   // The two halves of apply_change(), for a statement that runs its own transactions. The first
-  // completes `change`.
-  SiteOperations build_change_operations(CatalogChange& change);
+  // completes `change`, and waits until no read-only transaction has locked one of its tables.
+  Task<SiteOperations> build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
   // Takes the session's current role and search path, which set_config() can change.
   void update_scope();

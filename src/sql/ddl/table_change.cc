@@ -114,7 +114,7 @@ class IndexAddition {
     }
     job.set_is_validated(job.nullable_columns().empty());
 
-    SiteOperations operations = schema_.build_change_operations(change);
+    SiteOperations operations = co_await schema_.build_change_operations(change);
     build_.emplace(context_, schema_.get_catalog().apply_change(change), index_.key_space,
                    max_attempt_count);
     operations.push_back({context_.get_home_site(), build_->record_job(std::move(job))});

@@ -5,8 +5,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "base/error.h"
+#include "sql/catalog/keys.h"
 #include "sql/execute/operation_format.h"
 #include "sql/types/row_encoding.h"
 
@@ -55,9 +58,11 @@ Entry consume_entry(std::string_view& input) {
   return entry;
 }
 
+bool locks_row(Action action) { return action != Action::poll && action != Action::inspect; }
+
 std::string read_lock_row(const std::string& key, Action action, kv::TransactionView& view) {
   std::string row;
-  if (action != Action::poll) return view.read_row(key, kv::Access::exclusive, row) ? row : "";
+  if (locks_row(action)) return view.read_row(key, kv::Access::exclusive, row) ? row : "";
   view.scan_rows_unlocked({key, key + '\0'}, [&](std::string_view, std::string_view found) {
     row = found;
     return false;
@@ -105,6 +110,22 @@ AdvisoryLockResult apply_action(Action action, Entry own, bool should_wait,
   return {!own.is_waiting, blocker_count};
 }
 
+proto::OperationResult report_other_holders(Action action, std::uint64_t session_id,
+                                            std::vector<Entry> entries) {
+  std::erase_if(entries, [&](const Entry& entry) { return entry.session_id == session_id; });
+  proto::OperationResult result;
+  if (entries.empty()) return result;
+  if (action == Action::exclude) {
+    Error error(error_code::stale_catalog,
+                "a read-only transaction locked the table while the schema change began");
+    error.hint = "Retry the transaction.";
+    throw std::move(error);
+  }
+  append_varint(*result.mutable_data(), entries.size());
+  append_varint(*result.mutable_data(), entries.front().session_id);
+  return result;
+}
+
 }  // namespace
 
 proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request) {
@@ -121,16 +142,23 @@ proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request
   // Release 0.3.0 omits and ignores these.
   append_varint(arguments, request.should_wait ? 1 : 0);
   append_varint(arguments, request.may_pass_waiters ? 1 : 0);
-  if (request.action == Action::poll) return operation;
+  if (!locks_row(request.action)) return operation;
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(request.key);
   lock.set_is_exclusive(true);
   return operation;
 }
 
+proto::Operation make_table_lease_operation(Action action, std::uint64_t table_id,
+                                            std::uint32_t process_id) {
+  return make_advisory_lock_operation(
+      {.action = action, .key = make_table_lease_key(table_id), .session_id = process_id});
+}
+
 AdvisoryLockResult decode_advisory_lock_result(const proto::OperationResult& result) {
   std::string_view data = result.data();
-  return {result.row_count() != 0, data.empty() ? 0 : consume_varint(data)};
+  return {result.row_count() != 0, data.empty() ? 0 : consume_varint(data),
+          data.empty() ? 0 : consume_varint(data)};
 }
 
 proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
@@ -152,6 +180,8 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
     if (!entry.renewal_time) entry.renewal_time = leader_time;
     if (entry.id == own.id || !is_expired(entry, leader_time, wall_time)) entries.push_back(entry);
   }
+  if (action == Action::inspect || action == Action::exclude)
+    return report_other_holders(action, own.session_id, std::move(entries));
   const AdvisoryLockResult outcome = apply_action(action, own, should_wait, entries);
 
   std::string row;

@@ -131,6 +131,14 @@ proto::Operation make_check_operation(std::string key, std::string expected_row)
   return operation;
 }
 
+proto::Operation make_definition_lock_operation(std::uint64_t table_id, bool refuses_waits) {
+  proto::Operation operation = make_operation(Opcode::check_only);
+  operation.add_locks()->set_key(make_table_version_key(table_id));
+  operation.set_has_locking_clause(true);
+  operation.set_refuses_waits(refuses_waits);
+  return operation;
+}
+
 proto::Operation make_catalog_read_operation() { return make_scan_operation(get_catalog_range()); }
 
 proto::Operation make_unlocked_catalog_read_operation() {

@@ -30,6 +30,8 @@ proto::Operation make_replication_operation(std::string_view writes);
 
 // Fails with stale_catalog unless the row at `key` is `expected_row`. Takes a shared lock.
 proto::Operation make_check_operation(std::string key, std::string expected_row);
+// Keeps the table's definition from changing. A version check alone may be answered without a lock.
+proto::Operation make_definition_lock_operation(std::uint64_t table_id, bool refuses_waits);
 
 // Reads the whole catalog.
 proto::Operation make_catalog_read_operation();

@@ -26,8 +26,8 @@ Privileges get_lock_privileges(int mode) {
 class LockStatement final : public Statement {
  public:
   LockStatement(StatementDescription description, std::vector<std::shared_ptr<const Table>> tables,
-                int mode)
-      : tables_(std::move(tables)), mode_(mode) {
+                int mode, bool refuses_waits)
+      : tables_(std::move(tables)), mode_(mode), refuses_waits_(refuses_waits) {
     description_ = std::move(description);
   }
 
@@ -37,9 +37,10 @@ class LockStatement final : public Statement {
       proto::Operation operation =
           make_check_operation(make_table_version_key(table->id), encode_version(table->version));
       if (mode_ < share_mode) {
-        // A version check alone may be answered without its lock.
-        operation.add_locks()->set_key(make_table_version_key(table->id));
-        operation.set_has_locking_clause(true);
+        Task<bool> acquisition = context.acquire_table_lease(table, refuses_waits_);
+        const bool has_lease = co_await acquisition;
+        if (!has_lease)
+          operation.MergeFrom(make_definition_lock_operation(table->id, refuses_waits_));
         operations.push_back({context.get_home_site(), std::move(operation)});
         continue;
       }
@@ -60,6 +61,7 @@ class LockStatement final : public Statement {
  private:
   std::vector<std::shared_ptr<const Table>> tables_;
   int mode_;
+  bool refuses_waits_;
 };
 
 }  // namespace
@@ -78,7 +80,8 @@ std::shared_ptr<const Statement> prepare_lock_statement(BindContext& context,
       .effect = StatementEffect::write,
       .writes_only_in_routines = !locks_rows};  // A read-only transaction may take a weak lock.
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
-  return std::make_shared<LockStatement>(std::move(description), std::move(tables), node.mode);
+  return std::make_shared<LockStatement>(std::move(description), std::move(tables), node.mode,
+                                         node.nowait != 0);
 }
 
 }  // namespace interlock::sql

@@ -8,9 +8,29 @@ namespace {
 constexpr std::size_t min_withheld_bytes = std::size_t{64} << 10;
 constexpr std::size_t max_withheld_bytes = std::size_t{2} << 20;
 
-bool consumes_input_first(const LogicalNode& node) {
-  return node.get_if<logical::Sort>() != nullptr || node.get_if<logical::Group>() != nullptr ||
-         (node.inputs.size() == 1 && consumes_input_first(node.inputs.front()));
+// True if evaluating the node's own expressions can read a table.
+bool has_reading_expression(const LogicalNode& node, const LogicalPlan& plan) {
+  bool can_read = false;
+  visit_expressions(node, [&](const Expression& expression) {
+    visit_nodes(expression, [&](const Expression& part) {
+      if (part.kind != ExpressionKind::subquery || can_read) return;
+      visit_tree(plan.subqueries[part.index].query, [&](const LogicalNode& nested) {
+        can_read = can_read || nested.get_if<logical::Scan>() != nullptr ||
+                   nested.get_if<logical::TableReference>() != nullptr ||
+                   nested.get_if<logical::Call>() != nullptr ||
+                   has_reading_expression(nested, plan);
+      });
+    });
+  });
+  return can_read;
+}
+
+// True if every read of `node` precedes a sort or a grouping that consumes its input first.
+bool finishes_reads_first(const LogicalNode& node, const LogicalPlan& plan) {
+  if (node.get_if<logical::Sort>() != nullptr || node.get_if<logical::Group>() != nullptr)
+    return true;
+  return node.inputs.size() == 1 && node.get_if<logical::Call>() == nullptr &&
+         !has_reading_expression(node, plan) && finishes_reads_first(node.inputs.front(), plan);
 }
 
 Error make_restart_error() {
@@ -30,7 +50,7 @@ LateReads predict_late_reads(const LogicalPlan& plan) {
     has_several_reads |= node.inputs.size() > 1 || node.get_if<logical::Call>() != nullptr;
   });
   if (!has_several_reads) return LateReads::none;
-  return consumes_input_first(plan.root) ? LateReads::unlikely : LateReads::possible;
+  return finishes_reads_first(plan.root, plan) ? LateReads::unlikely : LateReads::possible;
 }
 
 void ResultSender::check_withheld_rows() {

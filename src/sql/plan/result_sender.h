@@ -11,7 +11,7 @@ namespace interlock::sql {
 // Whether a plan can read a further site after its first result row.
 enum class LateReads {
   none,
-  unlikely,  // Only if an index replaces its final sort, or above that sort.
+  unlikely,  // Only if an index replaces its final sort.
   possible,
 };
 

@@ -107,6 +107,16 @@ class StatementContext : public RoundRunner {
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
   virtual Task<std::vector<Row>> read_virtual_table(const VirtualTable& table) = 0;
 
+  // See sql/session/table_leases.h. The process id identifies the session's own leases.
+  virtual Task<bool> acquire_table_lease(std::shared_ptr<const Table> /*table*/,
+                                         bool /*refuses_waits*/) {
+    co_return false;
+  }
+  virtual Task<> wait_for_table_leases(std::vector<std::shared_ptr<const Table>> /*tables*/) {
+    co_return;
+  }
+  virtual std::uint32_t get_process_id() const { return 0; }
+
   // Replaces the catalog with which the rest of this transaction is prepared. When the transaction
   // commits, the session must reload its shared catalog.
   virtual void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) = 0;

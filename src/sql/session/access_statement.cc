@@ -92,7 +92,7 @@ class AccessChange final : public Statement {
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
     if (CatalogChange change = change_; !change.writes.empty()) {
-      SiteOperations operations = context.build_change_operations(change);
+      SiteOperations operations = co_await context.build_change_operations(change);
       co_await session.run_operations(std::move(operations), continuation_);
       context.set_catalog(context.get_catalog().apply_change(change));
     }

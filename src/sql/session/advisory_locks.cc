@@ -30,10 +30,10 @@ constexpr std::size_t max_lock_count = 1000;
 // A write or a setting can move the transaction's deadline.
 constexpr Duration deadline_check_interval = 1s;
 
-std::string encode_lock_name(const Row& key) {
+std::string encode_lock_key(const Row& key) {
   std::string name;
   append_row(name, key);
-  return name;
+  return make_advisory_lock_key(name);
 }
 
 }  // namespace
@@ -47,21 +47,36 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
   co_await session.refresh_catalog(InDoubtChange::ignore);  // It updates the cluster version.
   refuse_if(engine.transactions.get_cluster_version() < ClusterVersion::v3,
             "an advisory lock before every node is upgraded");
-  if (locks_.size() == max_lock_count)
+  if (locks_.size() >= max_lock_count)
     throw_error(error_code::program_limit_exceeded, "a session can hold at most {} advisory locks",
                 max_lock_count);
-  Environment& environment = session.get_environment();
-  if (session_id_ == 0) session_id_ = environment.draw_random_bits();
-  const std::string name = encode_lock_name(key);
+  if (session_id_ == 0) session_id_ = session.get_environment().draw_random_bits();
   const auto site = static_cast<SiteId>(
       compute_key_site(key, Value(engine.transactions.get_site_count()).get_integer()));
-  const auto lease = std::make_shared<AdvisoryLease>(
-      engine, site,
-      AdvisoryLockRequest{.key = make_advisory_lock_key(name),
-                          .session_id = session_id_,
-                          .holder_id = environment.draw_random_bits(),
-                          .is_exclusive = mode.is_exclusive,
-                          .should_wait = should_wait});
+  Task<bool> acquisition = acquire_lease(
+      session, site,
+      {.key = encode_lock_key(key), .session_id = session_id_, .should_wait = should_wait}, mode,
+      "the advisory lock");
+  co_return co_await acquisition;
+}
+
+Task<> AdvisoryLocks::acquire_table_lease(Session& session, const Table& table) {
+  const std::string key = make_table_lease_key(table.id);
+  if (std::ranges::count(locks_, key, &Lock::key) != 0) co_return;
+  Task<bool> acquisition =
+      acquire_lease(session, session.get_engine().transactions.get_home_site(),
+                    {.key = key, .session_id = session.get_process_id(), .should_wait = true},
+                    {.is_exclusive = false, .ends_with_transaction = true},
+                    fmt::format("the lock on table \"{}\"", table.name));
+  co_await acquisition;
+}
+
+Task<bool> AdvisoryLocks::acquire_lease(Session& session, SiteId site, AdvisoryLockRequest request,
+                                        Mode mode, std::string description) {
+  Engine& engine = session.get_engine();
+  request.holder_id = session.get_environment().draw_random_bits();
+  request.is_exclusive = mode.is_exclusive;
+  const auto lease = std::make_shared<AdvisoryLease>(engine, site, request);
   if (!locks_.empty() || session.get_scheduler().has_written()) lease->mark_session_as_holder();
   const Duration lock_timeout = session.get_settings().get_lock_timeout();
   const Duration timeout = lock_timeout != 0s ? lock_timeout : kv::transaction_timeout;
@@ -81,7 +96,7 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
   if (lease->is_valid()) {
     std::move(abandon_lease).Cancel();
     std::erase(releases_, lease);
-    locks_.push_back({name, mode, lease, session.get_scheduler().get_last_savepoint()});
+    locks_.push_back({request.key, mode, lease, session.get_scheduler().get_last_savepoint()});
     if (mode.ends_with_transaction) {
       lease->set_transaction_deadline(session.get_scheduler().get_deadline());
       enforce_deadline(session);
@@ -90,11 +105,14 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
     co_return true;
   }
   if (!answer.has_value()) {
-    throw_error(error_code::serialization_failure,
-                "could not acquire the advisory lock at site {}: {}", site, answer.error().message);
+    // A schema change keeps the row of a table lease locked.
+    const bool is_timeout =
+        request.should_wait && answer.error().code == error_code::deadlock_detected;
+    throw_error(is_timeout ? error_code::deadlock_detected : error_code::serialization_failure,
+                "could not acquire {} at site {}: {}", description, site, answer.error().message);
   }
-  if (!should_wait) co_return false;
-  throw_error(error_code::deadlock_detected, "could not acquire the advisory lock within {} ms",
+  if (!request.should_wait) co_return false;
+  throw_error(error_code::deadlock_detected, "could not acquire {} within {} ms", description,
               to_milliseconds(timeout));
 }
 
@@ -121,9 +139,9 @@ void AdvisoryLocks::release_lock_at(std::size_t index) {
 }
 
 bool AdvisoryLocks::release_lock(const Row& key, Mode mode) {
-  const std::string name = encode_lock_name(key);
+  const std::string lock_key = encode_lock_key(key);
   for (std::size_t index = locks_.size(); index-- > 0;) {
-    if (locks_[index].name != name || locks_[index].mode != mode) continue;
+    if (locks_[index].key != lock_key || locks_[index].mode != mode) continue;
     release_lock_at(index);
     return true;
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/ids.h"
 #include "base/task.h"
 #include "base/time.h"
 #include "sql/session/timer_queue.h"
@@ -17,7 +18,9 @@ namespace interlock::sql {
 
 class AdvisoryLease;
 class Session;
+struct AdvisoryLockRequest;
 struct SessionFunctionDefinition;
+struct Table;
 
 // The advisory locks of one session (sql/execute/advisory_lock.h).
 class AdvisoryLocks {
@@ -38,6 +41,8 @@ class AdvisoryLocks {
 
   // Returns false if `should_wait` is false and another session has the lock. Throws Error.
   Task<bool> acquire_lock(Session& session, Row key, Mode mode, bool should_wait);
+  // See sql/session/table_leases.h. It ends with the transaction. Throws Error.
+  Task<> acquire_table_lease(Session& session, const Table& table);
   // These only start the release. The first returns false if the session has no such lock.
   bool release_lock(const Row& key, Mode mode);
   void release_locks(bool ends_with_transaction);
@@ -54,12 +59,15 @@ class AdvisoryLocks {
 
  private:
   struct Lock {
-    std::string name;
+    std::string key;
     Mode mode;
     std::shared_ptr<AdvisoryLease> lease;
     std::uint64_t savepoint = 0;  // The last one before the acquisition.
   };
 
+  // `description` names the lock in errors.
+  Task<bool> acquire_lease(Session& session, SiteId site, AdvisoryLockRequest request, Mode mode,
+                           std::string description);
   void release_lock_at(std::size_t index);
   void enforce_deadline(Session& session);
 

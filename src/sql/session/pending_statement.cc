@@ -8,6 +8,7 @@
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/system_catalog.h"
+#include "sql/session/table_leases.h"
 
 namespace interlock::sql {
 
@@ -272,6 +273,22 @@ Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& 
   Task<std::vector<Row>> request = request_task(std::move(read));
   co_return co_await request;
 }
+
+Task<bool> PendingStatement::acquire_table_lease(std::shared_ptr<const Table> table,
+                                                 bool refuses_waits) {
+  if (!uses_table_leases(session_)) co_return false;
+  Task<> request = request_void_task(sql::acquire_table_lease(session_, table, refuses_waits),
+                                     TaskOrder::after_earlier_statements);
+  co_await request;
+  co_return true;
+}
+
+Task<> PendingStatement::wait_for_table_leases(std::vector<std::shared_ptr<const Table>> tables) {
+  return request_void_task(sql::wait_for_table_leases(session_, std::move(tables)),
+                           TaskOrder::after_earlier_statements);
+}
+
+std::uint32_t PendingStatement::get_process_id() const { return session_.get_process_id(); }
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
   session_.get_transaction().set_catalog(std::move(catalog));

@@ -71,6 +71,9 @@ class PendingStatement final : public StatementContext {
   void add_notice(std::string message) override;
   void add_warning(std::string message) override;
   Task<> drain_notices() override;
+  Task<bool> acquire_table_lease(std::shared_ptr<const Table> table, bool refuses_waits) override;
+  Task<> wait_for_table_leases(std::vector<std::shared_ptr<const Table>> tables) override;
+  std::uint32_t get_process_id() const override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   void hide_row(Error& error) override;

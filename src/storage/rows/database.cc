@@ -83,6 +83,16 @@ bool skip_ranges(rocksdb::Iterator& iterator, const std::vector<kv::KeyRange>& r
   return false;
 }
 
+// `snapshot` may be null.
+rocksdb::ReadOptions make_scan_options(const rocksdb::Snapshot* snapshot) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  // Without this, RocksDB 7.8 silently skips the rest of a level if it cannot read the first block
+  // of a file (facebook/rocksdb#11782). So the database must never hold a range tombstone.
+  options.ignore_range_deletions = true;
+  return options;
+}
+
 StorageError convert_status(const rocksdb::Status& status, const std::filesystem::path& path) {
   const std::string cause = fmt::format("RocksDB in \"{}\": {}", path.native(), status.ToString());
   if (status.IsNoSpace()) return make_disk_full_error(cause);
@@ -338,14 +348,29 @@ DatabaseSnapshot::DatabaseSnapshot(rocksdb::DB& rocksdb)
 }
 
 DatabaseSnapshot::~DatabaseSnapshot() {
+  retained_rows_.reset();
   if (snapshot_ != nullptr) rocksdb_.ReleaseSnapshot(snapshot_);
 }
 
-std::vector<kv::KeyRange> DatabaseSnapshot::find_erased_ranges(std::string_view begin,
-                                                               std::string_view end) const {
-  if (!has_erased_ranges_) return {};
+void DatabaseSnapshot::retain_range(const kv::KeyRange& range) {
+  if (snapshot_ == nullptr) return;  // It has no rows.
   const std::lock_guard lock(mutex_);
-  return select_overlapping_ranges(erased_ranges_, begin, end);
+  if (!retained_rows_) {
+    rocksdb::ReadOptions options = make_scan_options(snapshot_);
+    options.background_purge_on_iterator_cleanup = true;  // Any thread may release a snapshot.
+    retained_rows_ = std::make_unique<RetainedRows>(
+        std::unique_ptr<rocksdb::Iterator>(rocksdb_.NewIterator(options)), empty_ranges_);
+  }
+  erased_ranges_.push_back(range);
+  has_erased_ranges_ = true;
+}
+
+RetainedRows* DatabaseSnapshot::find_retained_rows(std::string_view begin,
+                                                   std::string_view end) const {
+  if (!has_erased_ranges_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  return select_overlapping_ranges(erased_ranges_, begin, end).empty() ? nullptr
+                                                                       : retained_rows_.get();
 }
 
 std::vector<kv::KeyRange> DatabaseSnapshot::find_empty_ranges(std::string_view begin,
@@ -395,12 +420,19 @@ void Database::hide_from_snapshots(const kv::KeyRange& range) {
   for (const std::weak_ptr<DatabaseSnapshot>& live : live_snapshots_) {
     const std::shared_ptr<DatabaseSnapshot> snapshot = live.lock();
     if (!snapshot) continue;
-    bool is_empty = true;
-    scan_rows(
-        {}, range, kv::ScanOrder::ascending,
-        [&](std::string_view, std::string_view) { return is_empty = false; }, snapshot.get());
+    // Retained rows do not count, because RocksDB no longer compares new files with theirs.
+    const rocksdb::Slice upper_bound(range.end);
+    rocksdb::ReadOptions options = make_scan_options(snapshot->snapshot_);
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
+    iterator->Seek(range.begin);
+    if (skip_ranges(*iterator, snapshot->find_empty_ranges(range.begin, range.end),
+                    kv::ScanOrder::ascending)) {
+      continue;
+    }
+    if (!iterator->status().ok()) fail_read(convert_status(iterator->status(), path_));
     const std::lock_guard lock(snapshot->mutex_);
-    if (is_empty) snapshot->empty_ranges_.push_back(range);
+    snapshot->empty_ranges_.push_back(range);
   }
 }
 
@@ -418,6 +450,18 @@ bool Database::read_row(std::string_view key, std::string& row,
   options.fill_cache = false;  // The write buffer caches the row, in a fraction of the space.
   const rocksdb::Status status = rocksdb_->Get(options, key, &row);
   if (!status.ok() && !status.IsNotFound()) fail_read(convert_status(status, path_));
+  if (snapshot != nullptr && snapshot->find_retained_rows(key, key) != nullptr) {
+    bool is_present = false;
+    scan_rows(
+        {}, {std::string(key), std::string(key) + '\0'}, kv::ScanOrder::ascending,
+        [&](std::string_view, std::string_view retained_row) {
+          row = retained_row;
+          is_present = true;
+          return false;
+        },
+        snapshot);
+    return is_present;
+  }
   return status.ok() && (snapshot == nullptr || snapshot->find_empty_ranges(key, key).empty());
 }
 
@@ -428,19 +472,21 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
   TombstoneCounter counter(tombstone_count);
   const rocksdb::Slice lower_bound(range.begin);
   const rocksdb::Slice upper_bound(range.end);
-  rocksdb::ReadOptions options;
-  if (snapshot != nullptr) options.snapshot = snapshot->snapshot_;
+  rocksdb::ReadOptions options =
+      make_scan_options(snapshot != nullptr ? snapshot->snapshot_ : nullptr);
   options.iterate_lower_bound = &lower_bound;
   options.iterate_upper_bound = &upper_bound;
-  // Without this, RocksDB 7.8 silently skips the rest of a level if it cannot read the first block
-  // of a file (facebook/rocksdb#11782). So the database must never hold a range tombstone.
-  options.ignore_range_deletions = true;
-  const std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
+  std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
   const bool is_ascending = order == kv::ScanOrder::ascending;
-  // The iterator sees no file that is ingested after this.
-  const std::vector<kv::KeyRange> empty_ranges =
-      snapshot == nullptr ? std::vector<kv::KeyRange>()
-                          : snapshot->find_empty_ranges(range.begin, range.end);
+  // The iterator sees no file that is ingested or deleted after this.
+  std::vector<kv::KeyRange> empty_ranges;
+  if (RetainedRows* retained =
+          snapshot != nullptr ? snapshot->find_retained_rows(range.begin, range.end) : nullptr) {
+    iterator = retained->create_iterator(range);
+    empty_ranges = select_overlapping_ranges(retained->get_empty_ranges(), range.begin, range.end);
+  } else if (snapshot != nullptr) {
+    empty_ranges = snapshot->find_empty_ranges(range.begin, range.end);
+  }
 
   const auto visit_row = [&](std::string_view key, std::string_view row) {
     counter.finish();
@@ -535,11 +581,8 @@ void Database::write_runs(const RunList& runs, bool is_bulk) {
 // after a crash the log erases the range again.
 void Database::erase_range(const kv::KeyRange& range) {
   for (const std::weak_ptr<DatabaseSnapshot>& live : live_snapshots_) {
-    if (const std::shared_ptr<DatabaseSnapshot> snapshot = live.lock()) {
-      const std::lock_guard lock(snapshot->mutex_);
-      snapshot->erased_ranges_.push_back(range);
-      snapshot->has_erased_ranges_ = true;
-    }
+    if (const std::shared_ptr<DatabaseSnapshot> snapshot = live.lock())
+      snapshot->retain_range(range);
   }
   const rocksdb::Slice begin(range.begin);
   const rocksdb::Slice end(range.end);

@@ -15,6 +15,7 @@
 
 #include "kv/row_store.h"
 #include "storage/io/failure.h"
+#include "storage/rows/retained_rows.h"
 #include "storage/rows/sorted_run.h"
 
 namespace rocksdb {
@@ -41,13 +42,14 @@ class DatabaseSnapshot {
   explicit DatabaseSnapshot(rocksdb::DB& rocksdb);
   ~DatabaseSnapshot();
 
-  // Returns the ranges that later flushes have erased, and that have `begin` or overlap [begin,
-  // end). Erasing removes files, which a RocksDB snapshot does not prevent, so ask after reading.
-  std::vector<kv::KeyRange> find_erased_ranges(std::string_view begin, std::string_view end) const;
-
  private:
   friend class Database;
 
+  // Call it before the files of `range` are deleted.
+  void retain_range(const kv::KeyRange& range);
+  // Returns null unless a later flush has erased a range that has `begin` or overlaps [begin, end).
+  // Ask once the RocksDB iterator or row is obtained, because the flush may be concurrent.
+  RetainedRows* find_retained_rows(std::string_view begin, std::string_view end) const;
   // Returns the empty ranges that have `begin`, or overlap [begin, end).
   std::vector<kv::KeyRange> find_empty_ranges(std::string_view begin, std::string_view end) const;
 
@@ -56,6 +58,7 @@ class DatabaseSnapshot {
   std::atomic<bool> has_erased_ranges_ = false;
   mutable std::mutex mutex_;  // Guards the members below.
   std::vector<kv::KeyRange> erased_ranges_;
+  std::unique_ptr<RetainedRows> retained_rows_;  // Null until a range is erased.
   // These have no rows, although RocksDB may show those of later files in them. A file that
   // overlaps no row gets no sequence number, because with one RocksDB would rewrite it later.
   std::vector<kv::KeyRange> empty_ranges_;

@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/error.h"
 #include "storage/rows/parallel_scan.h"
 
 namespace interlock::storage {
@@ -71,7 +70,6 @@ class PinnedLayers final : public kv::PinnedRows {
         get_runs(),
         {is_ascending ? stack_.skip_empty_range(range.begin, position_) : range.begin, range.end},
         order, visitor, snapshot_.get(), is_ascending ? &tombstone_count : nullptr);
-    check_not_erased(range.begin, range.end);
     // Only a scan of the current rows can prove a range empty for later pins.
     if (tombstone_count >= EmptyRangeCache::min_tombstone_count) {
       stack_.scan_rows(range, order, [](std::string_view, std::string_view) { return false; });
@@ -114,25 +112,7 @@ class PinnedLayers final : public kv::PinnedRows {
     const std::string_view key = lookup.key.key;
     if (!lookup.is_resolved && database_->read_row(key, stored_row, snapshot_.get()))
       lookup.row = stored_row;
-    check_not_erased(key, key);
     return lookup.row;
-  }
-
-  // True if an erasure before the pin covers `range`. Reads then ignore the database's rows in it.
-  bool has_pinned_erasure(const kv::KeyRange& range) const {
-    return std::ranges::any_of(get_runs(), [&](const auto& run) {
-      return std::ranges::any_of(run->erased_ranges, [&](const kv::KeyRange& erased) {
-        return erased.begin <= range.begin && range.end <= erased.end;
-      });
-    });
-  }
-
-  void check_not_erased(std::string_view begin, std::string_view end) const {
-    for (const kv::KeyRange& range : snapshot_->find_erased_ranges(begin, end)) {
-      if (has_pinned_erasure(range)) continue;
-      throw Error(error_code::serialization_failure,
-                  "a table or an index was truncated or dropped after the transaction's snapshot");
-    }
   }
 
   LayerStack& stack_;

@@ -78,7 +78,7 @@ void plan_declared_locks(Branch& branch) {
     for (const proto::VersionCheck& check : operation.version_checks()) {
       if (std::ranges::find(branch.version_keys, check.key()) != branch.version_keys.end())
         continue;
-      round.steps.push_back({{check.key(), {}, LockMode::shared, true}});
+      round.steps.push_back({{check.key(), {}, LockMode::shared, true}, index});
     }
     if (operation.has_reservation() && reservation_count++ < max_reservation_count) {
       round.declared_reservations.push_back(

@@ -174,7 +174,7 @@ void RoundExecutor::abort_malformed_round(Branch& branch) {
 }
 
 void RoundExecutor::apply_savepoints(Branch& branch) {
-  upgrades_.revise_steps(branch);
+  upgrades_.revise_steps(branch, context_.site);
   Workspace& workspace = *branch.workspace;
   if (!workspace.undo_log.is_expensive(*branch.round->part, workspace.writes)) {
     revoke_reservations(branch,
@@ -374,10 +374,10 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     if (status == LockStatus::waiting &&
         (round.refuses_waits || round.part->operations(step.operation_index).refuses_waits())) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
-      *round.result.mutable_error() =
-          kv::encode_error(Error(error_code::lock_not_available,
-                                 fmt::format("could not obtain lock on row in relation \"{}\"",
-                                             describe_key(step.request.key).table_name)));
+      *round.result.mutable_error() = kv::encode_error(Error(
+          error_code::lock_not_available, fmt::format("could not obtain lock on {}relation \"{}\"",
+                                                      step.request.is_logged ? "" : "row in ",
+                                                      describe_key(step.request.key).table_name)));
       finish_part(branch);
       return false;
     }
@@ -607,7 +607,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     begin_claims(round, run);
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
     release_unused_assignments(branch, run);
-    upgrades_.revise_steps(branch);
+    upgrades_.revise_steps(branch, context_.site);
     if (run.can_be_validated)
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
     return true;
@@ -621,7 +621,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     Wakeups wakeups;
     plan_run_reservations(branch, lock_table_, wakeups);
     add_wakeups(wakeups);
-    upgrades_.revise_steps(branch);
+    upgrades_.revise_steps(branch, context_.site);
     return true;
   }
   end_claims(branch);

@@ -25,13 +25,20 @@ lock::LockMode get_declared_mode(const proto::Operation& operation,
   return lock == operation.locks().end() ? request.mode : request.mode | kv::get_access(*lock);
 }
 
+// True if the gateway would have answered the assignment `mode`, had the read taken its lock.
+bool saves_round_trip(const UpgradeCandidate& candidate, const lock::LockMode& mode) {
+  return candidate.end_key.empty() && candidate.mode.is_read_only() && !mode.assigns.empty() &&
+         mode.adds.empty() && candidate.mode.covers(lock::LockMode{mode.reads});
+}
+
 }  // namespace
 
-void UpgradePredictor::revise_steps(Branch& branch) const {
+void UpgradePredictor::revise_steps(Branch& branch, SiteId site) const {
   RoundProgress& round = *branch.round;
   std::vector<UpgradeCandidate>& candidates = branch.upgrade_candidates;
   const bool is_last_round = round.request.prepare();
   if ((is_last_round && candidates.empty()) || round.steps.size() > max_step_count) return;
+  const bool is_remote = get_home_site(branch.id) != site;
   for (LockStep& step : round.steps) {
     lock::LockRequest& request = step.request;
     const proto::Operation& operation = round.part->operations(step.operation_index);
@@ -44,7 +51,8 @@ void UpgradePredictor::revise_steps(Branch& branch) const {
         continue;
       }
       const lock::LockMode mode = get_declared_mode(operation, request);
-      if (candidate.mode.conflicts_with(mode) && !candidate.mode.covers(mode)) {
+      if ((candidate.mode.conflicts_with(mode) && !candidate.mode.covers(mode)) ||
+          (is_remote && saves_round_trip(candidate, mode))) {
         candidate.upgrade |= mode;
       }
     }

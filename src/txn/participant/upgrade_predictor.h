@@ -10,12 +10,13 @@ namespace interlock::txn {
 
 // Learns which programs' locks and reservations are usually upgraded later in their transaction,
 // and takes the upgraded mode at once. Two transactions that both hold a lock and both upgrade it
-// would deadlock. Adding columns that do not conflict with a lock is no upgrade. Not thread-safe.
+// would deadlock. Adding columns that do not conflict with a lock is no upgrade, unless holding
+// them would let a gateway at another site answer the write. Not thread-safe.
 class UpgradePredictor {
  public:
   // Call it whenever the steps of `branch.round` have been planned. Notes the upgrades among them,
-  // and strengthens those that are likely to be upgraded.
-  void revise_steps(Branch& branch) const;
+  // and strengthens those that are likely to be upgraded. `site` is the participant's.
+  void revise_steps(Branch& branch, SiteId site) const;
   // Learns from a branch that has ended.
   void record_upgrades(const Branch& branch);
 

@@ -169,6 +169,8 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
       speculation.set_timestamp(router_.get_initial_timestamp());
   }
   round.set_may_speculate(!obstacle);
+  speculation.set_may_defer_write_locks(obstacle != Cause::not_mirrored &&
+                                        obstacle != Cause::speculation_off);
   const bool has_locked_rows = std::ranges::all_of(round.parts(), [&](const proto::Part& part) {
     const OperationList* list = speculation.find_list(part.site());
     return part.site() != router_.home_site && list != nullptr && list->has_locks();

@@ -88,6 +88,7 @@ class RoutedTransaction final : public kv::Transaction {
   CurrentRounds current_;
   std::unique_ptr<SnapshotReader> reader_;
   // Holds the locks of a read-only transaction's LOCK TABLE, which a snapshot must not release.
+  // From cluster version 4 on, the session has a table lease instead.
   std::unique_ptr<RoutedTransaction> definition_locker_;
   bool has_read_ = false;  // The client has the result of a read.
   // These tell a repeated statement why its last timestamp may have failed.

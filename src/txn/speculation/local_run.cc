@@ -45,7 +45,8 @@ class LocalView final : public kv::TransactionView {
         options_(options),
         writes_(writes),
         executor_(context.executor),
-        budget_(context.budget) {}
+        budget_(context.budget),
+        may_defer_write_locks_(context.may_defer_write_locks) {}
 
   LocalRun run_all_combinations() {
     const std::size_t mark = writes_.get_mark();
@@ -257,8 +258,7 @@ class LocalView final : public kv::TransactionView {
     return found;
   }
 
-  // A write may take its lock later, because the read lock keeps its input valid. For a locking
-  // clause, the lock is the purpose.
+  // The read lock keeps the input of a write valid. For a locking clause, the lock is the purpose.
   OptionalRow read_locked_row(std::string_view key, const kv::Access& access, ColumnMask columns) {
     const proto::ReportedLock* lock = find_lock(key);
     if (lock == nullptr || lock->row_state() == proto::ReportedLock::UNKNOWN ||
@@ -347,7 +347,20 @@ class LocalView final : public kv::TransactionView {
     while (should_continue && !changed_keys.empty()) visit_changed_key();
   }
 
+  // A write must wait for another transaction's FOR UPDATE or FOR SHARE, which a read lock does not
+  // exclude. A key without any lock is an index entry, which the lock of its row covers.
+  void require_write_lock(std::string_view key) {
+    if (may_defer_write_locks_ || source_.snapshot != nullptr || find_lock(key) == nullptr) return;
+    if (std::ranges::none_of(source_.locks->locks(), [&](const proto::ReportedLock& lock) {
+          return kv::have_common_key(key, {}, lock.key(), lock.end_key()) &&
+                 get_access(lock).conflicts_with(kv::Access::shared);
+        })) {
+      throw_refusal(Refusal::not_mirrored);
+    }
+  }
+
   OwnRow& change_row(std::string_view key, std::size_t byte_count) {
+    require_write_lock(key);
     charge_work(row_access_work + kv::Work(byte_count));
     return writes_.change_row(key);
   }
@@ -358,6 +371,7 @@ class LocalView final : public kv::TransactionView {
   OwnWrites& writes_;
   kv::OperationExecutor& executor_;
   kv::Work& budget_;
+  const bool may_defer_write_locks_;
   std::map<std::string, UncertainRow, std::less<>> pending_rows_;  // `choices_` points into it.
   ChoiceStack choices_;
   std::optional<Refusal> refusal_;

@@ -27,6 +27,8 @@ struct RowSource {
 struct RunContext {
   kv::OperationExecutor& executor;
   kv::Work budget;  // Runs are refused once it is negative.
+  // The transaction speculates, so a write may return before it excludes FOR UPDATE and FOR SHARE.
+  bool may_defer_write_locks = true;
 };
 
 struct RunOptions {

@@ -44,7 +44,8 @@ class Speculation::Search {
         round_(round),
         copies_(copies),
         is_on_worker_(is_on_worker),
-        context_{executor, is_on_worker ? max_worker_work : max_inline_work} {}
+        context_{executor, is_on_worker ? max_worker_work : max_inline_work,
+                 owner.may_defer_write_locks_} {}
 
   // The last timestamp needs no replay. That of the locks makes their results true. The newest
   // closed one turns the commits that were pending into plain rows.

@@ -55,6 +55,8 @@ class Speculation {
   // Takes RoundReply.timestamp. The locks are guaranteed only until then, because the coordinator
   // may abort an idle transaction.
   void set_locked_timestamp(LogicalTime timestamp) { locked_timestamp_ = timestamp; }
+  // See RunContext.
+  void set_may_defer_write_locks(bool may_defer) { may_defer_write_locks_ = may_defer; }
   // The transaction has only read, and all of its results are true at `timestamp`.
   void release_locks(LogicalTime timestamp);
 
@@ -70,6 +72,7 @@ class Speculation {
   Lists lists_;
   LogicalTime timestamp_ = 0;
   LogicalTime locked_timestamp_ = 0;
+  bool may_defer_write_locks_ = true;
 };
 
 }  // namespace interlock::txn

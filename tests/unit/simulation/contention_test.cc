@@ -185,7 +185,7 @@ TEST_F(ContentionTest, RetryOnAnotherConnectionRequestsItsEarlierLocksWithItsSec
 TEST_F(ContentionTest, LockedRowIsReadAndWrittenAtHome) {
   SqlClient& client = connect_client(1);
   run_query(client, make_update(1));  // The home site decodes the table's descriptor.
-  run_query(client, "BEGIN;" + make_read(2));
+  run_query(client, "BEGIN;" + make_read(2) + " FOR UPDATE");
   EXPECT_LT(measure_latency(client, make_update(2, 1, 5)), max_local_latency);
   EXPECT_LT(
       measure_latency(client, "UPDATE items SET amount = amount + 2 WHERE site = 2 AND id = 1"),
@@ -200,11 +200,28 @@ TEST_F(ContentionTest, LockedRowIsReadAndWrittenAtHome) {
               ElementsAre(Row{"2"}));
 }
 
+TEST_F(ContentionTest, WriteAfterAPlainReadIsAnsweredAtHomeOnceTheSiteHasLearnedIt) {
+  cluster.run_setup("ALTER TABLE items ADD note text");
+  SqlClient& client = connect_client(1);
+  for (const auto& [read, write] : {std::pair(make_read(2), make_update(2, 1, 5)),
+                                    {"SELECT code FROM items WHERE site = 2 AND id = 1",
+                                     "UPDATE items SET note = 'read' WHERE site = 2 AND id = 1"}}) {
+    for (int count = 0; count < 10; ++count) {
+      run_query(client, "BEGIN;" + make_update(1) + ";" + read);
+      const Duration latency = measure_latency(client, write);
+      EXPECT_TRUE(count == 0 ? latency > max_local_latency
+                             : count < 7 || latency < max_local_latency)
+          << write << ", count=" << count;
+      run_query(client, "COMMIT");
+    }
+  }
+}
+
 TEST_F(ContentionTest, CachedRowStillViolatesConstraintsAtItsOwnStatement) {
   SqlClient& client = connect_client(1);
   for (const auto& [assignment, code] :
        {std::pair("amount = -1", "23514"), {"code = 4", "23505"}}) {
-    run_query(client, "BEGIN;" + make_read(2));
+    run_query(client, "BEGIN;" + make_read(2) + " FOR UPDATE");
     EXPECT_EQ(cluster
                   .run_query(client, fmt::format("UPDATE items SET {} WHERE site = 2 AND id = 1",
                                                  assignment))
@@ -217,7 +234,7 @@ TEST_F(ContentionTest, CachedRowStillViolatesConstraintsAtItsOwnStatement) {
 TEST_F(ContentionTest, DeferredWritesObeySavepoints) {
   SqlClient& client = connect_client(1);
   for (const std::string& text :
-       {"BEGIN;" + make_read(2), make_update(2, 1, 5), std::string("SAVEPOINT s"),
+       {"BEGIN;" + make_read(2) + " FOR UPDATE", make_update(2, 1, 5), std::string("SAVEPOINT s"),
         make_update(2, 1, 6), std::string("ROLLBACK TO s")}) {
     run_query(client, text);
   }
@@ -230,7 +247,7 @@ TEST_F(ContentionTest, CancelUnderASavepointKeepsEarlierDeferredWrites) {
   SqlClient& client = connect_client(1);
   SqlClient& other = connect_client(2);
   run_query(client, "SET lock_timeout = '10s';" + make_update(1));
-  run_query(client, "BEGIN;" + make_update(1) + ";" + make_read(2));
+  run_query(client, "BEGIN;" + make_update(1) + ";" + make_read(2) + " FOR UPDATE");
   // The deferred write must wait for this shared lock, so the cancel arrives while it runs.
   run_query(other, "BEGIN;" + make_update(2, 2) + ";" + make_read(2));
   ASSERT_LT(measure_latency(client, make_update(2, 1, 5)), max_local_latency);

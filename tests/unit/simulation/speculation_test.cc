@@ -262,7 +262,9 @@ TEST_F(SpeculationTest, ForUpdateLocksRowThatWasUpdatedAtHome) {
   run_query(client, "SET interlock.speculation = off");
   run_query(client, "UPDATE items SET note = 'first' WHERE site = 3 AND id = 1");
   run_query(client, "SELECT * FROM items WHERE site = 2 AND id = 1");
+  run_query(client, "SET interlock.speculation = on");
   run_at_home("UPDATE items SET note = 'mine' WHERE site = 2 AND id = 1");
+  run_query(client, "SET interlock.speculation = off");
   run_query(client, locking_read);
   EXPECT_EQ(cluster
                 .run_query(remote_client,

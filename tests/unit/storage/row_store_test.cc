@@ -216,13 +216,11 @@ TEST_F(RowStoreTest, PinnedRowsMatchModelAcrossErasedRanges) {
   struct Pin {
     std::shared_ptr<const kv::PinnedRows> rows;
     Model expected;
-    int step = 0;
   };
   Random random(1);
   Model current;
   const auto store = open_store();
   std::vector<Pin> pins(4);
-  int erasure_step = 0;
   for (int step = 1; step <= 1500; ++step) {
     const std::uint64_t first = random.draw_below(key_count / 100) * 100;
     const std::uint64_t count = 1 + random.draw_below(random.draw_chance(0.2) ? 600 : 10);
@@ -238,7 +236,6 @@ TEST_F(RowStoreTest, PinnedRowsMatchModelAcrossErasedRanges) {
       if (random.draw_chance(0.05)) {
         kv::append_write(batch,
                          {kv::WriteKind::erase_range, make_key(first), make_key(first + count)});
-        erasure_step = step;
       } else {
         for (std::uint64_t number = first; number < first + count; ++number) {
           kv::append_write(batch, {kv::WriteKind::erase, make_key(number)});
@@ -248,26 +245,49 @@ TEST_F(RowStoreTest, PinnedRowsMatchModelAcrossErasedRanges) {
     random.draw_chance(0.05) ? store->apply_shared_writes(std::make_shared<std::string>(batch))
                              : store->apply_writes(batch);
     Pin& pin = pins[random.draw_below(pins.size())];
-    if (!pin.rows || erasure_step == step || random.draw_chance(0.1))
-      pin = {store->pin_rows(), current, step};
+    if (!pin.rows || random.draw_chance(0.1)) pin = {store->pin_rows(), current};
     if (random.draw_chance(0.03)) save_checkpoint(*store, step);
 
     const std::uint64_t begin = random.draw_below(key_count / 100) * 100;
     const kv::KeyRange range{make_key(begin), make_key(begin + 500)};
     const Rows expected(pin.expected.lower_bound(range.begin), pin.expected.lower_bound(range.end));
-    try {
-      ASSERT_TRUE(scan_rows(*pin.rows, range) == expected) << "step=" << step;
-      ASSERT_TRUE(scan_rows(*pin.rows, range, kv::ScanOrder::descending) ==
-                  Rows(expected.rbegin(), expected.rend()))
-          << "step=" << step;
-      std::string row;
-      const bool is_present = pin.rows->read_row(range.begin, row);
-      ASSERT_EQ(is_present, pin.expected.contains(range.begin)) << "step=" << step;
-      ASSERT_TRUE(!is_present || row == pin.expected.at(range.begin)) << "step=" << step;
-    } catch (const Error&) {
-      ASSERT_GT(erasure_step, pin.step) << "only a later erasure may fail a read, step=" << step;
-    }
+    ASSERT_TRUE(scan_rows(*pin.rows, range) == expected) << "step=" << step;
+    ASSERT_TRUE(scan_rows(*pin.rows, range, kv::ScanOrder::descending) ==
+                Rows(expected.rbegin(), expected.rend()))
+        << "step=" << step;
+    std::string row;
+    const bool is_present = pin.rows->read_row(range.begin, row);
+    ASSERT_EQ(is_present, pin.expected.contains(range.begin)) << "step=" << step;
+    ASSERT_TRUE(!is_present || row == pin.expected.at(range.begin)) << "step=" << step;
   }
+}
+
+TEST_F(RowStoreTest, PinKeepsRowsOfDeletedFilesForNestedReads) {
+  const auto store = open_store();
+  store->apply_writes(make_puts(0, 3000, "old"));
+  save_checkpoint(*store, 1);
+  const auto pin = store->pin_rows();
+  const Rows expected = scan_rows(*pin, all_keys);
+  std::string batch;
+  kv::append_write(batch, {kv::WriteKind::erase_range, make_key(0), make_key(3000)});
+  store->apply_writes(batch);
+  save_checkpoint(*store, 2);
+  store->apply_writes(make_puts(2000, 2000, "new"));
+  save_checkpoint(*store, 3);
+
+  for (const kv::ScanOrder order : {kv::ScanOrder::ascending, kv::ScanOrder::descending}) {
+    Rows rows;
+    pin->scan_rows(all_keys, order, [&](std::string_view key, std::string_view row) {
+      std::string nested_row;
+      EXPECT_TRUE(pin->read_row(make_key(2500), nested_row) && nested_row == "old");
+      rows.emplace_back(key, row);
+      return true;
+    });
+    if (order == kv::ScanOrder::descending) std::ranges::reverse(rows);
+    EXPECT_TRUE(rows == expected);
+  }
+  std::string row;
+  EXPECT_FALSE(pin->read_row(make_key(3500), row));
 }
 
 TEST_F(RowStoreTest, LoadedRowsReplaceEarlierWritesButNotLaterOnes) {
