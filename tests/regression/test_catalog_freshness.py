@@ -129,3 +129,35 @@ def test_listed_tables_and_rows_are_of_one_snapshot(start_cluster, begin, is_cat
     assert wait_until(lambda: try_statement(
         migrator, "CREATE TABLE archive AS TABLE bookings; DELETE FROM bookings") == SUCCESS, 20)
     assert fetch_value(reader, queries[1]) == 0
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN READ ONLY DEFERRABLE"])
+def test_roles_and_privileges_are_read_on_the_snapshot(start_cluster, begin):
+    cluster = start_cluster()
+    administrator, reader = cluster.connect(), cluster.connect()
+    administrator.execute("CREATE TABLE notes (id integer)")
+    query = "SELECT " + ", ".join(f"(SELECT count(*) FROM {table})" for table in (
+        "pg_roles", "pg_user", "pg_auth_members", "pg_db_role_setting", "pg_default_acl",
+        "information_schema.table_privileges"))
+    reader.execute(begin)
+    row_counts = reader.execute(query).fetchone()
+    assert wait_until(lambda: try_statement(
+        administrator, "CREATE USER clerk IN ROLE pg_read_all_data; "
+        "ALTER USER clerk SET lock_timeout = 1; GRANT SELECT ON notes TO clerk; "
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk") == SUCCESS, 20)
+    assert reader.execute(query).fetchone() == row_counts
+    reader.execute("COMMIT")
+    assert reader.execute(query).fetchone() == tuple(count + 1 for count in row_counts)
+
+
+def test_catalog_read_before_schema_change_takes_no_exclusive_lock(start_cluster):
+    cluster = start_cluster()
+    migrator, other = cluster.connect(), cluster.connect()
+    for number in range(20):
+        migrator.execute("BEGIN")
+        migrator.execute("SELECT count(*) FROM pg_class")
+        migrator.execute(f"CREATE TABLE notes_{number} (id integer)")
+        migrator.execute("COMMIT")
+    migrator.execute("BEGIN; INSERT INTO notes_0 VALUES (1); SELECT count(*) FROM pg_class")
+    other.execute("BEGIN; INSERT INTO notes_0 VALUES (2); SELECT count(*) FROM pg_class")
+    other.execute("SELECT pg_advisory_xact_lock(1)")

@@ -106,14 +106,3 @@ def test_copy_keeps_leading_zero_width_space_from_postgresql(start_cluster, post
         for data in reader:
             writer.write(data)
     assert fetch_value(connection, "SELECT length(body) FROM notes") == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-26: pg_roles is not read on the transaction's snapshot")
-def test_roles_are_read_on_the_snapshot(start_cluster):
-    cluster = start_cluster()
-    reader = cluster.connect()
-    reader.execute("BEGIN READ ONLY DEFERRABLE")
-    role_count = fetch_value(reader, "SELECT count(*) FROM pg_roles")
-    cluster.connect().execute("CREATE ROLE clerk")
-    assert fetch_value(reader, "SELECT count(*) FROM pg_roles") == role_count

@@ -38,13 +38,6 @@ Task<Catalog> read_catalog_rows(SiteId site, RoundRunner& runner, proto::Operati
   co_return decode_catalog(results.front());
 }
 
-const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session) {
-  TransactionState& transaction = session.get_transaction();
-  return transaction.get_read_catalog() && !transaction.get_catalog()
-             ? session.apply_search_path(transaction.get_read_catalog())
-             : session.get_planning_catalog();
-}
-
 // Sets the owners and the access control lists, which name roles as only a session can.
 void add_access(Session& session, const VirtualTable& table, std::vector<Row>& rows) {
   const CatalogSnapshot& snapshot = get_catalog_snapshot(session);
@@ -149,6 +142,13 @@ std::span<const SessionFunctionDefinition> get_catalog_functions() {
     return definitions;
   }();
   return functions;
+}
+
+const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session) {
+  TransactionState& transaction = session.get_transaction();
+  return transaction.get_read_catalog() && !transaction.get_catalog()
+             ? session.apply_search_path(transaction.get_read_catalog())
+             : session.get_planning_catalog();
 }
 
 Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,8 @@ namespace interlock::sql {
 std::vector<VirtualTableDefinition> define_catalog_tables();
 std::span<const SessionFunctionDefinition> get_catalog_functions();
 
+// Returns the catalog that the transaction has read or changed, or else the one that it plans with.
+const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session);
 // Returns the catalog as the running statement first saw it.
 const CatalogSnapshot& get_catalog_snapshot(Session& session);
 

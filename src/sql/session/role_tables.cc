@@ -80,8 +80,8 @@ void list_user(Session& session, const User& role, Rows& rows) {
 
 void list_memberships(Session& session, const User& role, Rows& rows) {
   for (const Membership& membership : role.memberships) {
-    rows.push_back(make_row(get_role_oid(*session.get_catalog(), membership.role), get_oid(role),
-                            bootstrap_role_oid, membership.has_admin_option));
+    rows.push_back(make_row(get_role_oid(*get_visible_catalog(session), membership.role),
+                            get_oid(role), bootstrap_role_oid, membership.has_admin_option));
   }
 }
 
@@ -91,8 +91,8 @@ void list_settings(Session&, const User& role, Rows& rows) {
 
 void list_default_privileges(Session& session, const User& role, Rows& rows) {
   for (const DefaultAccessScope& scope :
-       list_default_access_scopes(*session.get_catalog(), role.name)) {
-    const Access* access = session.get_catalog()->find_access(scope.make_key());
+       list_default_access_scopes(*get_visible_catalog(session), role.name)) {
+    const Access* access = get_visible_catalog(session)->find_access(scope.make_key());
     if (access == nullptr) continue;
     rows.push_back(make_row(
         rows.size() + 1, get_oid(role),
@@ -104,22 +104,20 @@ void list_default_privileges(Session& session, const User& role, Rows& rows) {
 
 template <void (*list_rows)(Session&, const User&, Rows&)>
 Task<Rows> read_for_each_role(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog(InDoubtChange::fail);
   Rows rows;
-  for (const std::shared_ptr<const User>& role : list_roles(*session.get_catalog()))
+  for (const std::shared_ptr<const User>& role : list_roles(*get_visible_catalog(session)))
     list_rows(session, *role, rows);
   co_return rows;
 }
 
 // As in PostgreSQL, a role sees the grants that it has made or received.
 Task<Rows> read_table_privileges(Session& session, const VirtualTable&) {
-  co_await session.refresh_catalog(InDoubtChange::fail);
   Authorization& authorization = session.get_authorization();
   const RolePrivileges own = authorization.get_privileges();
   Rows rows;
-  for (const OwnedObject& object : list_owned_objects(*session.get_catalog())) {
+  for (const OwnedObject& object : list_owned_objects(*get_visible_catalog(session))) {
     if (object.kind != ObjectKind::table && object.kind != ObjectKind::view) continue;
-    const Access& access = get_access(*session.get_catalog(), object);
+    const Access& access = get_access(*get_visible_catalog(session), object);
     for (const Grant& grant : access.grants) {
       const bool is_public = grant.grantee == public_role;
       if (grant.column || !(is_public || own.has_privileges_of(grant.grantee) ||
@@ -129,13 +127,13 @@ Task<Rows> read_table_privileges(Session& session, const VirtualTable&) {
         if ((grant.privileges & name.privilege) == 0) continue;
         const bool is_grantable =
             (grant.grant_options & name.privilege) != 0 || grant.grantee == access.owner;
-        rows.push_back(make_row(authorization.to_role_name(grant.grantor),
-                                is_public ? "PUBLIC" : authorization.to_role_name(grant.grantee),
-                                session.get_engine().database_name,
-                                std::string(session.get_catalog()->split_name(object.name).schema),
-                                std::string(session.get_catalog()->split_name(object.name).name),
-                                name.keyword, is_grantable ? "YES" : "NO",
-                                name.privilege == privilege::select ? "YES" : "NO"));
+        rows.push_back(make_row(
+            authorization.to_role_name(grant.grantor),
+            is_public ? "PUBLIC" : authorization.to_role_name(grant.grantee),
+            session.get_engine().database_name,
+            std::string(get_visible_catalog(session)->split_name(object.name).schema),
+            std::string(get_visible_catalog(session)->split_name(object.name).name), name.keyword,
+            is_grantable ? "YES" : "NO", name.privilege == privilege::select ? "YES" : "NO"));
       }
     }
   }
@@ -156,10 +154,6 @@ std::shared_ptr<const User> find_role_by_oid(const Catalog& catalog, std::int64_
   return nullptr;
 }
 
-std::string get_owner_name(Session& session, const OwnedObject& object) {
-  return session.get_authorization().to_role_name(get_access(*session.get_catalog(), object).owner);
-}
-
 Value format_grants(Session& session, const Catalog& catalog, const OwnedObject& object,
                     std::optional<std::uint32_t> column) {
   const Access& access = get_access(catalog, object);
@@ -177,7 +171,7 @@ std::vector<VirtualTableDefinition> define_role_tables() {
       {"grantor", text}, {"grantee", text}, {"table_catalog", text}, {"table_schema", text},
       {"table_name", text}, {"privilege_type", text}, {"is_grantable", text},
       {"with_hierarchy", text}};
-  return {
+  std::vector<VirtualTableDefinition> tables = {
       {{"pg_roles",
         {{"rolname", name}, {"rolsuper", boolean}, {"rolinherit", boolean},
          {"rolcreaterole", boolean}, {"rolcreatedb", boolean}, {"rolcanlogin", boolean},
@@ -203,6 +197,8 @@ std::vector<VirtualTableDefinition> define_role_tables() {
       {{"role_table_grants", privilege_columns}, "information_schema", read_table_privileges},
   };
   // clang-format on
+  for (VirtualTableDefinition& table : tables) table.shows_catalog = true;
+  return tables;
 }
 
 }  // namespace interlock::sql

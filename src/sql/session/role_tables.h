@@ -17,7 +17,6 @@ std::int64_t get_role_oid(const Catalog& catalog, std::string_view role);
 // Returns null if there is none.
 std::shared_ptr<const User> find_role_by_oid(const Catalog& catalog, std::int64_t oid);
 
-std::string get_owner_name(Session& session, const OwnedObject& object);
 // Returns the grants as an array of PostgreSQL's aclitem texts, or NULL while they are the initial
 // ones.
 Value format_grants(Session& session, const Catalog& catalog, const OwnedObject& object,

@@ -43,7 +43,9 @@ void UpgradePredictor::revise_steps(Branch& branch, SiteId site) const {
     lock::LockRequest& request = step.request;
     const proto::Operation& operation = round.part->operations(step.operation_index);
     const std::string& program = operation.program();
-    if (request.is_logged || program.empty()) continue;
+    // Only statements on tables have version checks. The catalog's version must not be upgraded:
+    // its readers include its holder's own session, in other transactions.
+    if (request.is_logged || program.empty() || operation.version_checks().empty()) continue;
     const std::pair origin(branch.round_number, step.operation_index);
     for (UpgradeCandidate& candidate : candidates) {
       if (candidate.origin == origin ||

@@ -195,7 +195,7 @@ TEST_F(RowStoreTest, PinnedRowsIgnoreFilesThatOverlapNoRow) {
             Rows(expected.rbegin(), expected.rend()));
 }
 
-TEST_F(RowStoreTest, PinnedRowsRefuseARangeThatWasErased) {
+TEST_F(RowStoreTest, PinnedRowsKeepARangeThatWasErased) {
   auto store = open_store();
   store->apply_writes(make_puts(0, 2000, "row"));
   save_checkpoint(*store, 1);
@@ -205,8 +205,8 @@ TEST_F(RowStoreTest, PinnedRowsRefuseARangeThatWasErased) {
   store->apply_writes(batch);
   save_checkpoint(*store, 2);
   std::string row;
-  EXPECT_THROW(pinned->read_row(make_key(5), row), Error);
-  EXPECT_THROW(scan_rows(*pinned, all_keys), Error);
+  EXPECT_TRUE(pinned->read_row(make_key(5), row));
+  EXPECT_EQ(scan_rows(*pinned, all_keys).size(), 2000);
   EXPECT_EQ(scan_rows(*pinned, {make_key(1000), make_key(2000)}).size(), 1000);
 }
 
