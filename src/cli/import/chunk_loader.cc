@@ -5,13 +5,9 @@
 #include <thread>
 
 #include "base/ascii.h"
-#include "base/time.h"
 
 namespace interlock::cli {
 namespace {
-
-constexpr Duration retry_timeout = 120s;
-constexpr Duration retry_interval = 200ms;
 
 bool is_value_error(const Error& error) { return error.code.starts_with("22"); }
 

@@ -5,11 +5,15 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/time.h"
 #include "cli/common/sql_connection.h"
 #include "cli/import/import_log.h"
 #include "cli/import/row_converter.h"
 
 namespace interlock::cli {
+
+constexpr Duration retry_timeout = 120s;
+constexpr Duration retry_interval = 200ms;
 
 // What all the threads of one import share.
 struct ImportSource {

@@ -106,9 +106,15 @@ void ImportLog::clear_file(SqlConnection& connection) const {
                      std::array{table_key_, conversion_key_, file_path_});
 }
 
-void ImportLog::clear_table(SqlConnection& connection) const {
-  connection.execute(fmt::format("DELETE FROM {} WHERE table_name IN ($1, $2)", quoted_log_name_),
-                     std::array{table_key_, conversion_key_});
+void ImportLog::clear_if_table_is_empty(SqlConnection& connection,
+                                        const std::string& quoted_table_name) const {
+  // This read takes no lock, so only an import into an empty table can delay other imports.
+  if (!connection.execute("SELECT 1 FROM " + quoted_table_name + " LIMIT 1").empty()) return;
+  // The DELETE checks again, because another import may have committed a chunk meanwhile.
+  connection.execute(
+      fmt::format("DELETE FROM {} WHERE table_name IN ($1, $2) AND NOT EXISTS (SELECT FROM {})",
+                  quoted_log_name_, quoted_table_name),
+      std::array{table_key_, conversion_key_});
 }
 
 }  // namespace interlock::cli

@@ -20,7 +20,9 @@ class ImportLog {
   // Returns false if `chunk` is already recorded. Call it inside the chunk's transaction.
   bool record_chunk(SqlConnection& connection, const Chunk& chunk) const;
   void clear_file(SqlConnection& connection) const;
-  void clear_table(SqlConnection& connection) const;
+  // Forgets the chunks of every file if their rows were deleted.
+  void clear_if_table_is_empty(SqlConnection& connection,
+                               const std::string& quoted_table_name) const;
 
  private:
   // Also false if the user may not read the log `quoted_name`.

@@ -68,15 +68,22 @@ std::size_t count_rows(const std::vector<Chunk>& chunks) {
 
 std::vector<Chunk> read_imported_chunks(SqlConnection& connection, const ImportSource& source,
                                         bool is_restarted) {
-  std::vector<Chunk> chunks = source.log.read_chunks(connection);
-  if (connection.execute("SELECT 1 FROM " + source.quoted_table_name + " LIMIT 1").empty()) {
-    source.log.clear_table(connection);  // Its rows were deleted.
-  } else if (is_restarted) {
-    source.log.clear_file(connection);
-  } else {
-    return chunks;
+  source.log.clear_if_table_is_empty(connection, source.quoted_table_name);
+  if (is_restarted) source.log.clear_file(connection);
+  return source.log.read_chunks(connection);
+}
+
+// Returns the result of `run`, which must be repeatable. Concurrent imports can abort it.
+template <typename Function>
+auto retry_aborts(const Function& run) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  for (;; std::this_thread::sleep_for(retry_interval)) {
+    try {
+      return run();
+    } catch (const Error& error) {
+      if (!error.is_retryable() || std::chrono::steady_clock::now() > deadline) throw;
+    }
   }
-  return {};
 }
 
 void load_chunks(const ImportSource& source, const std::vector<Chunk>& chunks,
@@ -144,12 +151,13 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   const std::string quoted_name = SqlConnection::quote_identifier(table_name);
   const CsvLayout layout = read_header(file.get_text(), describe_columns(connection, quoted_name),
                                        options.skipped_column_names);
-  const ImportSource source{file.get_text(),
-                            RowConverter(file.get_text(), layout, options.spelling), quoted_name,
-                            ImportLog(connection, table_name, std::filesystem::canonical(path))};
+  const ImportSource source{
+      file.get_text(), RowConverter(file.get_text(), layout, options.spelling), quoted_name,
+      retry_aborts(
+          [&] { return ImportLog(connection, table_name, std::filesystem::canonical(path)); })};
 
   const std::vector<Chunk> imported_chunks =
-      read_imported_chunks(connection, source, options.is_restarted);
+      retry_aborts([&] { return read_imported_chunks(connection, source, options.is_restarted); });
   const std::vector<Chunk> chunks =
       plan_chunks(CsvReader(source.text, layout.delimiter, layout.first_record), imported_chunks,
                   options.chunk_row_count, std::bind_front(check_conversion, std::cref(source)));
