@@ -176,6 +176,18 @@ const BuiltinFunction& resolve_function(std::string_view name,
   }
   if (candidates.size() == 1) return *candidates.front();
 
+  // Last, if the known arguments have one type, the unknown ones are assumed to have it too.
+  std::vector<TypeId> known_types(argument_types.begin(), argument_types.end());
+  std::erase(known_types, TypeId::unknown);
+  if (!known_types.empty() &&
+      std::ranges::count(known_types, known_types.front()) == std::ssize(known_types)) {
+    known_types.resize(argument_types.size(), known_types.front());
+    std::erase_if(candidates, [&](const BuiltinFunction* function) {
+      return count_matches(*function, known_types, is_convertible) < known_types.size();
+    });
+    if (candidates.size() == 1) return *candidates.front();
+  }
+
   const std::string call = describe_call(name, argument_types);
   Error error(error_code::ambiguous_function, is_operator(name)
                                                   ? "operator is not unique: " + call
