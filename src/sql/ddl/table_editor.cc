@@ -6,6 +6,7 @@
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/enum_conversion.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/trigger_condition.h"
@@ -173,7 +174,7 @@ Expression TableEditor::bind_row_expression(const Table& table, const Node& node
 StoredExpression TableEditor::bind_immutable(const Node& node, std::string_view construct) {
   context_.require_version_3(fmt::format("an {}", construct));
   Expression value = bind_row_expression(edit_.table, node, construct);
-  if (uses_environment(value)) {
+  if (uses_environment(value) || converts_enum_label(value)) {
     throw_error(error_code::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
                 construct);
   }

@@ -14,6 +14,7 @@
 #include "sql/catalog/objects.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/enum_conversion.h"
 #include "sql/ddl/table_change.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
@@ -154,6 +155,25 @@ void refuse_if_stored_text(
   }
 }
 
+// Index entries and generated values are stored, so they cannot follow a new label.
+void refuse_if_stored_label(const Catalog& catalog, Type enum_type) {
+  const auto stores_label = [&](const Expression& value) {
+    return converts_enum_label(value, enum_type);
+  };
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const Index& index : table->indexes) {
+      refuse_if(std::ranges::any_of(index.expressions, stores_label, &StoredExpression::value) ||
+                    (index.predicate && stores_label(index.predicate->value)),
+                fmt::format("renaming a label whose text index \"{}\" uses", index.name));
+    }
+    for (const Column& column : table->columns) {
+      refuse_if(column.generated_value && stores_label(*column.generated_value),
+                fmt::format("renaming a label whose text column \"{}\" of table \"{}\" uses",
+                            column.name, name));
+    }
+  }
+}
+
 // Returns the routines that have `type` in their signature.
 std::vector<std::string> list_routines_of_type(SchemaContext& context, const UserType& type) {
   std::vector<std::string> names;
@@ -237,6 +257,7 @@ Task<> alter_enum(SchemaContext& context) {
                           [&](const std::string& text, const NameBindings&) {
                             return text.find(quote_literal(node.old_val)) != std::string::npos;
                           });
+    refuse_if_stored_label(context.get_catalog(), original.column.type);
     definition.labels[index] = node.new_val;
   } else if (node.skip_if_new_val_exists != 0 &&
              std::ranges::count(definition.labels, node.new_val) != 0) {
