@@ -1,10 +1,12 @@
 #include "cli/import/chunk_planner.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace interlock::cli {
 namespace {
@@ -19,25 +21,53 @@ std::int64_t hash_record(const CsvRecord& record, std::int64_t previous_hash = 0
   return static_cast<std::int64_t>(XXH64(record.text.data(), record.text.size(), previous_hash));
 }
 
+// `reader` follows the first record of `chunk`. Returns it advanced past the others, if they match.
+std::optional<CsvReader> match_chunk(const Chunk& chunk, CsvReader reader) {
+  CsvRecord record;
+  std::int64_t hash = chunk.first_record_hash;
+  for (std::size_t row = 1; row < chunk.row_count && reader.read_record(record); ++row) {
+    hash = hash_record(record, hash);
+  }
+  return hash == chunk.content_hash ? std::optional(reader) : std::nullopt;
+}
+
+// The key of a chunk in the import log: its line and content_hash.
+using ChunkKeys = absl::btree_set<std::pair<std::size_t, std::int64_t>>;
+
+ChunkKeys find_unmoved_chunks(CsvReader reader, const ChunkIndex& chunks) {
+  ChunkKeys keys;
+  for (CsvRecord record; !chunks.empty() && reader.read_record(record);) {
+    const auto [begin, end] = chunks.equal_range(hash_record(record));
+    for (auto entry = begin; entry != end; ++entry) {
+      const Chunk& chunk = entry->second;
+      if (chunk.position.line == record.position.line && match_chunk(chunk, reader))
+        keys.emplace(chunk.position.line, chunk.content_hash);
+    }
+  }
+  return keys;
+}
+
 // If one of `chunks` starts with `first_record`, removes and returns it, and advances `reader` past
-// its end.
+// its end. An unmoved chunk matches only at its own line. Otherwise the records there would form a
+// new chunk with its key, which the log would take as imported.
 std::optional<Chunk> skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader,
-                                         ChunkIndex& chunks) {
+                                         ChunkIndex& chunks, const ChunkKeys& unmoved_keys) {
   if (chunks.empty()) return std::nullopt;
   const auto [begin, end] = chunks.equal_range(hash_record(first_record));
-  for (auto entry = begin; entry != end; ++entry) {
-    CsvReader lookahead = reader;
-    CsvRecord record;
-    std::int64_t hash = entry->first;
-    for (std::size_t row = 1; row < entry->second.row_count && lookahead.read_record(record);
-         ++row) {
-      hash = hash_record(record, hash);
+  for (const bool is_moved : {false, true}) {
+    for (auto entry = begin; entry != end; ++entry) {
+      const std::size_t line = entry->second.position.line;
+      if (is_moved ? unmoved_keys.contains({line, entry->second.content_hash})
+                   : line != first_record.position.line) {
+        continue;
+      }
+      const std::optional<CsvReader> advanced_reader = match_chunk(entry->second, reader);
+      if (!advanced_reader) continue;
+      reader = *advanced_reader;
+      Chunk chunk = chunks.extract(entry).mapped();
+      chunk.position = first_record.position;
+      return chunk;
     }
-    if (hash != entry->second.content_hash) continue;
-    reader = lookahead;
-    Chunk chunk = chunks.extract(entry).mapped();
-    chunk.position = first_record.position;
-    return chunk;
   }
   return std::nullopt;
 }
@@ -49,11 +79,12 @@ std::vector<Chunk> plan_chunks(CsvReader reader, const std::vector<Chunk>& impor
                                absl::FunctionRef<void(const Chunk&)> check_imported_chunk) {
   ChunkIndex unseen_chunks;
   for (const Chunk& chunk : imported_chunks) unseen_chunks.emplace(chunk.first_record_hash, chunk);
+  const ChunkKeys unmoved_keys = find_unmoved_chunks(reader, unseen_chunks);
 
   std::vector<Chunk> chunks;
   bool is_chunk_open = false;
   for (CsvRecord record; reader.read_record(record);) {
-    if (const auto imported = skip_imported_chunk(record, reader, unseen_chunks)) {
+    if (const auto imported = skip_imported_chunk(record, reader, unseen_chunks, unmoved_keys)) {
       check_imported_chunk(*imported);
       is_chunk_open = false;
       continue;
