@@ -51,5 +51,5 @@ right; the values read were not checked. The machine had a load of 55 on 32 core
 
 **A planted defect that this fix hides.** `unconfirmed_read` let a coordinator answer a home read without confirming its leadership. With this fix, a search of
 20 minutes found no seed that shows it, probably because the catalog check has just confirmed that leadership. Planting it in `LeaderLog` instead found none in 100 s.
-The last case of `tests/unit/protocol/cases/leases.txt` replaces it, and fails with the same patch. `race_unconfirmed_clock` and
+The last two cases of `tests/unit/protocol/cases/leases.txt` replace it, and fail with the same patch. `race_unconfirmed_clock` and
 `race_deposed_leader_speculates` still show that the simulation detects a deposed leader's answer.

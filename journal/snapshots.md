@@ -52,7 +52,7 @@ and the transaction switches when that begins to cost.
 
 Random faults found 11 of the 16 planted defects, the slowest at seed 157. The other five need one exact interleaving,
 and `simulate --races` scripts them. The rule that a result of 32 KiB or more waits for uncertain writes before it is
-paged has no planted defect.
+paged got its race later: `race_large_result_not_settled`.
 
 ## Kept or left out
 

@@ -39,8 +39,8 @@ for changed rows.
 - `SKIP LOCKED` and `NOWAIT` have default implementations in `kv::TransactionView` that ignore locks, so they would have
   speculated silently. A new method of that interface needs a decision in `SpeculativeView`.
 - Random seeds did not catch a leader that skips its confirmation, so it has a scripted race. They did not catch a new leader that
-  ignores the commits of earlier terms either, and that rule has **no planted defect**: it needs a handover that is faster than a
-  delayed change stream, which no fault produces yet.
+  ignores the commits of earlier terms either, and that needs a handover that is faster than a delayed change stream. It has a
+  scripted race too, and the planted defect `race_earlier_term_votes`.
 
 ## Measurements
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <initializer_list>
 #include <optional>
 
 #include "simulation/scripted_cluster.h"
@@ -10,13 +11,17 @@
 namespace interlock::simulation {
 namespace {
 
+constexpr Duration min_round_trip = 80ms;
 constexpr LinkFault cut{.loss_probability = 1};
 // A node whose clock runs this slowly notices no failure.
 constexpr double stalled_clock_rate = 0.0001;
+// At this rate a node still runs its short timers.
+constexpr double slow_clock_rate = 0.1;
 
 Scenario make_scenario() {
-  Scenario scenario = make_healthy_scenario(3, 3, 80ms);
+  Scenario scenario = make_healthy_scenario(3, 3, min_round_trip);
   scenario.has_mirrors = true;
+  scenario.has_mirrors_on_followers = true;
   return scenario;
 }
 
@@ -41,11 +46,26 @@ class Race {
     leader.machine.clock.set_rate(stalled_clock_rate);
     cluster_.add_node_fault({&leader}, cluster_.list_nodes(3), cut, 6s);
     write_rows(writer, "1");
-    const std::optional<Response>& response = cluster_.start_query(reader, make_query(1));
-    run_for(1s);
-    leader.machine.clock.set_rate(1);
-    while (!response) run_for(10ms);
-    if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader answered");
+    if (read_and_resume_clocks(reader, make_query(1), {&leader}) == 0) {
+      throw Violation("stale read: a deposed leader answered");
+    }
+  }
+
+  // The same for a reader at another site, which has not heard of the successor either. Its catalog
+  // check confirms only the leader of its own site.
+  void read_deposed_leader_from_other_site() {
+    Node& leader = get_leader(1);
+    SqlClient& reader = connect(2, true);
+    SqlClient& writer = connect(1, false);
+    isolate_followers(leader, 6s);
+    leader.machine.clock.set_rate(stalled_clock_rate);
+    // Site 2 would otherwise refuse the read, because the deposed leader sends no heartbeats.
+    Node& reader_node = get_leader(2);
+    reader_node.machine.clock.set_rate(slow_clock_rate);
+    write_rows(writer, "1");
+    if (read_and_resume_clocks(reader, make_query(1), {&leader, &reader_node}) == 0) {
+      throw Violation("stale read: a deposed leader answered another site");
+    }
   }
 
   // A write that changes no row on a mirror may change one at its site.
@@ -70,18 +90,53 @@ class Race {
     Node& leader = get_leader(1);
     SqlClient& reader = connect(1, true);
     SqlClient& writer = connect(1, false);
-    const std::string query = make_query(2) + " FOR UPDATE";
-    for (const std::string& text : {std::string("BEGIN"), query, std::string("ROLLBACK; BEGIN")}) {
-      cluster_.run_query(reader, text);
-    }
+    const std::string query = prepare_speculative_read(reader);
     leader.machine.clock.set_rate(stalled_clock_rate);
     cluster_.add_node_fault({&leader}, cluster_.list_nodes(3), cut, 6s);
     write_rows(writer, "2");
-    const std::optional<Response>& response = cluster_.start_query(reader, query);
-    run_for(1s);
-    leader.machine.clock.set_rate(1);
-    while (!response) run_for(10ms);
-    if (get_amount(*response) == 0) throw Violation("stale read: a deposed leader speculated");
+    if (read_and_resume_clocks(reader, query, {&leader}) == 0) {
+      throw Violation("stale read: a deposed leader speculated");
+    }
+  }
+
+  // A new leader has not seen the votes of its predecessor's commits, which a mirror may lack.
+  void speculate_after_handover() {
+    cluster_.run_setup("ALTER TABLE items SET (mirrored = true)");
+    run_for(3s);
+    Node& leader = get_leader(1);
+    SqlClient& reader = connect(1, false);
+    SqlClient& writer = connect(1, true);
+    const std::string query = prepare_speculative_read(reader);
+    Node& reader_node = cluster_.get_cluster().get_nodes().at(reader.get_node()->machine.address);
+    cluster_.add_node_fault({&reader_node}, cluster_.get_cluster().get_site_nodes(2), cut, 3s);
+    reader_node.machine.clock.set_rate(slow_clock_rate);  // Its mirror does not count as lagging.
+    write_rows(writer, "2");
+    leader.process->stop_gracefully([] {});
+    run_for(500ms);
+    if (read_and_resume_clocks(reader, query, {&reader_node}) == 0) {
+      throw Violation("stale read: a mirror lacked a commit of an earlier term");
+    }
+  }
+
+  // A statement that has sent rows cannot run again, so no later page may meet an uncertain write.
+  void read_pages_during_commit() {
+    cluster_.run_setup(
+        "CREATE TABLE documents (id integer PRIMARY KEY, position integer, amount integer, body "
+        "text)");
+    cluster_.run_setup("CREATE INDEX ON documents (position)");
+    cluster_.run_setup(
+        "INSERT INTO documents SELECT id, id, 0, repeat('x', 10000) FROM generate_series(1, 900) "
+        "id");
+    SqlClient& reader = connect(2, true);
+    SqlClient& writer = connect(3, true);
+    // The last row stays prepared until its vote reaches site 3.
+    cluster_.add_link_fault(1, 3, {.hold_until = get_time() + 300ms}, 300ms);
+    cluster_.start_query(writer, "UPDATE documents SET amount = 1 WHERE id = 900");
+    run_for(100ms);
+    // A scan of the table itself would meet the prepare on its first page.
+    const Response response = cluster_.run_query(
+        reader, "SELECT amount, body FROM documents WHERE position > 0 ORDER BY position");
+    if (!get_amount(response)) throw Violation("aborted read: {}", response.error_message);
   }
 
   // Site 1's next leader commits below a snapshot that is above the old leader's bound.
@@ -94,12 +149,7 @@ class Race {
     cluster_.add_link_fault(2, 3, {.hold_until = get_time() + 150ms}, 150ms);
     const std::optional<Response>& first = cluster_.start_query(reader, make_query(1));
     run_for(100ms);
-    std::vector<Node*> followers = cluster_.get_cluster().get_site_nodes(1);
-    std::erase(followers, &leader);
-    std::vector<Node*> others = cluster_.list_nodes(3);
-    std::erase_if(others,
-                  [&](const Node* node) { return std::ranges::count(followers, node) != 0; });
-    cluster_.add_node_fault(followers, others, cut, 2s);
+    isolate_followers(leader, 2s);
     leader.machine.clock.set_rate(stalled_clock_rate);
     get_leader(3).machine.clock.jump_forward(20s);
     write_rows(writer, "1");
@@ -114,11 +164,8 @@ class Race {
     SqlClient& reader = connect(3, true);
     SqlClient& writer = connect(2, true);
     // Once the read is known to precede a write, its lock outlasts a short pause.
-    for (const std::string& text :
-         {std::string("BEGIN"), make_query(1), std::string("DELETE FROM items WHERE site = 4"),
-          std::string("ROLLBACK; BEGIN")}) {
-      cluster_.run_query(reader, text);
-    }
+    run_statements(
+        reader, {"BEGIN", make_query(1), "DELETE FROM items WHERE site = 4", "ROLLBACK", "BEGIN"});
     if (!switches_to_snapshot) cluster_.run_query(reader, "SELECT pg_current_xact_id()");
     const Response first = cluster_.run_query(reader, make_query(1));
     const TimePoint read_time = get_time();
@@ -171,6 +218,49 @@ class Race {
     }
   }
 
+  // A preparation that failed unnoticed would let a race pass without taking place.
+  void run_statements(SqlClient& client, std::initializer_list<std::string> texts) {
+    for (const std::string& text : texts) {
+      const Response response = cluster_.run_query(client, text);
+      if (!response.is_success()) {
+        throw Violation("unexpected error: \"{}\" received {}", text, response.error_message);
+      }
+    }
+  }
+
+  // Cuts the other nodes of site 1 off from `leader` and from the other sites.
+  void isolate_followers(const Node& leader, Duration duration) {
+    std::vector<Node*> followers = cluster_.get_cluster().get_site_nodes(1);
+    std::erase(followers, &leader);
+    std::vector<Node*> others = cluster_.list_nodes(3);
+    std::erase_if(others,
+                  [&](const Node* node) { return std::ranges::count(followers, node) != 0; });
+    cluster_.add_node_fault(followers, others, cut, duration);
+  }
+
+  // Begins a transaction in which the returned query of site 2 speculates.
+  std::string prepare_speculative_read(SqlClient& reader) {
+    const std::string query = make_query(2) + " FOR UPDATE";
+    run_statements(reader, {"BEGIN"});
+    // A node's mirrors become current only after its statements have tried to use them.
+    for (const TimePoint deadline = get_time() + 5s; get_time() < deadline;) {
+      const TimePoint start_time = get_time();
+      run_statements(reader, {query, "ROLLBACK", "BEGIN"});
+      if (get_time() - start_time < min_round_trip) return query;
+    }
+    throw Violation("unavailable: \"{}\" does not speculate", query);
+  }
+
+  // Sends `query`, and returns the clocks of `nodes` to their normal rate 1 s later.
+  std::optional<int> read_and_resume_clocks(SqlClient& reader, const std::string& query,
+                                            std::initializer_list<Node*> nodes) {
+    const std::optional<Response>& response = cluster_.start_query(reader, query);
+    run_for(1s);
+    for (Node* node : nodes) node->machine.clock.set_rate(1);
+    while (!response) run_for(10ms);
+    return get_amount(*response);
+  }
+
   void write_rows(SqlClient& writer, std::string_view sites) {
     const std::string text = fmt::format("UPDATE items SET amount = 1 WHERE site IN ({})", sites);
     const TimePoint deadline = get_time() + 30s;
@@ -199,7 +289,7 @@ class Race {
   ScriptedCluster cluster_;
 };
 
-constexpr std::array<void (*)(Race&), 7> races = {
+constexpr std::array<void (*)(Race&), 10> races = {
     [](Race& race) { race.read_at_deposed_leader(); },
     [](Race& race) { race.read_above_bound(); },
     [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); },
@@ -207,6 +297,9 @@ constexpr std::array<void (*)(Race&), 7> races = {
     [](Race& race) { race.read_after_late_decision(); },
     [](Race& race) { race.speculate_at_deposed_leader(); },
     [](Race& race) { race.update_after_remote_write(); },
+    [](Race& race) { race.read_deposed_leader_from_other_site(); },
+    [](Race& race) { race.speculate_after_handover(); },
+    [](Race& race) { race.read_pages_during_commit(); },
 };
 
 }  // namespace

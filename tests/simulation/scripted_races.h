@@ -7,7 +7,7 @@
 namespace interlock::simulation {
 
 // Runs one of the races around leases and snapshots that random faults rarely produce. `seed`
-// chooses the race and its latencies. A read may be aborted, but must not be wrong.
+// chooses the race and its latencies. A read must not be wrong, and only a fault may abort it.
 SimulationResult run_scripted_race(std::uint64_t seed);
 
 }  // namespace interlock::simulation
