@@ -8,10 +8,15 @@
 
 **Fix.** If any routine of the statement may write the table, also through a foreign key, the UPDATE or DELETE runs row by row (BUG-41).
 Each operation compares the stored row with the one that was read, and fails with 27000 if they differ. The site compares them, which takes
-no round. Rows have no command ids, so an update that changes no value is not detected. If a WITH query writes the same table too, a row
-that a routine changed before the main write began is skipped like one that the WITH query changed.
+no round. Rows have no command ids, so the gateway also logs the keys that those routines store (`KeyLog`), which finds an update that changed
+no value and a row that was deleted and inserted again. A caught exception truncates the log. If a WITH query writes the same table too, the
+write skips the keys that it has recorded.
 
-**Cost.** Such a statement has one operation for each row, and reads all columns.
+**Open.** An upsert does not report the keys that its rows had. So beside one that assigns the primary key, the write cannot tell whose
+change a missing or different row is, and skips it. `function_beside_upsert_of_key` in `test_open_sql_differences.py` is expected to fail.
+It needs the old keys in the site's result, which was not attempted.
 
-**Tests.** `tests/regression/test_statement_visibility.py`, `tests/regression/test_stored_rows.py` and
+**Cost.** Such a statement has one operation for each row, and reads all columns. Each logged write of a routine waits for its round.
+
+**Tests.** `routine_keeps_values` in `tests/regression/test_evaluation_order.py`, `tests/regression/test_statement_visibility.py`, `tests/regression/test_stored_rows.py` and
 `tests/cluster/statements/row_by_row.sql`.

@@ -9,7 +9,8 @@
 **Fix.** Each record has a flag that every assignment maintains, also one to a field, and `RETURN` branches on it. A trigger is still inlined if the flag is
 constant. This also fixes the copied record of BUG-43.
 
-A function's result has no such flag, so a row of NULLs that a function returns counts as NULL.
+A function's row has the same flag as a hidden last result column (`Signature::has_row_flag()`). Before that, a row of NULLs that a function
+returned counted as NULL, and skipped the write.
 
 **Tests.** `tests/regression/test_plpgsql_records.py`, and 15 forms for each event in `tests/cluster/statements/null_record.sql`.
-The row of NULLs stays open, and no fix was attempted yet: `returned_row_of_nulls` in `test_open_sql_differences.py` is expected to fail.
+`returned_row_of_nulls` in `tests/regression/test_evaluation_order.py` covers the results of functions.

@@ -18,4 +18,6 @@ can no longer exchange cascading keys between sites.
 **Tests.** `tests/regression/test_stored_rows.py`, `tests/regression/test_cascade_after_move.py` and
 `tests/cluster/statements/write_completion.sql`.
 
-**Open.** A cascade deletes a child that its statement inserts, where PostgreSQL gives 23503. `cascade_before_check` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.
+**Checks of earlier writes.** A cascade deleted a child that an earlier write of its statement had inserted, where PostgreSQL gives 23503, because all
+actions preceded all checks. An action now takes the pending checks of earlier writes on its table, and runs them first. That costs up to two
+rounds if another action precedes it. `check_before_cascade` in `tests/regression/test_evaluation_order.py` shows it.

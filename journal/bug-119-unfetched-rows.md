@@ -6,18 +6,19 @@
 
 **Cause.** A site computes a page at a time, and a write first completed every cursor, so that the cursor would not see it.
 
-**Fix.** A cursor has its own plan, which computes fallible outputs at the gateway and keeps an error behind the rows before it. No write completes a cursor
-with side effects that reads no table.
+**Fix.** A cursor has its own plan, which computes fallible outputs at the gateway and keeps an error behind the rows before it. A buffer (`sql/plan/cursor_buffer.h`) separates the reads from the
+outputs with side effects. Before a write, or when a cursor that locks rows is opened, only the part below the buffer runs to its end.
 
-**Open.** A write completes every other cursor, and one that locks rows runs to its end at once. Both call `nextval()` for unfetched rows, as in 0.3.0.
+**Open.** A side effect in a condition, or in an expression that also reads a table, is below the buffer or prevents it, and then runs for unfetched rows.
 
 **Failed attempt.** A cursor with side effects read all its tables when it was opened, so that no write had to complete it. An independent tester (a model) showed that this was
 worse than the bug, and it was undone. The reads of set-returning functions and of system tables stayed lazy, and saw later writes. The other reads lost their correlated
 conditions and limits: a lookup by key locked a whole table, an unreached subquery failed, and the first row over 1.6 million took 3 s instead of 0.1 s.
-A fix needs sites that can read a transaction's writes as of an earlier statement.
+Undoing it also dropped two cases from `unfetched.sql`, which the buffer has restored. The open case needs sites that can read a transaction's writes as of an earlier statement.
 
 **Cost.** A cached query with a fallible output keeps its logical plan. A row limit on it ends the batch's round.
 
 **Tests.** `tests/cluster/statements/unfetched.sql`, `row_limit_computes_only_the_fetched_rows` in `test_protocol.py`, `test_k18_cursor_*` and `test_k12_write_*`.
 `test_cursor_*` in `tests/regression/test_conditional_evaluation.py` show the attempt's regressions.
-`write_during_cursor`, `cursor_for_update` and `cursor_with_skip_locked` in `test_open_sql_differences.py` show the remainder, and are expected to fail.
+`write_during_cursor` and `locking_cursor` in `test_evaluation_order.py` cover the buffer. `cursor_output_with_read` in `test_open_sql_differences.py`
+shows the remainder, and is expected to fail.

@@ -9,8 +9,8 @@
 **Fix.** If DO UPDATE may change a global key, the gateway replays the reported changes in the order of the rows. Ending the batch at each
 change of site was rejected, because of its rounds (BUG-155).
 
-**Open.** A site does not report the rows that `DO UPDATE ... WHERE` rejects, so such a batch has no known order, and still succeeds.
-Matching the changes by the arbiter's key does not work for NULL keys or a reassigned local key. It needs a new field in the site's result.
+From cluster version 4, a site also reports an empty change for each row that `DO UPDATE ... WHERE` rejects, so that the changes correspond to the rows.
+Matching them by the arbiter's key would not work for NULL keys or a reassigned local key.
 
 **Cost.** The gateway decodes the changes of such an upsert twice.
 

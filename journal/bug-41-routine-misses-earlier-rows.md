@@ -8,9 +8,13 @@ each row (part of BUG-58), and missed 21000.
 **Cause.** The rewrite made a lateral join of single-row statements, and only for a few forms.
 
 **Fix.** `WriteMode` makes the write operators submit each row as their input produces it, within one statement. That covers triggers,
-conditions, joins, lateral calls, UNION ALL and a WITH query that feeds the write. A WITH query with several references is still computed
-whole, which stays open
-(`tests/regression/test_statement_own_writes.py`). Inlining cannot cover it, and an operator cannot suspend between two readers.
+conditions, joins, lateral calls, UNION ALL and a WITH query that feeds the write. A WITH query that cannot be inlined, because it has several references or writes, runs as a coroutine
+(`Execution::Coroutine`) if a routine could tell the difference. Each reference resumes it for one row, and the end of the statement completes a
+write. `InterleavingFinder` selects only the writes whose rows reach such a call without passing a sort or an aggregate: otherwise
+`SELECT count(*), f() FROM moved` would take a round for each row.
+
+**Failed attempt.** At first the main write tested for the WITH query's rows only in its input, before the coroutine had written them, and gave a false 27000.
+A row-by-row write now tests again when it stores a row.
 
 **Cost.** The rounds of the function's reads for each row. `WHERE id = f()` scans the table if `f` is VOLATILE and reads it; its result is
 cached until the next write.
@@ -25,5 +29,4 @@ With a BEFORE trigger that counts rows by an index, in one run each on a busy ma
 | The same on a mirrored table | 0.03 s | 0.04 s |
 
 **Tests.** `tests/regression/test_stored_rows.py` and `tests/cluster/statements/row_by_row.sql`.
-
-**Open.** A function that runs for each row of a writing WITH query sees its later rows too. `function_after_writing_with` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.
+`function_after_writing_with` and `error_in_suspended_query` in `tests/regression/test_evaluation_order.py` cover the coroutines.

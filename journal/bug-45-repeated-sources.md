@@ -13,7 +13,10 @@ A reader that may stop early computes 16 rows of a recursive WITH query, and run
 
 **Cost.** A recursive query with more than 16 rows that EXISTS or LIMIT reads to its end does up to about twice its work and rounds.
 
-**Not fixed.** A recursive query is still computed whole if it is volatile, if it reads a table in a statement that writes, or once 8 MiB of it are needed.
-Inside a correlated subquery, these still run for each outer row: a volatile WITH query directly under LIMIT, and a built-in function in FROM with volatile arguments.
+**Later fixes.** A recursive query that cannot be repeated, and any WITH query with side effects, now runs on that second fiber (BUG-41) for a reader that may stop early.
+A built-in function in FROM with volatile arguments is bound as a WITH query, and a volatile WITH query in a correlated subquery is not inlined, so both are hoisted.
 
-**Tests.** `tests/regression/test_correlated_subqueries.py`, `tests/cluster/statements/repeated_source.sql`.
+**Not fixed.** A repeatable recursive query is still computed whole once 8 MiB of it are needed. So is one that cannot be repeated and reads tables, in a
+correlated subquery whose reads are probed.
+
+**Tests.** The `volatile_*` cases of `tests/regression/test_evaluation_order.py`, `tests/regression/test_correlated_subqueries.py`, `tests/cluster/statements/repeated_source.sql`.

@@ -10,6 +10,7 @@
 | Casts, JSON and COPY ignored `IntervalStyle` | Only the result writer knew it | The environment carries it, also to sites |
 | A fixed zone had another name and abbreviation | Abseil names such zones itself | The setting has PostgreSQL's form, and supplies the abbreviation |
 | A `%TYPE` variable ignored its domain | A column has the base type | Each assignment checks the domain's constraints |
+| So did `%ROWTYPE` fields, and `%TYPE` parameters and results | The same | They have the same checks. A routine stores and depends on the domains of its signature, which may name them, so that a dump keeps them |
 | `corr()` of tiny values was NULL | A fixed scale of 80 | The scale follows the product's |
 | `"char"` and `integer` were cast through text | No rule for them | The integer is the byte's value |
 | `degrees()` overflowed silently; unpadded base64 was accepted | No check | Both fail |
@@ -33,6 +34,6 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k12_failed_batch_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. A fix costs a round before each `nextval()` |
 | `test_k17_result_types`, `test_k19_void_*` | Open: `xid`, `int2vector[]` and `void` would be new types. The manual promises `bigint` ids, and `text` for an undetermined parameter |
 
-Also open: a subquery in a row that `OFFSET` skips does not run; `%TYPE` parameters and `%ROWTYPE` fields ignore domains; `interval[]::text[]` ignores `IntervalStyle`.
+Also open: a subquery in a row that `OFFSET` skips does not run; `interval[]::text[]` ignores `IntervalStyle`.
 
-**Tests.** `tests/regression/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `tests/cluster/statements/scalar_edge.sql`.
+**Tests.** `tests/regression/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `test_evaluation_order.py`, `tests/cluster/statements/scalar_edge.sql`.

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from support import SUCCESS, insert_series, try_statement
+from support import SUCCESS, try_statement
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -13,19 +13,6 @@ def test_committed_write_with_an_oversized_row_has_a_definite_outcome(start_clus
     connection.execute("CREATE TABLE labels (name char(10000000))")
     sql = "INSERT INTO labels VALUES ('a') RETURNING " + ", ".join(["name"] * 20)
     assert try_statement(connection, sql) in (SUCCESS, "54000")
-
-
-@pytest.mark.parametrize("function", [
-    "now",
-    pytest.param("clock_timestamp", marks=pytest.mark.xfail(
-        strict=True, raises=psycopg.errors.OutOfMemory,
-        reason="BUG-145: the gateway holds every row of an UPDATE that assigns the clock")),
-])
-def test_bulk_update_of_a_timestamp(start_cluster, function):
-    connection = start_cluster(settings=["node.query_memory_mib=16"]).connect()
-    connection.execute("CREATE TABLE slots (id integer PRIMARY KEY, updated_at timestamptz)")
-    insert_series(connection, "slots", "n", 200_000)
-    connection.execute(f"UPDATE slots SET updated_at = {function}()")
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,

@@ -11,64 +11,30 @@ CREATE FUNCTION age(built date) RETURNS integer RETURN 1
 SELECT differences.age(DATE '2000-01-01')
 -- expected: 1
 """),
-    "returned_row_of_nulls": ("BUG-07: a function's row of NULLs counts as a NULL record", """
-CREATE TABLE notes (author text, body text)
-CREATE FUNCTION make_empty_note() RETURNS notes LANGUAGE sql AS 'SELECT NULL::text, NULL::text'
-CREATE FUNCTION clear_note() RETURNS trigger LANGUAGE plpgsql
-  AS 'BEGIN NEW := make_empty_note(); RETURN NEW; END'
-CREATE TRIGGER clear_note BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION clear_note()
-INSERT INTO notes VALUES ('clerk', 'text')
--- expected: INSERT 0 1
+    "function_beside_upsert_of_key": ("BUG-06: the UPDATE skips the row", """
+CREATE TABLE wagons (id integer PRIMARY KEY, n integer)
+INSERT INTO wagons VALUES (1, 0), (2, 0)
+CREATE FUNCTION increment_wagon() RETURNS integer LANGUAGE sql
+  AS 'UPDATE wagons SET n = n + 1 WHERE id = 2 RETURNING id'
+WITH u AS (INSERT INTO wagons VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 3
+  RETURNING increment_wagon()) UPDATE wagons SET n = 9 FROM u WHERE id = 2
+-- expected: ERROR 27000
 """),
-    "clock_in_upsert": ("BUG-114: clock_timestamp() has one value in ON CONFLICT DO UPDATE", """
-CREATE TABLE slots (id integer PRIMARY KEY, updated_at timestamptz)
-INSERT INTO slots SELECT generate_series(1, 500)
-INSERT INTO slots SELECT generate_series(1, 500)
-  ON CONFLICT (id) DO UPDATE SET updated_at = clock_timestamp()
-SELECT count(DISTINCT updated_at) > 1 FROM slots
+    "clock_beside_column": ("BUG-114: clock_timestamp() has one value in a site's condition", """
+CREATE TABLE slots (id integer PRIMARY KEY)
+INSERT INTO slots SELECT generate_series(1, 20000)
+SELECT count(*) > 0 FROM slots WHERE clock_timestamp() + id * INTERVAL '0 s' < clock_timestamp()
 -- expected: t
 """),
-    "write_during_cursor": ("BUG-119: a write makes a cursor compute unfetched rows", """
+    "cursor_output_with_read": ("BUG-119: a write makes the cursor compute unfetched rows", """
 CREATE SEQUENCE numbers
 CREATE TABLE jobs (id integer PRIMARY KEY)
 INSERT INTO jobs SELECT generate_series(1, 10)
-DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') FROM jobs
+DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') + (SELECT max(id) FROM jobs) FROM jobs
 FETCH next_jobs
 INSERT INTO jobs VALUES (11)
 SELECT nextval('numbers')
 -- expected: 2
-"""),
-    "cursor_for_update": ("BUG-119: a cursor with FOR UPDATE computes unfetched rows", """
-CREATE SEQUENCE numbers
-CREATE TABLE jobs (id integer PRIMARY KEY)
-INSERT INTO jobs SELECT generate_series(1, 10)
-DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') FROM jobs FOR UPDATE
-FETCH next_jobs
-SELECT nextval('numbers')
--- expected: 2
-"""),
-    "cursor_with_skip_locked": ("BUG-119: a cursor with SKIP LOCKED computes unfetched rows", """
-CREATE SEQUENCE numbers
-CREATE TABLE jobs (id integer PRIMARY KEY)
-INSERT INTO jobs SELECT generate_series(1, 10)
-DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') FROM jobs FOR UPDATE SKIP LOCKED
-FETCH next_jobs
-SELECT nextval('numbers')
--- expected: 2
-"""),
-    "function_after_writing_with": ("BUG-41: a function sees a WITH query's later rows", """
-CREATE TABLE wagons (id integer PRIMARY KEY)
-CREATE FUNCTION count_wagons() RETURNS bigint LANGUAGE plpgsql
-  AS 'BEGIN RETURN (SELECT count(*) FROM wagons); END'
-WITH added AS (INSERT INTO wagons VALUES (1), (2) RETURNING id) SELECT count_wagons() FROM added
--- expected: 1 / 2
-"""),
-    "cascade_before_check": ("BUG-08: a cascade deletes a new child before its key is checked", """
-CREATE TABLE wagons (id integer PRIMARY KEY)
-CREATE TABLE loads (wagon integer REFERENCES wagons ON DELETE CASCADE)
-INSERT INTO wagons VALUES (7)
-WITH removed AS (DELETE FROM wagons) INSERT INTO loads VALUES (7)
--- expected: ERROR 23503
 """),
 }
 

@@ -13,18 +13,12 @@ CREATE FUNCTION increment_row(integer) RETURNS integer LANGUAGE sql
 CREATE FUNCTION move_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.site = 2; RETURN NEW; END'
 """
 
-
-def make_open_case(name, reason, script):
-    return pytest.param(script, id=name, marks=pytest.mark.xfail(
-        strict=True, reason=reason, raises=pytest.fail.Exception))
-
-
 CASES = [
-    make_open_case("shared_with_query", "BUG-41: the WITH query is computed before any write", """
+    pytest.param("""
 WITH s AS (SELECT k, sum_rows() AS total FROM generate_series(3, 4) k)
   INSERT INTO t SELECT 1, k, total + 1 FROM s UNION ALL SELECT 2, k, 0 FROM s RETURNING n
 -- expected: 1 / 2 / 0 / 0
-"""),
+""", id="shared_with_query"),
     pytest.param("""
 CREATE TRIGGER move_row BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION move_row()
 UPDATE t SET n = 1 FROM generate_series(1, 2) k WHERE id = k AND sum_rows() = 0
@@ -104,13 +98,13 @@ INSERT INTO t VALUES (2, 3, 0, 1), (1, 1, 0, 7) ON CONFLICT (site, id) DO UPDATE
 INSERT INTO t VALUES (1, 1, 0, 7), (2, 3, 0, 1) ON CONFLICT (site, id) DO UPDATE SET code = 7
 -- expected: INSERT 0 2
 """, id="released_key"),
-    make_open_case("released_key_and_rejected_row", "BUG-153: the upsert succeeds", """
+    pytest.param("""
 ALTER TABLE t ADD code integer UNIQUE
 UPDATE t SET code = id
 INSERT INTO t VALUES (2, 3, 0, 1), (1, 1, 0, 7), (1, 2, 0, 8)
   ON CONFLICT (site, id) DO UPDATE SET code = 7 WHERE t.id = 1
 -- expected: ERROR 23505
-""")]
+""", id="released_key_and_rejected_row")]
 
 
 @pytest.mark.parametrize("script", CASES)

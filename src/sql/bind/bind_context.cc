@@ -5,6 +5,7 @@
 
 #include "base/stack_guard.h"
 #include "kv/query_meter.h"
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/text_references.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
@@ -200,8 +201,7 @@ std::shared_ptr<const UserType> BindContext::find_user_type(
 Type BindContext::resolve_type(const PgQuery__TypeName& type_name) const {
   const std::shared_ptr<const UserType> type = find_user_type(type_name);
   if (type == nullptr) return bind_type(type_name);
-  refuse_if(!type->checks.empty() || type->column.is_not_null,
-            "a domain with constraints outside a table's column");
+  refuse_if(has_constraints(*type), "a domain with constraints outside a table's column");
   return type_name.n_array_bounds == 0 ? type->column.type : get_array_type(type->column.type.id);
 }
 

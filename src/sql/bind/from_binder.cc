@@ -9,6 +9,7 @@
 #include "sql/bind/text_references.h"
 #include "sql/bind/view_binder.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/logical/window_frame.h"
 #include "sql/parse/quoting.h"
 
@@ -16,6 +17,25 @@ namespace interlock::sql {
 namespace {
 
 using logical::JoinKind;
+
+// Makes a built-in `function` with a volatile argument a WITH query. As in PostgreSQL, it then runs
+// once even in a correlated subquery (sql/rewrite/invariant_sources.h).
+void store_volatile_rows(const BindContext& context, BoundQuery& function) {
+  if (find_pipeline_source(function.node, false).get_if<logical::Call>() != nullptr ||
+      !has_volatile_expression(function.node) || !find_free_columns(function.node).empty()) {
+    return;
+  }
+  logical::With with{context.get_plan().allocate_columns()};
+  logical::TableReference reference{with.table_index};
+  for (Expression& output : function.outputs) {
+    with.columns.push_back(output.index);
+    with.types.push_back(output.type);
+    output = context.allocate_column(output.type);
+    reference.columns.push_back(output.index);
+  }
+  function.node = make_logical_node(std::move(with), std::move(function.node));
+  function.node.inputs.push_back(make_logical_node(std::move(reference)));
+}
 
 void apply_alias(const PgQuery__Alias* alias, ScopeRange& range) {
   if (alias == nullptr) return;
@@ -238,7 +258,9 @@ class FromBinder {
       if (items.size() > 1) context_.budget.count_statement();
       BoundQuery function = binder.bind_table_function(*get_items(*item).front());
       has_relation_row |= !function.row_relation.empty();
+      if (auto* call = function.node.get_if<logical::Call>()) call->is_in_from = true;
       compute_outputs(context_, function);
+      store_volatile_rows(context_, function);
       for (std::size_t index = 0; index < function.outputs.size(); ++index)
         current_columns.push_back({function.names[index], function.outputs[index]});
       for (ScopeColumn& column : context_.list_result_columns(function)) {

@@ -50,6 +50,10 @@ class ProcedureBinder {
     builder_.scope.conflict_rule = program.variable_conflict;
     Steps& steps = builder_.procedure.block.body;
     declare_parameters(steps);
+    if (signature_.has_row_flag()) {
+      row_flag_ = builder_.allocate_variable(TypeId::boolean);
+      if (!needs_value()) steps.push_back(make_assignment(*row_flag_, make_boolean(true)));
+    }
     found_ = builder_.declare_variable("found", builder_.allocate_variable(TypeId::boolean)).value;
     row_count_ = builder_.allocate_variable(TypeId::bigint);
     builder_.procedure.found = found_.index;
@@ -69,6 +73,7 @@ class ProcedureBinder {
     }
     ColumnIds ids;
     for (const Variable& result : results_) ids.push_back(result.value.index);
+    if (row_flag_) ids.push_back(row_flag_->index);
     return ids;
   }
 
@@ -111,11 +116,10 @@ class ProcedureBinder {
     BoundQuery row = builder_.bind_row(sql);
     if (row.outputs.empty()) return;
     check_result_types(row);
-    builder_.assign_row(results_, std::move(row), steps);
+    Expression is_row = builder_.assign_row_value(results_, sql, std::move(row), steps);
     Step step{StepKind::return_row};
     for (const Variable& result : results_) step.values.push_back(result.value);
-    steps.push_back(
-        make_branch(builder_.make_row_test(sql, results_), {std::move(step), {StepKind::finish}}));
+    steps.push_back(make_branch(std::move(is_row), {std::move(step), {StepKind::finish}}));
   }
 
   // A trigger function returns one row, or none for NULL.
@@ -132,6 +136,14 @@ class ProcedureBinder {
     steps.push_back({StepKind::finish});
   }
 
+  // Declares `parameter` by its name and as $`number`.
+  void declare_parameter(const Variable& parameter, std::size_t number) {
+    builder_.declare_variable(parameter.name, parameter.value, signature_.name).domain =
+        parameter.domain;
+    builder_.declare_variable(fmt::format("${}", number), parameter.value).domain =
+        parameter.domain;
+  }
+
   void declare_parameters(Steps& steps) {
     if (signature_.returns_trigger) return declare_trigger_variables(steps);
     std::vector<Expression> arguments;
@@ -139,19 +151,20 @@ class ProcedureBinder {
     for (const auto& [name, type] : signature_.parameters) {
       arguments.push_back(make_parameter(context_.first_parameter + arguments.size(), type));
       null_tests.push_back(make_is_null(arguments.back()));
-      builder_.declare_variable(name, arguments.back(), signature_.name);
-      builder_.declare_variable(fmt::format("${}", signature_.input_numbers[arguments.size() - 1]),
-                                arguments.back());
+      const std::size_t index = arguments.size() - 1;
+      declare_parameter(
+          {.name = name, .value = arguments.back(), .domain = signature_.parameter_domains[index]},
+          signature_.input_numbers[index]);
+      builder_.check_constraints(builder_.scope.variables.front(), steps);
     }
     for (const auto& [name, type] : signature_.results) {
       const bool is_input = !needs_value() && signature_.output_parameters[results_.size()];
       results_.push_back(
           {name, is_input ? arguments[signature_.output_parameters[results_.size()].value_or(0)]
                           : builder_.allocate_variable(type)});
-      if (needs_value()) continue;
-      builder_.declare_variable(name, results_.back().value, signature_.name);
-      builder_.declare_variable(fmt::format("${}", signature_.output_numbers[results_.size() - 1]),
-                                results_.back().value);
+      const std::size_t index = results_.size() - 1;
+      results_.back().domain = signature_.result_domains[index];
+      if (!needs_value()) declare_parameter(results_.back(), signature_.output_numbers[index]);
     }
     if (!signature_.is_strict) return;
     Step finish{StepKind::finish};
@@ -447,7 +460,7 @@ class ProcedureBinder {
     }
     const std::vector<Variable> targets = builder_.resolve_targets(statement.targets, row);
     builder_.assign_row(targets, std::move(row), steps);
-    for (const Variable& target : targets) builder_.check_constraints(target, steps);
+    builder_.check_targets(statement.targets, targets, steps);
     builder_.mark_assigned(statement.targets, steps);
   }
 
@@ -531,7 +544,7 @@ class ProcedureBinder {
     step.needs_row = statement.word == "strict";
     step.refuses_second_row =
         step.needs_row || (!targets.empty() && node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
-    for (const Variable& target : targets) builder_.check_constraints(target, steps);
+    builder_.check_targets(statement.targets, targets, steps);
     builder_.mark_assigned(statement.targets, steps);
   }
 
@@ -578,11 +591,14 @@ class ProcedureBinder {
     if (statement.sql[0] && signature_.returns_row) {
       BoundQuery row = builder_.bind_row(statement.sql[0]);
       if (!row.outputs.empty()) check_result_types(row);
-      builder_.assign_row(results_, std::move(row), steps);
+      Expression state =
+          builder_.assign_row_value(results_, statement.sql[0], std::move(row), steps);
+      if (row_flag_) steps.push_back(make_assignment(*row_flag_, std::move(state)));
     }
     if (statement.sql[0] && !signature_.returns_row) {
       step.values.push_back(builder_.bind_value(statement.sql[0], results_[0].value.type, steps));
       step.targets.push_back(results_[0].value.index);
+      builder_.check_constraints({.value = step.values[0], .domain = results_[0].domain}, steps);
     } else if (is_row) {
       for (const Variable& result : results_) step.values.push_back(result.value);
     }
@@ -614,6 +630,7 @@ class ProcedureBinder {
   const Signature& signature_;
   ProcedureBuilder builder_;
   std::vector<Variable> results_;
+  std::optional<Expression> row_flag_;  // See Signature::has_row_flag().
   Expression found_;
   Expression row_count_;
   std::vector<Expression> current_error_;  // The error_fields, inside a handler.

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
@@ -31,22 +32,17 @@ const Node& get_only_target(const plpgsql::Sql& sql) {
   throw_error(error_code::syntax_error, "query returned {} columns", select.n_target_list);
 }
 
-void check_domain(const UserType& domain, const Expression& value, Steps& steps) {
-  if (domain.column.is_not_null) {
-    steps.push_back(make_branch(
-        make_is_null(value), {make_failure(error_code::not_null_violation,
-                                           "the variable's domain does not allow null values")}));
-  }
-  for (const CheckConstraint& check : domain.checks) {
-    Expression condition = check.condition;
-    replace_columns(condition, {{0, value}});
-    Step failure =
-        make_failure(error_code::check_violation,
-                     fmt::format("value for domain violates check constraint \"{}\"", check.name));
-    static_assert(procedure::error_fields.back() == "constraint");
-    failure.values.back() = make_text(check.name);
-    steps.push_back(make_branch(make_not(std::move(condition)), {std::move(failure)}));
-  }
+// Returns the domain of `value` if that is a column of a table of `query`, and restricts_values().
+std::shared_ptr<const UserType> find_source_domain(const Catalog& catalog, const LogicalNode& query,
+                                                   const Expression& value) {
+  std::shared_ptr<const UserType> domain;
+  visit_tree(query, [&](const LogicalNode& node) {
+    const TableColumns* source = node.get_if<logical::Scan>();
+    if (source == nullptr) source = node.get_if<logical::Insert>();
+    if (source != nullptr && value.kind == ExpressionKind::column && source->contains(value.index))
+      domain = find_domain(catalog, source->table->columns[value.index - source->first_column]);
+  });
+  return domain;
 }
 
 void check_not_constant(const Variable& target) {
@@ -86,12 +82,22 @@ Variable& ProcedureBuilder::declare_variable(std::string name, Expression value,
       Variable{.name = std::move(name), .value = std::move(value), .label = std::move(label)});
 }
 
-std::vector<ResultColumn> ProcedureBuilder::resolve_row_type(
-    const plpgsql::Statement& statement) const {
+std::vector<Variable> ProcedureBuilder::allocate_fields(
+    const std::vector<std::string_view>& names) {
+  std::vector<Variable> fields;
+  for (const auto& [name, type] : find_row_type(context_, names)) {
+    fields.push_back({.name = name,
+                      .value = allocate_variable(type),
+                      .domain = find_column_domain(context_, names, name)});
+  }
+  return fields;
+}
+
+std::vector<Variable> ProcedureBuilder::resolve_row_type(const plpgsql::Statement& statement) {
   if (statement.word == "rowtype") {
-    std::vector<ResultColumn> columns =
-        find_row_type(context_, {statement.words.begin(), statement.words.end()});
-    if (!columns.empty()) return columns;
+    std::vector<Variable> fields =
+        allocate_fields({statement.words.begin(), statement.words.end()});
+    if (!fields.empty()) return fields;
     throw_error(error_code::undefined_table, "relation \"{}\" does not exist",
                 statement.words.back());
   }
@@ -99,7 +105,7 @@ std::vector<ResultColumn> ProcedureBuilder::resolve_row_type(
   const PgQuery__TypeName& type = *get_only_target(statement.sql[0]).type_cast->type_name;
   const std::string_view name = get_string(*type.names[type.n_names - 1]);
   if (type.n_array_bounds != 0 || find_type_by_name(name)) return {};
-  return find_row_type(context_, {name});
+  return allocate_fields({name});
 }
 
 Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement,
@@ -112,15 +118,8 @@ Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement
     domain = original.domain;
     return original.value.type;
   }
-  if (const auto table = context_.catalog.find_table(context_.resolve_name(
-          NameKind::relation, {name.size() > 2 ? std::string_view(name[name.size() - 3]) : "",
-                               name[name.size() - 2]}))) {
-    const auto column = std::ranges::find(table->columns, name.back(), &Column::name);
-    if (column != table->columns.end() && !column->domain_name.empty()) {
-      domain = context_.catalog.find_type(column->domain_name);
-      require_current_catalog();
-    }
-  }
+  domain = find_column_domain(context_, {name.begin(), name.end() - 1}, name.back());
+  if (domain) require_current_catalog();
   for (const ResultColumn& column : find_row_type(context_, {name.begin(), name.end() - 1})) {
     if (column.name == name.back()) return column.type;
   }
@@ -134,16 +133,15 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     variable = get_target(statement.words);
   } else if (statement.word == "cursor") {
     variable = make_record(statement, Variable::Kind::cursor, steps);
-  } else if (const std::vector<ResultColumn> columns = resolve_row_type(statement);
-             !columns.empty() || statement.word == "record") {
-    if (columns.empty()) {
+  } else if (std::vector<Variable> fields = resolve_row_type(statement);
+             !fields.empty() || statement.word == "record") {
+    if (fields.empty()) {
       variable = make_record(statement, Variable::Kind::record, steps);
     } else {
       variable.kind = Variable::Kind::row;
       variable.value = allocate_variable(TypeId::boolean);
+      variable.fields = std::move(fields);
     }
-    for (const auto& [name, type] : columns)
-      variable.fields.push_back({name, allocate_variable(type)});
     bind_variants(steps, [&](Steps& variant) {
       defer_errors(variant, [&] { assign_record(variable, statement.sql[1], variant); });
     });
@@ -342,17 +340,24 @@ Variable* ProcedureBuilder::find_record(const Node& node) {
   return variable != nullptr && variable->kind != Variable::Kind::scalar ? variable : nullptr;
 }
 
-Expression ProcedureBuilder::make_row_test(const plpgsql::Sql& sql,
-                                           std::span<const Variable> fields) {
-  if (!sql || fields.empty()) return make_constant(Value(false), TypeId::boolean);
-  const Node& node = get_only_target(sql);
-  if (const Variable* record = find_record(node)) return record->value;
-  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR)
-    return make_constant(Value(true), TypeId::boolean);
-  // A function returns NULL as a row of NULLs.
-  std::vector<Expression> null_tests;
-  for (const Variable& field : fields) null_tests.push_back(make_is_null(field.value));
-  return make_not(make_and(std::move(null_tests)));
+Expression ProcedureBuilder::assign_row_value(std::span<const Variable> fields,
+                                              const plpgsql::Sql& sql, BoundQuery row,
+                                              Steps& steps) {
+  Expression is_no_row = make_constant(Value(false), TypeId::boolean);
+  const auto* call = row.node.get_if<logical::Call>();
+  if (call == nullptr) {
+    const bool is_null = row.outputs.empty();
+    assign_row(fields, std::move(row), steps);
+    if (is_null) return is_no_row;
+    const Variable* record = find_record(get_only_target(sql));
+    return record != nullptr ? record->value : make_constant(Value(true), TypeId::boolean);
+  }
+  std::vector<Variable> targets(fields.begin(), fields.end());
+  targets.push_back({.value = allocate_variable(TypeId::boolean)});
+  row.outputs.resize(fields.size());
+  row.outputs.push_back(make_column(call->result_columns.back(), TypeId::boolean));
+  steps.push_back(add_query(std::move(row), targets));
+  return make_coalesce({targets.back().value, std::move(is_no_row)});
 }
 
 // An absent `source` stands for NULL.
@@ -363,9 +368,15 @@ void ProcedureBuilder::assign_record(Variable& target, const plpgsql::Sql& sourc
   const bool may_be_unassigned = is_null || (original != nullptr && original->may_be_unassigned());
   const bool defines_fields = target.kind == Variable::Kind::record && !is_null;
   const std::vector<Variable> fields = defines_fields ? define_fields(target, row) : target.fields;
-  assign_row(fields, std::move(row), steps);
+  // Only ROW(...) converts its fields. A row or a function's result already has its own type.
+  const bool is_converted =
+      source && get_only_target(source).node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+  Expression state = assign_row_value(fields, source, std::move(row), steps);
+  for (const Variable& field : fields) {
+    if (is_converted) check_constraints(field, steps);
+  }
   if (defines_fields) steps.push_back(records.make_layout_assignment(*target.record));
-  Expression state = is_null ? make_constant({}, TypeId::boolean) : make_row_test(source, fields);
+  if (is_null) state = make_constant({}, TypeId::boolean);
   if (may_be_unassigned && target.kind == Variable::Kind::record) {
     records.allow_unassigned(*target.record);
   } else if (may_be_unassigned) {
@@ -425,19 +436,27 @@ std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, Bo
     if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
     const std::string& name = query.names[fields.size()];
     // A reference finds the first of several columns of one name.
+    const auto domain = find_source_domain(context_.catalog, query.node, output);
     const std::string key =
-        fmt::format("{} {}", std::ranges::count(fields, name, &Variable::name), name);
+        fmt::format("{} {} {} {}", std::ranges::count(fields, name, &Variable::name),
+                    format_type(output.type), domain ? domain->name : "", name);
     const auto [entry, is_new] =
         field_values_.try_emplace({record.record->id, key, output.type.id});
-    if (is_new) entry->second = allocate_variable(output.type.id);
-    fields.push_back({name, entry->second});
+    if (is_new) entry->second = allocate_variable(output.type);
+    fields.push_back({.name = name, .value = entry->second, .domain = domain});
   }
   records.assign_fields(*record.record, fields);
+  for (Variable& field : fields) field.domain = nullptr;  // Only a later assignment needs a check.
   return fields;
 }
 
 void ProcedureBuilder::check_constraints(const Variable& target, Steps& steps) {
-  if (target.domain) check_domain(*target.domain, target.value, steps);
+  for (auto& [condition, error] : list_domain_violations(target.domain.get(), target.value)) {
+    Step failure = make_failure(error.code, error.message);
+    static_assert(procedure::error_fields.back() == "constraint");
+    failure.values.back() = make_text(error.constraint_name);
+    steps.push_back(make_branch(std::move(condition), {std::move(failure)}));
+  }
   if (!target.is_not_null) return;
   steps.push_back(make_branch(
       make_is_null(target.value),
@@ -459,10 +478,31 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
     }
     refuse_if(variable.kind == Variable::Kind::cursor, "assigning to a cursor");
     if (variable.kind == Variable::Kind::record) return define_fields(variable, query);
-    if (variable.kind != Variable::Kind::scalar) return variable.fields;
-    targets.push_back(variable);
+    if (variable.kind != Variable::Kind::scalar) {
+      targets = variable.fields;
+    } else {
+      targets.push_back(variable);
+    }
+  }
+  // A check would wait for the query's round. A scalar must also refuse the NULL of a missing row.
+  const bool is_row = names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row;
+  for (std::size_t index = 0; index < std::min(targets.size(), query.outputs.size()); ++index) {
+    std::shared_ptr<const UserType>& domain = targets[index].domain;
+    if (domain && (is_row || !domain->column.is_not_null) &&
+        find_source_domain(context_.catalog, query.node, query.outputs[index]) == domain) {
+      domain = nullptr;
+    }
   }
   return targets;
+}
+
+void ProcedureBuilder::check_targets(std::span<const plpgsql::Name> names,
+                                     std::span<const Variable> targets, Steps& steps) {
+  Steps checks;
+  const bool is_row = names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row;
+  for (const Variable& target : targets) check_constraints(target, is_row ? checks : steps);
+  if (checks.empty()) return;
+  steps.push_back(make_branch(make_parameter(procedure.found, TypeId::boolean), std::move(checks)));
 }
 
 void ProcedureBuilder::mark_assigned(std::span<const plpgsql::Name> names, Steps& steps) {

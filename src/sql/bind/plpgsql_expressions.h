@@ -44,13 +44,19 @@ class ProcedureBuilder {
   // Binds an expression whose value is a row, as a query with one row. NULL has no outputs.
   BoundQuery bind_row(const plpgsql::Sql& sql);
   void assign_row(std::span<const Variable> targets, BoundQuery row, Steps& steps);
-  // Returns a condition that holds unless the row `sql`, which `fields` have received, is NULL.
-  Expression make_row_test(const plpgsql::Sql& sql, std::span<const Variable> fields);
+  // As assign_row(), for the result `row` of bind_row(`sql`). Returns a condition that holds unless
+  // the row is NULL.
+  Expression assign_row_value(std::span<const Variable> fields, const plpgsql::Sql& sql,
+                              BoundQuery row, Steps& steps);
   // Checks NOT NULL, and the constraints of the target's domain.
   void check_constraints(const Variable& target, Steps& steps);
 
   // Returns the scalars that the columns of `query` are assigned to.
   std::vector<Variable> resolve_targets(std::span<const plpgsql::Name> names, BoundQuery& query);
+  // Calls check_constraints() for the result `targets` of resolve_targets(`names`), after a step
+  // that sets FOUND. As in PostgreSQL, the fields of a missing row are not checked.
+  void check_targets(std::span<const plpgsql::Name> names, std::span<const Variable> targets,
+                     Steps& steps);
   // A record that receives a query's row or a field is not NULL, even if all its fields are.
   void mark_assigned(std::span<const plpgsql::Name> names, Steps& steps);
   void mark_assigned(const Variable& record, Steps& steps) const;
@@ -79,8 +85,10 @@ class ProcedureBuilder {
   // Sets `domain` if the type is one.
   Type resolve_declared_type(const plpgsql::Statement& statement,
                              std::shared_ptr<const UserType>& domain);
-  // Returns no columns unless `statement` declares a variable of a table's or view's type.
-  std::vector<ResultColumn> resolve_row_type(const plpgsql::Statement& statement) const;
+  // Returns no fields unless `statement` declares a variable of a table's or view's type.
+  std::vector<Variable> resolve_row_type(const plpgsql::Statement& statement);
+  // Returns a variable for each column of the relation `names`.
+  std::vector<Variable> allocate_fields(const std::vector<std::string_view>& names);
   // See PrivilegeCollector::refuse_statement(). It covers all that was bound since the last call.
   std::optional<Error> refuse_query();
   // Makes the plan stale after any schema change.

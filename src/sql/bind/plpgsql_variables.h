@@ -44,7 +44,7 @@ struct Variable {
   std::string label;                // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
-  std::shared_ptr<const UserType> domain;           // Of the column in its %TYPE, if any.
+  std::shared_ptr<const UserType> domain;           // Only one that restricts_values().
   const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
 };

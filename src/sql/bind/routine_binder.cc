@@ -8,6 +8,7 @@
 #include <span>
 #include <utility>
 
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/object_literals.h"
 #include "sql/bind/plpgsql_binder.h"
@@ -71,6 +72,43 @@ void convert_results(BindContext& context, const Signature& signature,
   }
 }
 
+// A parameter or result has a type modifier only through its domain.
+void apply_domain_modifiers(Signature& signature, std::vector<Expression>& arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (signature.parameter_domains[index] == nullptr) continue;
+    const Type type = signature.parameter_domains[index]->column.type;
+    signature.parameters[index].type = type;
+    arguments[index] = make_cast(std::move(arguments[index]), type, CastContext::assignment);
+  }
+  for (std::size_t index = 0; index < signature.results.size(); ++index) {
+    if (signature.result_domains[index] != nullptr)
+      signature.results[index].type = signature.result_domains[index]->column.type;
+  }
+}
+
+void check_result_domains(const BindContext& context, const Signature& signature,
+                          BoundQuery& statement) {
+  for (std::size_t index = 0; index < signature.results.size(); ++index) {
+    if (signature.result_domains[index] == nullptr) continue;
+    context.project_values(statement.node, statement.outputs);
+    statement.outputs[index] =
+        make_checked_value(*signature.result_domains[index], statement.outputs[index]);
+  }
+}
+
+// Adds a statement to the Call `call` that fails if an argument violates its domain.
+void check_argument_domains(BindContext& context, const Signature& signature, LogicalNode& call) {
+  BoundQuery checks{make_single_row()};
+  for (std::size_t index = 0; index < signature.parameters.size(); ++index) {
+    const std::shared_ptr<const UserType>& domain = signature.parameter_domains[index];
+    if (domain == nullptr || !has_constraints(*domain)) continue;
+    checks.outputs.push_back(make_checked_value(
+        *domain,
+        make_parameter(context.first_parameter + index, signature.parameters[index].type)));
+  }
+  if (!checks.outputs.empty()) add_routine_statement(context, std::move(checks), call);
+}
+
 // Precedes each statement of a routine.
 void begin_statement(BindContext& context) {
   *context.assumptions = {context.path_frame, context.shared->scopes.add_statement(),
@@ -90,15 +128,21 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
   std::vector<ParsedStatement> storage;
   std::vector<const Node*> body = get_body(node, signature, storage);
   if (body.empty()) body.push_back(nullptr);
+  check_argument_domains(context, signature, call);
   ColumnIds& result_columns = call.get_if<logical::Call>()->result_columns;
   for (const Node* source : body) {
     BoundQuery statement =
         source != nullptr ? bind_body_statement(context, *source) : BoundQuery{make_single_row()};
-    if (source == body.back()) convert_results(context, signature, statement.outputs);
+    if (source == body.back()) {
+      convert_results(context, signature, statement.outputs);
+      check_result_domains(context, signature, statement);
+      if (signature.has_row_flag())
+        statement.outputs.push_back(make_constant(Value(true), TypeId::boolean));
+    }
     result_columns = add_routine_statement(context, std::move(statement), call);
     call.inputs.back() = make_gate(std::move(call.inputs.back()), null_tests);
   }
-  result_columns.resize(signature.results.size());
+  result_columns.resize(signature.results.size() + (signature.has_row_flag() ? 1 : 0));
   // As in PostgreSQL, the names of all statements are resolved when the routine starts.
   std::vector<logical::RoutineStatement>& statements = call.get_if<logical::Call>()->statements;
   for (const logical::RoutineStatement& statement : std::span(statements).subspan(1)) {
@@ -237,6 +281,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     values.push_back(argument ? std::move(*argument)
                               : bind_default_argument(header, signature, values.size()));
   }
+  if (trigger == nullptr) apply_domain_modifiers(signature, values);
   const OwnedObject object = identify_object(*routine);
   if (!context.is_trigger)
     context.shared->privileges.add_privilege(

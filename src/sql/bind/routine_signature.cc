@@ -7,6 +7,7 @@
 #include <iterator>
 #include <utility>
 
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/object_literals.h"
 #include "sql/parse/parser.h"
@@ -81,17 +82,43 @@ void bind_options(NodeList options, Signature& signature) {
   }
 }
 
-// A parameter or result has no type modifier.
-Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name) {
-  if (name.pct_type == 0) return context.resolve_type(name).id;
+// Returns null unless `name` stands for a domain that restricts_values().
+std::shared_ptr<const UserType> find_parameter_domain(const BindContext& context,
+                                                      const PgQuery__TypeName& name) {
+  if (name.pct_type == 0) {
+    std::shared_ptr<const UserType> type = context.find_user_type(name);
+    return type != nullptr && restricts_values(*type) ? type : nullptr;
+  }
   const std::vector<std::string_view> parts = get_strings({name.names, name.n_names});
-  // The type is copied, so the routine does not depend on the relation.
   BindContext lookup = context;
   lookup.recorded_bindings = nullptr;
-  for (const ResultColumn& column : find_row_type(lookup, {parts.begin(), parts.end() - 1})) {
-    if (column.name == parts.back()) return column.type.id;
+  return find_column_domain(lookup, {parts.begin(), parts.end() - 1}, parts.back());
+}
+
+// Sets the domains of a `stored` routine, and pads the lists of any other.
+void complete_domains(const Catalog& catalog, const Routine* stored, Signature& signature) {
+  const std::size_t input_count = signature.parameters.size();
+  signature.parameter_domains.resize(input_count);
+  signature.result_domains.resize(signature.results.size());
+  if (stored == nullptr || !stored->header) return;
+  for (std::size_t index = 0; const std::string& name : stored->header->domain_names) {
+    (index < input_count ? signature.parameter_domains.at(index)
+                         : signature.result_domains.at(index - input_count)) =
+        name.empty() ? nullptr : catalog.find_type(name);
+    ++index;
   }
-  throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(parts, "."));
+}
+
+void record_domains(const Signature& signature, RoutineHeader& header) {
+  std::vector<std::shared_ptr<const UserType>> domains = signature.parameter_domains;
+  if (!signature.returns_row)
+    std::ranges::copy(signature.result_domains, std::back_inserter(domains));
+  for (std::size_t index = 0; index < domains.size(); ++index) {
+    if (domains[index] == nullptr) continue;
+    header.domain_names.resize(domains.size());
+    header.domain_names[index] = domains[index]->name;
+    header.bindings.types.insert(domains[index]->name);
+  }
 }
 
 bool is_input(const PgQuery__FunctionParameter& parameter) {
@@ -104,10 +131,9 @@ bool is_output(const PgQuery__FunctionParameter& parameter) {
          parameter.mode == PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_INOUT;
 }
 
-}  // namespace
-
-Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
-                         const Routine* stored) {
+// The domains of the result are incomplete.
+Signature bind_types(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                     const Routine* stored) {
   Signature signature{.name =
                           std::string(get_qualified_name({node.funcname, node.n_funcname}).name)};
   bind_options({node.options, node.n_options}, signature);
@@ -116,6 +142,9 @@ Signature bind_signature(const BindContext& context, const PgQuery__CreateFuncti
   const auto bind_result_type = [&](const PgQuery__TypeName& name) {
     return has_result_types ? stored->header->result_types.at(signature.results.size())
                             : bind_parameter_type(context, name);
+  };
+  const auto find_new_domain = [&](const PgQuery__TypeName& name) {
+    return stored == nullptr ? find_parameter_domain(context, name) : nullptr;
   };
   for (std::size_t number = 1; number <= node.n_parameters; ++number) {
     const PgQuery__FunctionParameter& parameter = *node.parameters[number - 1]->function_parameter;
@@ -139,12 +168,14 @@ Signature bind_signature(const BindContext& context, const PgQuery__CreateFuncti
                     "parameter name \"{}\" used more than once", parameter.name);
       }
       signature.parameters.push_back({parameter.name, type});
+      signature.parameter_domains.push_back(find_new_domain(*parameter.arg_type));
     }
     if (is_output(parameter)) {
       signature.output_parameters.push_back(
           is_input(parameter) ? std::optional(signature.parameters.size() - 1) : std::nullopt);
       signature.output_numbers.push_back(number);
       signature.results.push_back({parameter.name, type});
+      signature.result_domains.push_back(find_new_domain(*parameter.arg_type));
     }
   }
   for (std::size_t index = 0; index < signature.results.size(); ++index) {
@@ -178,7 +209,32 @@ Signature bind_signature(const BindContext& context, const PgQuery__CreateFuncti
     signature.results = list_relation_columns(context.catalog, signature.row_relation);
   } else if (type_name != "void") {
     signature.results.push_back({signature.name, bind_result_type(*return_type)});
+    signature.result_domains.push_back(find_new_domain(*return_type));
   }
+  return signature;
+}
+
+}  // namespace
+
+Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name) {
+  if (name.pct_type == 0) {
+    const std::shared_ptr<const UserType> domain = find_parameter_domain(context, name);
+    return domain != nullptr ? domain->column.type.id : context.resolve_type(name).id;
+  }
+  const std::vector<std::string_view> parts = get_strings({name.names, name.n_names});
+  // The type is copied, so the routine does not depend on the relation.
+  BindContext lookup = context;
+  lookup.recorded_bindings = nullptr;
+  for (const ResultColumn& column : find_row_type(lookup, {parts.begin(), parts.end() - 1})) {
+    if (column.name == parts.back()) return column.type.id;
+  }
+  throw_error(error_code::undefined_column, "column {} does not exist", fmt::join(parts, "."));
+}
+
+Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
+                         const Routine* stored) {
+  Signature signature = bind_types(context, node, stored);
+  complete_domains(context.catalog, stored, signature);
   return signature;
 }
 
@@ -232,6 +288,7 @@ RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunct
     if (type.is_user_defined()) header.bindings.types.insert(get_enum_type(type.id).name);
   };
   std::ranges::for_each(signature.parameters, record_enum, &RoutineParameter::type);
+  record_domains(signature, header);
   if (signature.returns_row) return header;
   std::ranges::transform(signature.results, std::back_inserter(header.result_types),
                          &ResultColumn::type);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,9 +14,15 @@ namespace interlock::sql {
 
 // The header of a CREATE FUNCTION or CREATE PROCEDURE statement.
 struct Signature {
+  // True if Call::result_columns end with a boolean that is true unless the returned row is NULL.
+  bool has_row_flag() const { return results.size() > 1 && !returns_set; }
+
   std::string name;
   std::vector<RoutineParameter> parameters;
   std::vector<ResultColumn> results;  // Empty for void.
+  // The domain of each of `parameters` and `results`, or null unless it restricts_values().
+  std::vector<std::shared_ptr<const UserType>> parameter_domains;
+  std::vector<std::shared_ptr<const UserType>> result_domains;
   // If `results` are OUT parameters: for each, its index in `parameters` if it is INOUT.
   std::vector<std::optional<std::size_t>> output_parameters;
   // The n of $n in PL/pgSQL, for each of `parameters` and `output_parameters`.
@@ -40,6 +47,8 @@ struct Signature {
 // These throw Error. `stored` is the routine that `node` has created, or nullptr for a new one. The
 // types of a stored routine are not resolved again: callers convert their arguments to them.
 
+// A parameter or result has no type modifier.
+Type bind_parameter_type(const BindContext& context, const PgQuery__TypeName& name);
 Signature bind_signature(const BindContext& context, const PgQuery__CreateFunctionStmt& node,
                          const Routine* stored);
 // As bind_signature(), under get_header_bindings(). `node` is the routine's definition.

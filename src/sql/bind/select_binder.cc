@@ -244,7 +244,6 @@ class SelectBinder {
       level_columns.clear();
     };
     for (LogicalNode& call : set_returning_calls_) {
-      if (auto* routine = call.get_if<logical::Call>()) routine->is_in_select_list = true;
       if (std::ranges::any_of(find_free_columns(call),
                               [&](ColumnId id) { return level_columns.contains(id); })) {
         refuse_if(set_returning_calls_.size() > 2,

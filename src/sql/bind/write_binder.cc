@@ -433,7 +433,7 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
   for (std::size_t index = 0; index < values.size(); ++index) {
     if (values[index]) sources[targets[index]] = &values[index];
   }
-  logical::RowTemplate row;
+  logical::RowTemplate row{.listed_columns = {targets.begin(), targets.end()}};
   row.columns.reserve(table.columns.size());
   for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];

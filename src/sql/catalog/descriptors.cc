@@ -423,6 +423,7 @@ std::string encode_routine(const Routine& routine) {
     encode_name_bindings(routine.header->bindings, *header.mutable_bindings());
     for (const Type type : routine.header->result_types)
       encode_type(type, *header.add_result_types());
+    for (const std::string& name : routine.header->domain_names) header.add_domain_names(name);
   }
   return serialize_descriptor(encoded);
 }
@@ -438,6 +439,8 @@ Routine decode_routine(std::string_view row) {
     routine.header = {decode_name_bindings(encoded.header().bindings())};
     for (const proto::Type& type : encoded.header().result_types())
       routine.header->result_types.push_back(decode_type(type));
+    for (const std::string& name : encoded.header().domain_names())
+      routine.header->domain_names.push_back(name);
   }
   return routine;
 }

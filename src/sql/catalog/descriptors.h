@@ -230,6 +230,9 @@ struct RoutineHeader {
 
   NameBindings bindings;
   std::vector<Type> result_types;  // Empty if it returns the rows of a relation.
+  // Of each input parameter and then each of `result_types`: the stored name of its domain, if that
+  // has constraints or a modifier. Empty if none has.
+  std::vector<std::string> domain_names;
 };
 
 // A SQL function or procedure. The gateway parses `definition` again to plan a call.

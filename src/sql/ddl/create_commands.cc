@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
@@ -254,7 +255,14 @@ Task<> create_routine(SchemaContext& context) {
                                             context.checks_function_bodies());
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);
-  if (context.get_session().get_cluster_version() < ClusterVersion::v4) routine.header.reset();
+  if (context.get_session().get_cluster_version() < ClusterVersion::v4) {
+    const auto has_checks = [&](const std::string& name) {
+      return !name.empty() && has_constraints(*context.get_catalog().find_type(name));
+    };
+    refuse_if(std::ranges::any_of(routine.header->domain_names, has_checks),
+              "a parameter or result of a domain with constraints, before every node is upgraded,");
+    routine.header.reset();
+  }
   if (const auto existing = context.get_catalog().find_routine(routine.name)) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
                                   &RoutineParameter::type, &RoutineParameter::type),

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/bind/routine_signature.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/foreign_keys.h"
@@ -28,7 +29,7 @@ bool matches_routine(const BindContext& context, const PgQuery__ObjectWithArgs& 
   return object.args_unspecified != 0 ||
          std::ranges::equal(NodeList(object.objargs, object.n_objargs), routine.parameters,
                             [&](const Node* argument, const RoutineParameter& parameter) {
-                              return context.resolve_type(*argument->type_name).id ==
+                              return bind_parameter_type(context, *argument->type_name).id ==
                                      parameter.type.id;
                             });
 }

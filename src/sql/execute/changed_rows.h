@@ -20,8 +20,8 @@ namespace interlock::sql {
 
 struct ChangedRow {
   std::uint64_t table_id = 0;
-  // Each is empty if the row is absent. A column that no such constraint uses is NULL, unless the
-  // row moves to another site.
+  // Each is empty if the row is absent, and both for a row that DO UPDATE rejects. A column that no
+  // such constraint uses is NULL, unless the row moves to another site.
   Row old_row;
   Row new_row;
 };

@@ -39,7 +39,7 @@ auto list_fields(T& value) {
     auto& [a, b, c, d] = value;
     return std::tie(a, b, c, d);
   } else if constexpr (OneOf<T, With>) {
-    auto& [table_index, columns, is_eager, is_materialized, types] = value;
+    auto& [table_index, columns, is_eager, is_materialized, types, is_incremental] = value;
     return std::tie(table_index, columns, is_eager);
   } else if constexpr (OneOf<T, WindowFunction>) {
     auto& [a, b, c, d, e, f, g] = value;

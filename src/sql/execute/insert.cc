@@ -76,8 +76,11 @@ class Inserter {
     Row row(excluded_row.size());
     run_.codec.decode_row(key, buffer_, row);
     row.insert(row.end(), excluded_row.begin(), excluded_row.end());
-    if (const std::string* new_key = writer_.filter_and_update_row(key, buffer_, row))
+    if (const std::string* new_key = writer_.filter_and_update_row(key, buffer_, row)) {
       note_written_key(*new_key);
+    } else if (run_.definition.reports_rejected_rows) {
+      writer_.report_change({}, {});
+    }
   }
 
   void note_written_key(const std::string& key) {

@@ -336,7 +336,7 @@ OperatorPointer PlanCompiler::compile_join(const LogicalNode& node, const Demand
                                         .lookup = plan.lookup,
                                         .placed_scan_count = right_summary.scans.size()});
     configure_lookup(plan, demand.may_stop_early);
-    if (demand.may_stop_early && summarize(left).has_side_effects) {
+    if (demand.may_stop_early && has_side_effects(left)) {
       plan.first_chunk_size = plan.max_chunk_size = 1;
     }
     right_demand.may_stop_early = true;
@@ -382,6 +382,15 @@ std::shared_ptr<CommonTablePlan> PlanCompiler::define_table(std::uint32_t index,
   return table;
 }
 
+bool PlanCompiler::has_side_effects(const LogicalNode& node) const {
+  const TreeSummary summary = summarize(node);
+  return summary.has_side_effects ||
+         std::ranges::any_of(summary.free_tables, [&](std::uint32_t index) {
+           const auto table = tables_.find(index);
+           return table != tables_.end() && table->second->has_side_effects;
+         });
+}
+
 OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand& demand) {
   const auto& with = *node.get_if<logical::With>();
   const std::shared_ptr<CommonTablePlan> table = define_table(with.table_index, node);
@@ -391,11 +400,22 @@ OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand
     const auto* reference = member.get_if<logical::TableReference>();
     is_recursive |=
         member.get_if<logical::Recursion>() != nullptr ||
-        (reference != nullptr && get_table(reference->table_index)->allows_partial_runs);
+        (reference != nullptr && (get_table(reference->table_index)->allows_partial_runs ||
+                                  get_table(reference->table_index)->allows_suspension));
   });
   table->allows_partial_runs =
       is_recursive && !with.is_eager && is_repeatable(plan_, node.inputs[0]);
-  table->query = compile(node.inputs[0], {{with.columns.begin(), with.columns.end()}});
+  table->has_side_effects = !with.is_eager && has_side_effects(node.inputs[0]);
+  table->is_incremental =
+      has_coroutines() &&
+      (with.is_incremental ||
+       (table->has_side_effects && (is_for_cursor() || has_volatile_expression(node.inputs[1]))));
+  table->allows_suspension =
+      table->is_incremental ||
+      (has_coroutines() && !with.is_eager &&
+       (table->has_side_effects || (is_recursive && !table->allows_partial_runs)));
+  table->query = compile(node.inputs[0], {.columns = {with.columns.begin(), with.columns.end()},
+                                          .may_stop_early = with.is_incremental && !with.is_eager});
   return make_with(
       compile(node.inputs[1], {demand.columns, demand.row_bound, demand.may_stop_early}), table,
       with.is_eager);

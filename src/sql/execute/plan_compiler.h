@@ -76,6 +76,11 @@ class PlanCompiler {
   virtual OperatorPointer add_read_ahead(OperatorPointer input, const LogicalNode& input_node,
                                          const Demand& input_demand, Probe probe) = 0;
 
+  // As in TreeSummary, or it reads a common table that has some and is not eager.
+  bool has_side_effects(const LogicalNode& node) const;
+
+  virtual bool has_coroutines() const { return false; }  // See Frame::resume_coroutine().
+  virtual bool is_for_cursor() const { return false; }
   virtual bool ends_pages(const LogicalNode& /*sort*/) const { return false; }
   // True if the statement may write between two rows of the node that is being compiled.
   virtual bool has_row_by_row_write() const { return false; }

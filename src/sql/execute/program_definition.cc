@@ -54,6 +54,8 @@ void encode_definition(const ProgramDefinition& definition, proto::Program& enco
   }
   encoded.set_conflict_action(static_cast<std::uint32_t>(definition.conflict_action));
   encoded.set_moves_conflicting_rows(definition.moves_conflicting_rows);
+  encoded.set_reports_rejected_rows(definition.reports_rejected_rows);
+  encoded.set_advances_clock(definition.advances_clock);
   if (definition.conflict_index_position) {
     encoded.set_conflict_index_position(*definition.conflict_index_position);
   }
@@ -72,7 +74,9 @@ ProgramDefinition decode_definition(const proto::Program& encoded) {
       .lock_wait = static_cast<LockWait>(encoded.lock_wait()),
       .is_aggregate = encoded.is_aggregate(),
       .conflict_action = static_cast<ConflictAction>(encoded.conflict_action()),
-      .moves_conflicting_rows = encoded.moves_conflicting_rows()};
+      .moves_conflicting_rows = encoded.moves_conflicting_rows(),
+      .reports_rejected_rows = encoded.reports_rejected_rows(),
+      .advances_clock = encoded.advances_clock()};
   if (encoded.has_filter()) definition.filter = decode_expression(encoded.filter());
   for (const auto& output : encoded.outputs()) {
     definition.outputs.push_back(decode_expression(output));

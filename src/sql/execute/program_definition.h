@@ -64,6 +64,12 @@ struct ProgramDefinition {
   // ON CONFLICT DO UPDATE reports the rows whose site column it changes, even if no constraint
   // needs a report (changed_rows.h). Needs cluster version 4.
   bool moves_conflicting_rows = false;
+  // ON CONFLICT DO UPDATE reports a change without rows for each row that `filter` rejects, so the
+  // changes correspond to Arguments::rows. Needs cluster version 4.
+  bool reports_rejected_rows = false;
+  // clock_timestamp() grows by a microsecond after each written row (plan/clock_wait.h). Needs
+  // cluster version 4.
+  bool advances_clock = false;
 };
 
 // True if the program's scan ends once the result has `limit` rows.

@@ -22,6 +22,7 @@ DecodedProgram::DecodedProgram(std::shared_ptr<const Table> program_table,
 
 void ProgramRun::add_result_row(std::span<const Value> table_row) {
   result.set_row_count(result.row_count() + 1);
+  if (definition.advances_clock) ++arguments.environment.elapsed_microseconds;
   if (definition.outputs.empty()) return;
   std::string& data = *result.mutable_data();
   const EvaluationContext context = make_context(table_row);

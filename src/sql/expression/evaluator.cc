@@ -245,7 +245,8 @@ void fold_constants(Expression& expression, const EvaluationContext& context) {
     }
     if (is_constant(node) || node.kind == ExpressionKind::column ||
         node.kind == ExpressionKind::subquery ||
-        !std::ranges::all_of(node.arguments, is_constant) || is_volatile(node)) {
+        !std::ranges::all_of(node.arguments, is_constant) || is_volatile(node) ||
+        reads_clock(node)) {
       return;
     }
     try {

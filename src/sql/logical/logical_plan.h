@@ -200,6 +200,10 @@ struct With {
   bool is_eager = false;
   bool is_materialized = false;  // It must not be inlined.
   std::vector<Type> types;       // Of `columns`, unless it is eager.
+  // Each of its rows is computed when a reference first needs it, because a VOLATILE routine could
+  // tell the difference. If it is eager, the rest follows the second input, which must be computed
+  // when it starts. Only for a gateway.
+  bool is_incremental = false;
 };
 
 // Two inputs. Returns the rows of the first, and then runs the second until it returns no new row.
@@ -219,6 +223,8 @@ struct TableReference {
 struct RowTemplate {
   std::vector<Expression> columns;
   std::vector<std::uint32_t> identity_columns;  // These positions take their next value instead.
+  std::vector<std::uint32_t> listed_columns;    // The positions in the statement's column list.
+  bool follows_side_effects = false;            // Computing the input's row has some.
 };
 
 // The three writes produce each written row in their own TableColumns, and RETURNING is a Project
@@ -242,6 +248,7 @@ struct Insert : TableColumns {
   std::vector<Expression> conditions;
   ColumnId first_excluded_column = 0;
   WriteMode mode = WriteMode::batch;
+  bool logs_keys = false;  // As in Modify.
 };
 
 // UPDATE, or DELETE if there are no `assignments`. The one input contains the Scan, usually with
@@ -256,6 +263,8 @@ struct Modify : TableColumns {
   // A routine of the statement writes the table, so a row that differs from the input's is an
   // error.
   bool verifies_rows = false;
+  // It is such a write of a routine, and may store a row unchanged (sql/plan/written_keys.h).
+  bool logs_keys = false;
 };
 
 // The first input is a write, whose rows and columns it returns. The others are calls, which run
@@ -287,8 +296,8 @@ struct Call {
   std::optional<procedure::Procedure> procedure;
   std::vector<RoutineStatement> statements;     // One for each input.
   std::optional<std::uint32_t> own_path_frame;  // See sql/logical/scope_changes.h.
-  bool is_cacheable = false;       // Equal arguments give equal rows until the next write.
-  bool is_in_select_list = false;  // It returns a set, and runs for each row unlike one in FROM.
+  bool is_cacheable = false;  // Equal arguments give equal rows until the next write.
+  bool is_in_from = false;    // Only then may one run serve several rows of an outer query.
 };
 
 }  // namespace logical

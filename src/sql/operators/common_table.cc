@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -23,9 +24,12 @@ struct TableState {
   bool is_repeated = false;  // It runs for each probed row. Otherwise a probe must not abandon it.
   std::shared_ptr<const Spool> rows;          // Null until the query has ended.
   std::shared_ptr<const Spool> leading_rows;  // Of the last partial run.
+  std::shared_ptr<Spool> suspended_rows;      // Those that the coroutine has produced.
+  std::string last_record;                    // Of `suspended_rows`.
 };
 
 void set_rows(Frame& frame, const CommonTablePlan& table, std::unique_ptr<Spool> rows) {
+  if (table.allows_suspension) frame.discard_coroutine(&table);
   frame.get_state<TableState>(&table) = {.rows = std::move(rows)};
   frame.clear_subquery_results(table.subqueries);
 }
@@ -75,8 +79,29 @@ void compute_rows(Frame& frame, const CommonTablePlan& table, std::size_t max_ro
   (has_ended ? state.rows : state.leading_rows) = std::move(rows);
 }
 
+// Adds a row to TableState::suspended_rows, unless the query ends.
+void compute_next_row(Frame& frame, const CommonTablePlan& table) {
+  auto& state = frame.get_state<TableState>(&table);
+  if (!state.suspended_rows) state.suspended_rows = std::make_shared<Spool>(frame);
+  const bool has_ended = frame.resume_coroutine(&table, [&frame, &table] {
+    start_query(frame, table);
+    auto& own_state = frame.get_state<TableState>(&table);
+    table.query->run(frame, [&] {
+      own_state.last_record.clear();
+      frame.save_columns(table.columns, own_state.last_record);
+      own_state.suspended_rows->add_record(own_state.last_record);
+      frame.yield_coroutine();
+      // A reference may have the same column ids.
+      frame.load_columns(table.columns, own_state.last_record);
+      return true;
+    });
+  });
+  if (has_ended) state.rows = state.suspended_rows;
+}
+
 const Spool& get_rows(Frame& frame, const CommonTablePlan& table) {
   const auto& state = frame.get_state<TableState>(&table);
+  while (state.suspended_rows && !state.rows) compute_next_row(frame, table);
   if (!state.rows) compute_rows(frame, table, no_row_limit);
   return *state.rows;
 }
@@ -94,11 +119,13 @@ class With final : public UnaryOperator {
   Continuation start_inputs(Frame& frame) const override {
     set_rows(frame, *table_, nullptr);
     frame.get_state<TableState>(table_.get()).is_repeated = frame.record_probed_start(this);
-    if (is_eager_ && table_->is_referenced) {
+    const auto complete_table = [&] {
       start_query(frame, *table_);
       get_rows(frame, *table_);
-    }
+    };
+    if (is_eager_ && table_->is_referenced && !table_->is_incremental) complete_table();
     const Continuation work = input_->start(frame);
+    if (is_eager_ && table_->is_referenced && table_->is_incremental) complete_table();
     if (is_eager_ && !table_->is_referenced) {
       // As in PostgreSQL, this write follows that of the body.
       start_query(frame, *table_);
@@ -150,6 +177,46 @@ class TableReference final : public Operator {
   const CommonTablePlan& table_;
   ColumnIds columns_;
   bool is_partial_;
+};
+
+// Reads a table with CommonTablePlan::allows_suspension.
+class IncrementalReference final : public Operator {
+ public:
+  IncrementalReference(const CommonTablePlan& table, ColumnIds columns)
+      : table_(table), columns_(std::move(columns)) {}
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    return table_.is_incremental ? Continuation::more_rounds : start_query(frame, table_);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    const auto& state = frame.get_state<TableState>(&table_);
+    // A coroutine would not share its rounds with the other probes.
+    if (state.rows || (frame.is_probing && state.is_repeated && !table_.is_incremental))
+      return get_rows(frame, table_).replay_rows(columns_, consumer);
+    std::optional<Spool::Reader> reader;
+    std::size_t reader_row_count = 0;  // A reader is invalid once the spool has grown.
+    for (std::size_t index = 0;; ++index) {
+      const auto get_row_count = [&] {
+        return state.suspended_rows ? state.suspended_rows->get_record_count() : 0;
+      };
+      if (index == get_row_count() && !state.rows) compute_next_row(frame, table_);
+      const std::size_t row_count = get_row_count();
+      if (index == row_count) return true;
+      std::string_view record = state.last_record;
+      if (index + 1 < row_count) {
+        if (std::exchange(reader_row_count, row_count) != row_count)
+          reader.emplace(*state.suspended_rows).seek_record(index);
+        reader.value().read_record(record);
+      }
+      frame.load_columns(columns_, record);
+      if (!consumer()) return false;
+    }
+  }
+
+  const CommonTablePlan& table_;
+  ColumnIds columns_;
 };
 
 class Recursion final : public UnaryOperator {
@@ -206,6 +273,8 @@ OperatorPointer make_recursion(OperatorPointer first_input, OperatorPointer seco
 
 OperatorPointer make_table_reference(const CommonTablePlan& table, ColumnIds columns,
                                      bool may_stop_early) {
+  if (table.is_incremental || (may_stop_early && table.allows_suspension))
+    return std::make_unique<IncrementalReference>(table, std::move(columns));
   return std::make_unique<TableReference>(table, std::move(columns),
                                           may_stop_early && table.allows_partial_runs);
 }

@@ -15,6 +15,11 @@ struct CommonTablePlan {
   // The query may never end, and gives the same rows on each run. So a reference that may stop
   // early computes only some rows, and runs it again for more.
   bool allows_partial_runs = false;
+  bool has_side_effects = false;
+  // A coroutine can compute one row at a time. It does so for a reference that may stop early, and
+  // if `is_incremental` for every reference.
+  bool allows_suspension = false;
+  bool is_incremental = false;
   // The subqueries that read it, whose cached results end with its rows.
   std::vector<std::uint32_t> subqueries;
 };

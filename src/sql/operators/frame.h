@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -94,6 +95,16 @@ class Frame : public SubqueryEvaluator {
   // Precedes the use of more than a little memory. At a gateway, the first call waits until the
   // node has some. A site has few threads, which bound its executions.
   virtual void wait_for_admission() {}
+
+  // Only a gateway has coroutines. Each belongs to a part of the plan, `owner`.
+  //
+  // Runs `body`, or continues it, until it calls yield_coroutine() or ends. Returns true if it has
+  // ended. Every call after an error throws that error.
+  virtual bool resume_coroutine(const void* /*owner*/, const std::function<void()>& /*body*/) {
+    throw_malformed_encoding();
+  }
+  virtual void yield_coroutine() {}
+  virtual void discard_coroutine(const void* /*owner*/) {}
 
   Row values;  // By ColumnId. It is never resized.
 

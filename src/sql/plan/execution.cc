@@ -42,6 +42,66 @@ std::size_t estimate_allocated_bytes(const SiteOperations& operations) {
 
 }  // namespace
 
+// A second stack of the execution, whose scopes do not nest with those of its caller.
+class Execution::Coroutine {
+ public:
+  Coroutine(Execution& execution, std::function<void()> body)
+      : execution_(execution), fiber_(std::in_place, std::move(body)) {}
+  ~Coroutine() {
+    enter_scope([&] { fiber_.reset(); });
+  }
+
+  // Returns true if the body has ended.
+  bool resume() {
+    if (error_) throw Error(*error_);
+    Coroutine* const caller = execution_.running_coroutine_;
+    try {
+      enter_scope([&] {
+        for (fiber_->resume(); std::exchange(suspends_caller_, false); fiber_->resume()) {
+          const ScopedValue running(execution_.running_coroutine_, caller);
+          execution_.suspend_fiber();
+        }
+      });
+    } catch (const Error& error) {
+      error_ = error;
+      throw;
+    }
+    return fiber_->is_done();
+  }
+
+  void suspend(bool suspends_caller) {
+    suspends_caller_ = suspends_caller;
+    fiber_->suspend();
+  }
+
+ private:
+  void enter_scope(absl::FunctionRef<void()> action) {
+    const ScopedValue running(execution_.running_coroutine_, this);
+    // The next reader, and so what follows a round, is unknown.
+    const ScopedValue later_work(execution_.continuation, Continuation::more_rounds);
+    const ScopedValue probing(execution_.is_probing, false);
+    std::vector<ReadMemo*>& memos = execution_.read_memos;
+    const std::ptrdiff_t caller_memo_count = std::ssize(memos);
+    for (ReadMemo* memo : read_memos_) {
+      if (write_count_ != execution_.write_count_) memo->clear();
+      memos.push_back(memo);
+    }
+    const absl::Cleanup take_memos = [&] {
+      read_memos_.assign(memos.begin() + caller_memo_count, memos.end());
+      memos.resize(caller_memo_count);
+      write_count_ = execution_.write_count_;
+    };
+    action();
+  }
+
+  Execution& execution_;
+  std::vector<ReadMemo*> read_memos_;  // Those on its stack.
+  std::uint64_t write_count_ = 0;      // When it last ran.
+  bool suspends_caller_ = false;
+  std::optional<Error> error_;
+  std::optional<Fiber> fiber_;
+};
+
 Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
                      StatementContext& context, std::function<void(Execution&)> body)
     : Frame(extend_row(std::move(parameters), plan->frame_size), own_environment,
@@ -102,6 +162,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     environment.time_zone = current.time_zone;
     environment.output_style = current.output_style;
     environment.is_read_only = current.is_read_only;
+    self.must_finish_reads = self.has_cursor && context.must_finish_reads();
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }
 }
@@ -119,15 +180,30 @@ void Execution::resume_fiber(kv::Work allowed_work) noexcept {
   }
 }
 
+void Execution::suspend_fiber() {
+  running_coroutine_ != nullptr ? running_coroutine_->suspend(true) : fiber_.suspend();
+}
+
+bool Execution::resume_coroutine(const void* owner, const std::function<void()>& body) {
+  std::shared_ptr<Coroutine>& entry = coroutines_[owner];
+  if (!entry) entry = std::make_shared<Coroutine>(*this, body);
+  // The copy makes a coroutine outlive the one whose stack resumes it.
+  const bool has_ended = std::shared_ptr(entry)->resume();
+  if (has_ended) discard_coroutine(owner);
+  return has_ended;
+}
+
+void Execution::yield_coroutine() { running_coroutine_->suspend(false); }
+
 void Execution::charge_work(kv::Work work) {
   allowed_work_ -= work;
-  if (allowed_work_ <= kv::Work::zero()) fiber_.suspend();
+  if (allowed_work_ <= kv::Work::zero()) suspend_fiber();
 }
 
 void Execution::use_context(absl::FunctionRef<Task<>(StatementContext&)> make_task) {
   own_environment.charge_work(std::chrono::microseconds(1));
   make_task_ = &make_task;
-  fiber_.suspend();
+  suspend_fiber();
   if (task_error_) throw std::exchange(task_error_, std::nullopt).value();
 }
 

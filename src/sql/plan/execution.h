@@ -117,6 +117,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   }
 
   void wait_for_admission() override;
+  bool resume_coroutine(const void* owner, const std::function<void()>& body) override;
+  void yield_coroutine() override;
+  void discard_coroutine(const void* owner) override { coroutines_.erase(owner); }
 
   StatementResult result;  // Without the rows that were sent already.
   const SiteId home_site;
@@ -130,6 +133,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_nested = false;  // Its rows are not for the client.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
+  bool must_finish_reads = false;               // See StatementContext.
   std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.
   std::unique_ptr<PlanTrace> trace;             // Only for EXPLAIN.
   std::unique_ptr<ScopeTracker> scope_tracker;  // Only for a plan with scope changes.
@@ -137,6 +141,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
 
  private:
+  class Coroutine;
+
   template <typename T>
   static Task<> store_value(Task<T> task, std::optional<T>& value) {
     value.emplace(co_await task);
@@ -151,6 +157,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Throws Error if `changed_rows` has any. A commit or a savepoint would lose what they require.
   void check_changes_consumed() const;
   void resume_fiber(kv::Work allowed_work) noexcept;
+  // Suspends the running coroutines, and then `fiber_`.
+  void suspend_fiber();
 
   std::shared_ptr<const CompiledPlan> plan_;
   std::function<void(Execution&)> body_;
@@ -172,6 +180,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   const absl::FunctionRef<Task<>(StatementContext&)>* make_task_ = nullptr;
   bool has_waited_ = false;  // The last task was a round.
   std::exception_ptr exception_;
+  Coroutine* running_coroutine_ = nullptr;  // The innermost.
+  absl::flat_hash_map<const void*, std::shared_ptr<Coroutine>> coroutines_;
   Fiber fiber_;  // Last, because its stack refers to the other members.
 };
 

@@ -1,5 +1,7 @@
 #include "sql/plan/placement.h"
 
+#include <ranges>
+
 #include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
@@ -7,7 +9,9 @@
 #include "sql/operators/row_operators.h"
 #include "sql/operators/row_sources.h"
 #include "sql/parse/nodes.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/colocation.h"
+#include "sql/plan/cursor_buffer.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
@@ -117,6 +121,7 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       site_count_(site_count),
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
+      lazy_projection_(is_for_cursor ? find_lazy_projection(plan) : nullptr),
       statements_{&plan.root} {}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
@@ -132,7 +137,26 @@ OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, cons
   return add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
 }
 
+OperatorPointer GatewayCompiler::compile_lazy_projection(const LogicalNode& node, Demand demand) {
+  std::vector<ComputedColumn> reads;
+  std::vector<ComputedColumn> others;
+  for (const ComputedColumn& column :
+       node.get_if<logical::Project>()->columns | std::views::reverse) {
+    if (reads_rows(get_plan(), column.value)) {
+      reads.insert(reads.begin(), column);
+    } else if (demand.columns.erase(column.id) != 0 || is_declared_volatile(column.value)) {
+      add_used_columns(column.value, demand.columns);
+      others.insert(others.begin(), column);
+    }
+  }
+  return make_projection(
+      add_cursor_buffer(add_projection(node.inputs[0], reads, demand),
+                        select_output_columns(node, demand.columns), demand.row_bound),
+      std::move(others));
+}
+
 OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
+  if (&node == lazy_projection_) return compile_lazy_projection(node, demand);
   const bool stays_at_gateway =
       is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0]);
   OperatorPointer placed =
@@ -329,7 +353,7 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
   Conditions conditions = pipeline.get_conditions();
   // A subquery of the outputs must not run, or fail, unless there is a row.
   if (!pipeline.is_valid() || std::ranges::any_of(definition.outputs, has_subquery) ||
-      !convert_list(conditions, *scan, subqueries) ||
+      tests_clock_for_rows(*scan, conditions) || !convert_list(conditions, *scan, subqueries) ||
       !convert_list(definition.outputs, *scan, subqueries)) {
     return nullptr;
   }
@@ -384,13 +408,15 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   Conditions gateway_conditions;
   Demand input_demand = demand;
   input_demand.row_bound.reset();
+  const bool tests_clock = tests_clock_for_rows(*scan, filter->conditions);
   for (Expression condition : filter->conditions) {
-    if (convert_expression(condition, *scan, subqueries)) {
+    const bool needs_clock = tests_clock && is_clock_test(*scan, condition);
+    if (!needs_clock && convert_expression(condition, *scan, subqueries)) {
       site_conditions.push_back(std::move(condition));
       continue;
     }
     add_used_columns(gateway_conditions.emplace_back(condition), input_demand.columns);
-    if (!has_subquery(condition))
+    if (!has_subquery(condition) && !needs_clock)
       localize_columns(optional_conditions.emplace_back(condition), *scan);
   }
   for (const SortKey& key : demand.order) input_demand.columns.insert(key.column);
@@ -431,7 +457,8 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
                                .aggregates = group->aggregates};
   for (const ComputedColumn& key : group->keys) definition.outputs.push_back(key.value);
   Conditions conditions = pipeline.get_conditions();
-  bool is_convertible = convert_list(conditions, *scan, subqueries);
+  bool is_convertible =
+      !tests_clock_for_rows(*scan, conditions) && convert_list(conditions, *scan, subqueries);
   visit_expressions(definition, [&](Expression& expression) {
     expression = pipeline.expand(std::move(expression));
     is_convertible = is_convertible && !reads_clock(expression) &&
@@ -524,7 +551,7 @@ SubqueryPlan::FunctionCall GatewayCompiler::compile_function(
 OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
                                                 const LogicalNode& input_node,
                                                 const Demand& input_demand, Probe probe) {
-  if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
+  if (input_demand.may_stop_early && has_side_effects(input_node)) return input;
   // The calls for a row must follow the write of the row before it.
   if (has_row_by_row_write() && has_volatile_expression(input_node)) return input;
   return make_read_ahead(std::move(input),

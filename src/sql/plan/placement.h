@@ -35,10 +35,12 @@ class GatewayCompiler final : public PlanCompiler {
     std::vector<Expression> outputs;  // One for each of `columns`, localized.
     ColumnSet input_columns;
     bool passes_input_columns = false;  // The consumer uses some, and not only `outputs`.
+    bool advances_clock = false;        // See ProgramDefinition.
   };
 
   OperatorPointer compile_statement(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_query(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_lazy_projection(const LogicalNode& node, Demand demand);
   // Each place_ method returns null if `node` does not have its form.
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
@@ -81,12 +83,15 @@ class GatewayCompiler final : public PlanCompiler {
   SubqueryPlan::FunctionCall compile_function(const SessionFunction& function) const override;
   OperatorPointer add_read_ahead(OperatorPointer input, const LogicalNode& input_node,
                                  const Demand& input_demand, Probe probe) override;
+  bool has_coroutines() const override { return true; }
+  bool is_for_cursor() const override { return is_for_cursor_; }
   bool has_row_by_row_write() const override { return scope_ && scope_->has_row_by_row_write; }
 
   ClusterVersion version_;
   SiteId site_count_;
   bool allows_paging_;
   bool is_for_cursor_;
+  const LogicalNode* lazy_projection_ = nullptr;  // See cursor_buffer.h.
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;

@@ -10,6 +10,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/written_keys.h"
 
 namespace interlock::sql {
 namespace {
@@ -228,12 +229,15 @@ class ProcedureRun {
   const Step* run_protected(const Step& block) {
     while (!pending_.empty()) finish_pending(pending_.begin());
     const std::uint64_t savepoint = execution_.add_savepoint();
+    KeyLog& key_log = KeyLog::get_instance(execution_);
+    const std::size_t log_size = key_log.get_size();
     ++protected_depth_;
     const Step* jump = nullptr;
     std::optional<Error> error = catch_error([&] { jump = run_steps(block.body); });
     --protected_depth_;
     execution_.end_savepoint(savepoint, error.has_value());
     if (!error) return jump;
+    key_log.truncate(log_size);
     if (execution_.scope_tracker && execution_.scope_tracker->has_failed()) throw std::move(*error);
     const auto handler = std::ranges::find_if(block.alternatives, [&](const Step& candidate) {
       return handles_error(candidate, *error);

@@ -188,6 +188,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     for (const logical::RowTemplate& row : templates_) {
       for (const std::uint32_t column : row.identity_columns) identity_columns_.insert(column);
       has_subquery_ |= classify_work(row.columns) == Continuation::more_rounds;
+      has_volatile_call_ |= row.follows_side_effects;
       has_volatile_call_ |= std::ranges::any_of(row.columns, [](const Expression& value) {
         return contains_kind(value, ExpressionKind::subquery) && is_volatile(value);
       });
@@ -233,20 +234,21 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   }
 
   // A volatile call may use the sequence of an identity column, so each value is drawn in its turn.
-  // As
-  // in PostgreSQL, that is column order, but follows the other values in a list of several rows.
+  // As in PostgreSQL, that is column order, but a list of several rows has its own columns first.
   Row evaluate_in_order(const logical::RowTemplate& row, Execution& execution) const {
     Row values(row.columns.size());
-    for (std::uint32_t column = 0; column < values.size(); ++column) {
+    std::vector<bool> is_computed(values.size());
+    const auto compute_value = [&](std::uint32_t column) {
+      if (is_computed[column]) return;
+      is_computed[column] = true;
       if (std::ranges::count(row.identity_columns, column) == 0) {
         values[column] = execution.evaluate(row.columns[column]);
-      } else if (templates_.size() == 1) {
+      } else {
         draw_identity_values(execution, column, {&values[column]});
       }
-    }
-    for (const std::uint32_t column : row.identity_columns) {
-      if (values[column].is_null()) draw_identity_values(execution, column, {&values[column]});
-    }
+    };
+    if (templates_.size() > 1) std::ranges::for_each(row.listed_columns, compute_value);
+    for (std::uint32_t column = 0; column < values.size(); ++column) compute_value(column);
     return values;
   }
 
@@ -526,7 +528,16 @@ class KeyedWrite final : public ProgramWrite {
     std::vector<Target> targets;
     visit_targets(execution, [&](Target target) {
       if (mode_ == WriteMode::batch) return targets.push_back(std::move(target));
-      if (changed_row_error_) get_written_keys(execution).add_old_key(target.span.begin);
+      WrittenKeys& keys = get_written_keys(execution);
+      // An incremental WITH query may have written the row since the input selected it.
+      if (keys.has_new_key(target.span.begin) || keys.has_old_key(target.span.begin)) return;
+      if (changed_row_error_) {
+        if (keys.has_logged_key(target.span.begin)) {
+          execution.wait_for_queue();  // An earlier row's error takes precedence.
+          throw Error(*changed_row_error_);
+        }
+        keys.add_old_key(target.span.begin);
+      }
       submit(target.site, {&target.span, 1}, std::move(target.input_row));
       complete_rows(execution);
       end_row();

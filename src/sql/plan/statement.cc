@@ -81,8 +81,7 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
     for (const logical::Scan* scan : summary.scans)
       description.read_table_ids.push_back(scan->table->id);
     description.changes_rows = summary.has_write;
-    description.pauses_before_rows =
-        summary.has_side_effects && description.effect == StatementEffect::read;
+    description.pauses_before_rows = summary.has_side_effects && !summary.has_write;
     const auto record_system_read = [&](const LogicalNode& member) {
       description.reads_system_tables |= member.get_if<logical::ExternalScan>() != nullptr;
     };

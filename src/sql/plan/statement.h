@@ -43,7 +43,7 @@ struct StatementDescription {
   // A read-only transaction may run it, and gets an error only if it reaches a write.
   bool writes_only_in_routines = false;
   bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
-  // A query with side effects that neither writes nor locks rows. Its cursor computes no row before
+  // A query with side effects but no write. Its cursor computes no row before
   // the client fetches it.
   bool pauses_before_rows = false;
   bool reads_system_tables = false;

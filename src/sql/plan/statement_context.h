@@ -94,6 +94,10 @@ class StatementContext : public RoundRunner {
   virtual kv::RoundTripCounts get_round_trips() const { return {}; }  // Of the session so far.
   virtual bool is_speculation_enabled() const { return false; }
   virtual bool has_cursor() const { return false; }
+  // True if the cursor's statement must make all its remaining reads now. It then either runs to
+  // its end, or calls mark_reads_finished() and sends a page (sql/plan/cursor_buffer.h).
+  virtual bool must_finish_reads() const { return false; }
+  virtual void mark_reads_finished() {}
   // Returns how many rows the client fetches, or 0 for all. Only for a statement that has
   // StatementDescription::writes_for_each_row.
   virtual std::size_t take_row_limit() { return 0; }

@@ -64,6 +64,23 @@ std::optional<std::string> encode_unique_key(const Index& index, const Row& row)
 
 }  // namespace
 
+std::vector<const GlobalKeyPlan*> list_assigned_global_keys(
+    const WriteCompletion::TablePlan& completion, std::span<const Assignment> assignments) {
+  const Table& table = *completion.table;
+  const UpdateAnalysis update(table, assignments);
+  const auto is_assigned = [&](std::uint32_t column) {
+    return update.is_assigned(make_column(column, table.columns[column].type));
+  };
+  std::vector<const GlobalKeyPlan*> keys;
+  for (const GlobalKeyPlan& key : completion.global_keys) {
+    if (std::ranges::any_of(table.indexes[key.get_index_position()].list_used_columns(),
+                            is_assigned)) {
+      keys.push_back(&key);
+    }
+  }
+  return keys;
+}
+
 UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::TablePlan* completion,
                        bool has_other_write)
     : program(insert_program),
@@ -80,15 +97,7 @@ UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::Tab
   const Table& table = program.get_table();
   const Index& arbiter = table.indexes[definition.conflict_index_position.value()];
   const UpdateAnalysis update(table, definition.assignments);
-  for (const GlobalKeyPlan& key : completion->global_keys) {
-    const auto is_assigned = [&](std::uint32_t column) {
-      return update.is_assigned(make_column(column, table.columns[column].type));
-    };
-    if (std::ranges::any_of(table.indexes[key.get_index_position()].list_used_columns(),
-                            is_assigned)) {
-      assigned_global_keys.push_back(&key);
-    }
-  }
+  assigned_global_keys = list_assigned_global_keys(*completion, definition.assignments);
   if (global_arbiters.empty()) return;
   may_change_entry =
       (arbiter.predicate && update.may_change(arbiter.predicate->value)) ||
@@ -224,9 +233,11 @@ void UpsertBatches::check_reassigned_keys(const OperationResults& results) const
   std::vector<std::uint32_t> later_proposals;
   ChangedRow change;
   for (const proto::OperationResult& result : results) {
-    std::string_view changes = result.changed_rows();  // One for each written row.
+    std::string_view changes = result.changed_rows();  // Of the written and the rejected rows.
     for (const std::optional<std::string>& key : list_written_keys(result)) {
-      consume_changed_row(changes, change);
+      do {
+        consume_changed_row(changes, change);
+      } while (change.new_row.empty());
       const std::optional<std::uint32_t> proposal = find_proposal(key);
       if (!proposal) continue;
       if (change.old_row.empty()) is_inserted[*proposal] = true;
@@ -251,7 +262,8 @@ void UpsertBatches::check_key_order(const OperationResults& results,
     row_count += results[index].row_count();
     unread = results[index++].changed_rows();
   }
-  if (row_count != sites.size()) return;  // The rows that DO UPDATE has rejected are unknown.
+  // Before cluster version 4, the rows that DO UPDATE has rejected are unknown.
+  if (row_count != sites.size() && !plan_.program.get_definition().reports_rejected_rows) return;
 
   const Table& table = plan_.program.get_table();
   KeyTable taken_keys;

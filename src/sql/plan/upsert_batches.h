@@ -37,6 +37,10 @@ struct UpsertPlan {
   bool may_take_other_key = false;
 };
 
+// Returns the global keys that the `assignments` of DO UPDATE may change.
+std::vector<const GlobalKeyPlan*> list_assigned_global_keys(
+    const WriteCompletion::TablePlan& completion, std::span<const Assignment> assignments);
+
 // Returns the columns that must be the last outputs of a DO UPDATE with several batches.
 std::vector<std::uint32_t> list_arbiter_columns(const Table& table,
                                                 const ProgramDefinition& definition);

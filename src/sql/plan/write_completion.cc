@@ -61,6 +61,7 @@ class CompletionRun {
     if (awaits_reports) execution_.wait_for_queue();
     const std::string changes = std::exchange(execution_.changed_rows, {});
     first_open_action_ = actions_.size();
+    close_checks();
     ChangedRow change;
     for (std::string_view unread = changes; !unread.empty();) {
       consume_changed_row(unread, change);
@@ -72,9 +73,11 @@ class CompletionRun {
   void add_triggers(std::function<void()> fire) { triggers_.push_back(std::move(fire)); }
 
   void complete_statement(bool has_routine_write) {
-    const bool may_have_changed_child = has_routine_write || !actions_.empty();
+    may_have_changed_child_ = has_routine_write;
+    is_running_actions_ = true;
     while (!actions_.empty()) run_actions(std::exchange(actions_, {}));
-    check_keys(may_have_changed_child);
+    close_checks();
+    check_keys(earlier_work_);
     for (const std::function<void()>& fire : triggers_) fire();
   }
 
@@ -93,6 +96,8 @@ class CompletionRun {
     const ForeignKeyPlan* plan = nullptr;
     KeySet deleted_keys;
     std::vector<KeyUpdate> updates;
+    // The checks of earlier writes on the child's table. They must not see what the action does.
+    std::vector<Work> earlier_work;
   };
 
   struct Move {
@@ -149,10 +154,12 @@ class CompletionRun {
     std::set<std::uint64_t> updated_tables;  // Those with updates whose reports are awaited.
     for (Action& action : actions) {
       const ForeignKeyPlan& plan = *action.plan;
-      if (updated_tables.contains(plan.child->id)) {
+      if (updated_tables.contains(plan.child->id) || !action.earlier_work.empty()) {
         complete_write(std::exchange(awaits_reports, false));
         updated_tables.clear();
       }
+      check_keys(action.earlier_work);
+      may_have_changed_child_ = true;
       if (!action.deleted_keys.empty())
         awaits_reports |= submit_action(plan.delete_program.value(), action.deleted_keys);
       for (auto& [old_key, new_key] : plan.sort_updates(std::move(action.updates))) {
@@ -166,15 +173,30 @@ class CompletionRun {
     complete_write(awaits_reports);
   }
 
-  void check_keys(bool may_have_changed_child) {
-    for (Work& work : work_) {
+  // Moves the checks of the last write to `earlier_work_`.
+  void close_checks() {
+    for (Work& work : std::exchange(work_, {})) {
+      const auto earlier = std::ranges::find(earlier_work_, work.plan, &Work::plan);
+      if (earlier == earlier_work_.end()) {
+        earlier_work_.push_back(std::move(work));
+        continue;
+      }
+      for (const auto keys : {&Work::required_keys, &Work::removed_keys, &Work::restricted_keys,
+                              &Work::defaulted_keys}) {
+        ((*earlier).*keys).merge(work.*keys);
+      }
+    }
+  }
+
+  void check_keys(std::span<Work> checks) {
+    for (Work& work : checks) {
       const ForeignKeyPlan& plan = *work.plan;
       plan.verify_unreferenced(execution_, work.restricted_keys, true);
       plan.verify_keys(execution_, std::move(work.defaulted_keys), true);
       if (plan.definition.is_deferrable && try_to_defer(work)) continue;
       plan.verify_keys(execution_, std::move(work.removed_keys), true);
       // An action or a routine may have changed or deleted the child that required a key.
-      if (may_have_changed_child || work.required_keys.size() > max_direct_check_count) {
+      if (may_have_changed_child_ || work.required_keys.size() > max_direct_check_count) {
         plan.verify_keys(execution_, std::move(work.required_keys), false);
       } else if (!work.required_keys.empty()) {
         plan.submit_checks(execution_, work.required_keys);
@@ -185,7 +207,14 @@ class CompletionRun {
   Action& get_action(const ForeignKeyPlan& plan) {
     const auto open_actions = std::span(actions_).subspan(first_open_action_);
     const auto action = std::ranges::find(open_actions, &plan, &Action::plan);
-    return action != open_actions.end() ? *action : actions_.emplace_back(Action{&plan});
+    if (action != open_actions.end()) return *action;
+    Action& added = actions_.emplace_back(Action{&plan});
+    if (is_running_actions_) return added;
+    // As in PostgreSQL, the statement's own writes have their checks and actions in their order.
+    for (Work& work : std::exchange(earlier_work_, {}))
+      (work.plan->child->id == plan.child->id ? added.earlier_work : earlier_work_)
+          .push_back(std::move(work));
+    return added;
   }
 
   Work& get_work(const ForeignKeyPlan& plan) {
@@ -260,7 +289,10 @@ class CompletionRun {
   MemoryGrant grant_;
   WrittenKeys written_keys_;
   std::size_t byte_count_ = 0;
-  std::vector<Work> work_;
+  std::vector<Work> work_;  // Of the write that is being completed.
+  std::vector<Work> earlier_work_;
+  bool is_running_actions_ = false;
+  bool may_have_changed_child_ = false;
   std::map<std::pair<std::uint64_t, SiteId>, Move> moves_;  // By table id and new site.
                                                             // By table id and index position.
   std::map<std::pair<std::uint64_t, std::uint32_t>,

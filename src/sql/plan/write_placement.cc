@@ -5,6 +5,7 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/operators/row_operators.h"
 #include "sql/parse/nodes.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/placement.h"
@@ -75,12 +76,39 @@ Expression make_unchanged_row_filter(const logical::Modify& modify) {
 }
 
 ProgramDefinition define_modification(const logical::Modify& modify,
-                                      std::vector<Expression> outputs) {
+                                      std::vector<Expression> outputs, bool advances_clock) {
   return {.kind = modify.assignments.empty() ? ProgramKind::erase : ProgramKind::update,
           .filter =
               modify.conditions.empty() ? std::nullopt : std::optional(make_and(modify.conditions)),
           .outputs = std::move(outputs),
-          .assignments = modify.assignments};
+          .assignments = modify.assignments,
+          .advances_clock = advances_clock};
+}
+
+// False if `write` certainly has at most one row in each operation.
+bool may_write_several_rows(const LogicalNode& write) {
+  if (get_write_mode(write) != logical::WriteMode::batch) return false;
+  if (const auto* insert = write.get_if<logical::Insert>())
+    return !write.inputs.empty() || insert->templates.size() > 1;
+  const auto* scan = find_pipeline_source(write.inputs[0], false).get_if<logical::Scan>();
+  if (scan == nullptr) return true;
+  const Conditions conditions = get_scan_conditions(write.inputs[0]);
+  const AccessPath path = choose_access_path(make_access_request(*scan, conditions, {}));
+  return !path.selects_unique_keys() || path.patterns.size() > 1 ||
+         std::ranges::any_of(conditions, [&](const Expression& condition) {
+           return (condition.kind == ExpressionKind::in_list ||
+                   condition.kind == ExpressionKind::in_array) &&
+                  path.filter == std::nullopt;
+         });
+}
+
+// True if `write` reads the clock for the rows that it writes, other than in its input.
+bool reads_clock_for_rows(const LogicalNode& write) {
+  const auto* insert = write.get_if<logical::Insert>();
+  return std::ranges::any_of(
+             insert != nullptr ? insert->assignments : write.get_if<logical::Modify>()->assignments,
+             reads_clock, &Assignment::value) ||
+         (insert != nullptr && std::ranges::any_of(insert->conditions, reads_clock));
 }
 
 // Visits the expressions of `definition` that define_modification() has not localized.
@@ -132,6 +160,13 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
       needed_columns.insert(table->first_column + position);
   }
 
+  const auto* insert = write.get_if<logical::Insert>();
+  const bool logs_keys =
+      insert != nullptr ? insert->logs_keys : write.get_if<logical::Modify>()->logs_keys;
+  for (const std::uint32_t position : table->table->get_primary_key().columns) {
+    if (logs_keys) needed_columns.insert(table->first_column + position);
+  }
+
   FlatPipeline pipeline(node);
   Returning returning;
   ColumnSet used_columns;
@@ -167,15 +202,18 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     return nullptr;
   }
 
-  const auto* insert = write.get_if<logical::Insert>();
   const ChangeReporter reporter(
-      *table->table, insert != nullptr ? define_insertion(*insert)
-                                       : define_modification(*write.get_if<logical::Modify>(), {}));
+      *table->table, insert != nullptr
+                         ? define_insertion(*insert)
+                         : define_modification(*write.get_if<logical::Modify>(), {}, false));
   const WriteCompletion::TablePlan* completion = nullptr;
   if (reporter.is_needed()) {
     completion = &completion_->add_table(*get_plan().catalog, table->table,
                                          insert == nullptr || !insert->assignments.empty());
   }
+  const bool advances_clock = version_ >= ClusterVersion::v4 && reads_clock_for_rows(write) &&
+                              may_write_several_rows(write);
+  returning.advances_clock = advances_clock;
   OperatorPointer placed;
   if (insert != nullptr) {
     refuse_if(
@@ -197,12 +235,15 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
     placed = add_write_completion(std::move(placed), reporter.runs_at_site());
     if (!scope_) placed = add_statement_completion(std::move(placed), completion_);
   }
-  if (!recorded_indexes.empty()) {
+  const bool must_read_rows = advances_clock || logs_keys || !recorded_indexes.empty();
+  if (advances_clock) placed = add_clock_wait(std::move(placed));
+  if (logs_keys) placed = add_key_logging(std::move(placed), *table);
+  if (!recorded_indexes.empty())
     placed = add_key_recording(std::move(placed), *table, std::move(recorded_indexes));
-    // The next write may start before anything has read these rows.
-    if (get_write_mode(write) != logical::WriteMode::streaming)
-      placed = add_materialization(std::move(placed),
-                                   {.columns = select_output_columns(node, demand.columns)});
+  // The next write may start before anything has read these rows.
+  if (must_read_rows && get_write_mode(write) != logical::WriteMode::streaming) {
+    placed = add_materialization(std::move(placed),
+                                 {.columns = select_output_columns(node, demand.columns)});
   }
   return subqueries.add_subqueries(std::move(placed));
 }
@@ -227,6 +268,10 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   const auto& insert = *node.get_if<logical::Insert>();
   ProgramDefinition definition = define_insertion(insert);
   if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
+  definition.advances_clock = returning.advances_clock;
+  definition.reports_rejected_rows =
+      definition.filter && completion != nullptr && version_ >= ClusterVersion::v4 &&
+      !list_assigned_global_keys(*completion, insert.assignments).empty();
   const bool is_batch = insert.mode == logical::WriteMode::batch;
   std::vector<ComputedColumn> row_parameters;
   visit_expressions(definition, [&](Expression& expression) {
@@ -268,6 +313,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
     return placed;
   } else {
     input = compile(node.inputs[0], make_input_demand(node, {}));
+    templates.front().follows_side_effects = has_side_effects(node.inputs[0]);
   }
   return make_row_insert(std::move(input), std::move(templates),
                          Program(insert.table, std::move(definition)), std::move(returning.columns),
@@ -296,6 +342,7 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
                             series->column};
   SubqueryExtractor subqueries(*this);
   if (!pipeline.is_valid() || std::ranges::any_of(definition.series_columns, reads_clock) ||
+      std::ranges::any_of(conditions, reads_clock) ||
       !convert_list(conditions, number, subqueries) ||
       !convert_list(definition.series_columns, number, subqueries)) {
     return nullptr;
@@ -315,13 +362,15 @@ OperatorPointer GatewayCompiler::place_series_insert(const LogicalNode& node,
 OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
                                                     const Returning& returning,
                                                     OperatorPointer alternative) {
-  if (const TreeSummary whole = summarize(node);
-      returning.passes_input_columns || whole.scans.size() < 2 || whole.reads_clock) {
+  if (const TreeSummary whole = summarize(node); returning.passes_input_columns ||
+                                                 whole.scans.size() < 2 ||
+                                                 (whole.reads_clock && !returning.advances_clock)) {
     return alternative;
   }
   const auto& modify = *node.get_if<logical::Modify>();
   if (modify.table->is_replicated) return alternative;  // That writes the home site's copy.
-  ProgramDefinition definition = define_modification(modify, returning.outputs);
+  ProgramDefinition definition =
+      define_modification(modify, returning.outputs, returning.advances_clock);
   logical::Project project;
   visit_inputs(definition, [&](Expression& expression) {
     extract_inputs(expression, modify, has_subquery, [&](Expression& value) {
@@ -336,7 +385,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
   std::optional<std::vector<Expression>> sites =
       site_count_ == 1 ? std::vector{make_constant(Value(1), TypeId::integer)}
                        : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
-  if (summary.needs_gateway || !sites || sites->empty()) return alternative;
+  if (summary.needs_gateway || summary.reads_clock || !sites || sites->empty()) return alternative;
 
   const ColumnSet outputs = get_output_set(root);
   ColumnIds input_columns;
@@ -361,11 +410,12 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
   Conditions conditions = pipeline.get_conditions();
-  ProgramDefinition definition =
-      define_modification(*node.get_if<logical::Modify>(), returning.outputs);
+  ProgramDefinition definition = define_modification(*node.get_if<logical::Modify>(),
+                                                     returning.outputs, returning.advances_clock);
   if (definition.filter)
     conditions.push_back(pipeline.expand(*std::exchange(definition.filter, {})));
-  if (!convert_list(conditions, *scan, subqueries)) return nullptr;
+  if (tests_clock_for_rows(*scan, conditions) || !convert_list(conditions, *scan, subqueries))
+    return nullptr;
   for (Assignment& assignment : definition.assignments) {
     assignment.value = pipeline.expand(std::move(assignment.value));
     if (has_subquery_with_side_effects(get_plan(), assignment.value) ||
@@ -375,7 +425,7 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
   }
   if (!pipeline.is_valid()) return nullptr;
   SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});
-  if (!plan.path.selects_unique_keys() &&
+  if (!plan.path.selects_unique_keys() && !definition.advances_clock &&
       std::ranges::any_of(definition.assignments, reads_clock, &Assignment::value)) {
     return nullptr;
   }
@@ -388,7 +438,8 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
 OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
                                                       Returning returning) {
   const auto& modify = *node.get_if<logical::Modify>();
-  ProgramDefinition definition = define_modification(modify, std::move(returning.outputs));
+  ProgramDefinition definition =
+      define_modification(modify, std::move(returning.outputs), returning.advances_clock);
   ColumnIds input_columns(returning.input_columns.begin(), returning.input_columns.end());
   const ColumnIds outputs = get_output_columns(node.inputs[0]);
   const auto is_other_input = [&](ColumnId column) {
@@ -398,7 +449,7 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
   Demand demand{std::move(returning.input_columns)};
   const auto needs_gateway = [&](const Expression& value) {
     // An assignment must not fail for a row that the site's conditions reject.
-    return has_subquery(value) || reads_clock(value) ||
+    return has_subquery(value) || (reads_clock(value) && !definition.advances_clock) ||
            (modify.conditions.empty() && std::ranges::any_of(find_columns(value), is_other_input));
   };
   visit_inputs(definition, [&](Expression& expression) {

@@ -44,6 +44,24 @@ class KeyRecording final : public UnaryOperator {
   std::vector<std::uint32_t> index_positions_;
 };
 
+class KeyLogging final : public UnaryOperator {
+ public:
+  KeyLogging(OperatorPointer write, TableColumns table)
+      : UnaryOperator(std::move(write), Continuation::more_rounds), table_(std::move(table)) {}
+
+ private:
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    std::string key;
+    return input_->run(frame, [&] {
+      encode_key(table_.table->get_primary_key(), get_table_row(frame, table_), key);
+      KeyLog::get_instance(frame).add_key(key);
+      return consumer();
+    });
+  }
+
+  TableColumns table_;
+};
+
 class WrittenRowFilter final : public UnaryOperator {
  public:
   WrittenRowFilter(OperatorPointer input, TableColumns table)
@@ -63,6 +81,33 @@ class WrittenRowFilter final : public UnaryOperator {
 };
 
 }  // namespace
+
+KeyLog& KeyLog::get_instance(Frame& frame) {
+  static constexpr char owner = 0;
+  return frame.get_state<KeyLog>(&owner, frame);
+}
+
+void KeyLog::add_key(std::string_view key) {
+  const std::uint32_t number = keys_.insert_key(key).number;
+  last_sizes_.resize(keys_.size());
+  entries_.emplace_back(number, last_sizes_[number]);
+  last_sizes_[number] = entries_.size();
+  grant_.grow(keys_.get_byte_count() + 2 * sizeof(entries_[0]) * entries_.size());
+}
+
+bool KeyLog::has_key_since(std::string_view key, std::size_t size) const {
+  const auto number = keys_.find_key(key);
+  return number && last_sizes_[*number] > size;
+}
+
+void KeyLog::truncate(std::size_t size) {
+  for (; entries_.size() > size; entries_.pop_back())
+    last_sizes_[entries_.back().first] = entries_.back().second;
+}
+
+OperatorPointer add_key_logging(OperatorPointer write, TableColumns table) {
+  return std::make_unique<KeyLogging>(std::move(write), std::move(table));
+}
 
 void WrittenKeys::add_key(KeyTable& keys, std::string_view key) {
   keys.insert_key(key);

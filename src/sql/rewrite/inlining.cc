@@ -4,8 +4,10 @@
 
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/scope_changes.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/parse/nodes.h"
 #include "sql/rewrite/effects.h"
+#include "sql/rewrite/invariant_sources.h"
 
 namespace interlock::sql {
 namespace {
@@ -90,12 +92,14 @@ bool is_row_by_row_source(const LogicalNode& node, const LogicalNode& reference)
   return is_below_write && source == &reference;
 }
 
-// A WITH query that stays is computed whole, where PostgreSQL computes only the rows that are read.
-// That differs if it calls a function that writes, and a Limit stops reading it.
+// The joins of a WITH query that stays may read ahead, where PostgreSQL computes only the rows that
+// are read. That differs if it calls a function that writes, and a Limit stops reading it.
 void refuse_partial_reads_of_writes(LogicalPlan& plan, LogicalNode& node) {
   const auto* with = node.get_if<logical::With>();
-  if (with == nullptr || with->is_eager || find_effects(plan, node.inputs[0]).write_counts.empty())
+  if (with == nullptr || with->is_eager || with->is_incremental ||
+      find_effects(plan, node.inputs[0]).write_counts.empty()) {
     return;
+  }
   visit_tree_and_subqueries(plan, node.inputs[1], [&](LogicalNode& member) {
     refuse_if(member.get_if<logical::Limit>() != nullptr &&
                   find_effects(plan, member).referenced_common_tables.contains(with->table_index),
@@ -103,9 +107,14 @@ void refuse_partial_reads_of_writes(LogicalPlan& plan, LogicalNode& node) {
   });
 }
 
-void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
-  for (LogicalNode& input : node.inputs) inline_common_tables(plan, input);
-  const auto* with = node.get_if<logical::With>();
+// `is_repeated` is true if `node` runs for each row of an outer query.
+void inline_common_tables(LogicalPlan& plan, LogicalNode& node, bool is_repeated) {
+  for (LogicalNode& input : node.inputs) {
+    inline_common_tables(
+        plan, input,
+        node.get_if<logical::Call>() == nullptr && (is_repeated || repeats_input(node, input)));
+  }
+  auto* with = node.get_if<logical::With>();
   if (with == nullptr || with->is_eager) return;
   const auto is_reference = [&](const LogicalNode& member) {
     const auto* reference = member.get_if<logical::TableReference>();
@@ -134,6 +143,10 @@ void inline_common_tables(LogicalPlan& plan, LogicalNode& node) {
     if (is_fence) {
       // As in PostgreSQL, only the rows that are read are computed. No condition passes a Limit.
       if (!feeds_write && !is_limited_source(node.inputs[1], *reference, false)) return;
+      if (is_repeated && has_volatile_expression(node.inputs[0])) {
+        with->is_incremental = summarize_tree(plan, node.inputs[0]).has_side_effects;
+        return;  // See hoist_invariant_sources().
+      }
       node.inputs[0] = make_logical_node(logical::Limit{}, std::move(node.inputs[0]));
     }
     const ColumnIds& columns = reference->get_if<logical::TableReference>()->columns;
@@ -165,8 +178,9 @@ void inline_routines(LogicalPlan& plan) {
 }
 
 void inline_common_tables(LogicalPlan& plan) {
-  for (Subquery& subquery : plan.subqueries) inline_common_tables(plan, subquery.query);
-  inline_common_tables(plan, plan.root);
+  for (Subquery& subquery : plan.subqueries)
+    inline_common_tables(plan, subquery.query, is_correlated(subquery));
+  inline_common_tables(plan, plan.root, false);
   visit_tree_and_subqueries(plan, plan.root,
                             [&](LogicalNode& node) { refuse_partial_reads_of_writes(plan, node); });
 }

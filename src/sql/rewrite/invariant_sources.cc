@@ -16,7 +16,7 @@ namespace {
 bool is_source(const LogicalNode& node) {
   const auto* with = node.get_if<logical::With>();
   const auto* call = node.get_if<logical::Call>();
-  return (with != nullptr && !with->is_eager) || (call != nullptr && !call->is_in_select_list);
+  return (with != nullptr && !with->is_eager) || (call != nullptr && call->is_in_from);
 }
 
 // Rewrites one statement, without the bodies of its routines.
@@ -58,19 +58,12 @@ class SourceHoister {
       if (!visited_subqueries_.insert(expression.index).second) return;
       Subquery& subquery = plan_.subqueries[expression.index];
       subquery_inputs_.insert(subquery.inputs.begin(), subquery.inputs.end());
-      visit_node(subquery.query,
-                 !subquery.is_call && subquery.inputs.size() > subquery.operand_count);
+      visit_node(subquery.query, is_correlated(subquery));
       visit_result(subquery, [&](LogicalNode& result) { visit_node(result, false); });
     });
     if (node.get_if<logical::Call>() != nullptr) return;
     for (LogicalNode& input : node.inputs)
       visit_node(input, is_repeated || repeats_input(node, input));
-  }
-
-  static bool repeats_input(const LogicalNode& node, const LogicalNode& input) {
-    return &input != &node.inputs.front() &&
-           (node.get_if<logical::Recursion>() != nullptr ||
-            (node.get_if<logical::Join>() != nullptr && !find_free_columns(input).empty()));
   }
 
   bool is_invariant(LogicalNode& source) {
@@ -99,6 +92,16 @@ class SourceHoister {
 };
 
 }  // namespace
+
+bool is_correlated(const Subquery& subquery) {
+  return !subquery.is_call && subquery.inputs.size() > subquery.operand_count;
+}
+
+bool repeats_input(const LogicalNode& node, const LogicalNode& input) {
+  return &input != &node.inputs.front() &&
+         (node.get_if<logical::Recursion>() != nullptr ||
+          (node.get_if<logical::Join>() != nullptr && !find_free_columns(input).empty()));
+}
 
 void hoist_invariant_sources(LogicalPlan& plan) {
   std::vector<LogicalNode*> statements = {&plan.root};

@@ -1,11 +1,15 @@
 #include "sql/rewrite/row_by_row_writes.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
 #include <vector>
 
+#include "base/stack_guard.h"
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
@@ -35,25 +39,34 @@ bool depends_on_write(const LogicalPlan& plan, const LogicalNode& inner, const L
          find_action_tables(plan, inner).contains(table.id);
 }
 
+bool inserts_single_row(const LogicalNode& write) {
+  const auto* insert = write.get_if<logical::Insert>();
+  return insert != nullptr && write.inputs.empty() && insert->templates.size() == 1;
+}
+
 // Chooses the mode of one write.
 class ModeSelector {
  public:
   ModeSelector(LogicalPlan& plan, LogicalNode& write) : plan_(plan), write_(write) {}
 
-  void set_mode(LogicalNode& statement) {
+  // `mode` is the least that the write gets.
+  void set_mode(LogicalNode& statement, WriteMode mode) {
+    if (inserts_single_row(write_)) return;
     auto* insert = write_.get_if<logical::Insert>();
-    if (insert != nullptr && write_.inputs.empty() && insert->templates.size() == 1) return;
-    WriteMode mode = WriteMode::batch;
     const auto visit_input = [&](LogicalNode& node) {
       if (node.get_if<logical::Sort>() != nullptr) sort_before_conditions(node);
       if (!has_dependent_call(node)) return;
-      mode = WriteMode::row_by_row;
+      mode = std::max(mode, WriteMode::row_by_row);
       if (node.get_if<logical::Filter>() != nullptr) isolate_conditions(node);
     };
     visit_statement_nodes(write_, visit_input);
     visit_statement_nodes(statement, [&](LogicalNode& node) {
-      const auto* with = node.get_if<logical::With>();
-      if (with != nullptr && !with->is_eager) visit_statement_nodes(node.inputs[0], visit_input);
+      auto* with = node.get_if<logical::With>();
+      if (with == nullptr || with->is_eager) return;
+      visit_statement_nodes(node.inputs[0], [&](LogicalNode& member) {
+        with->is_incremental |= has_dependent_call(member);
+        visit_input(member);
+      });
     });
     visit_statement_nodes(statement, [&](LogicalNode& node) {
       if (node.get_if<logical::Project>() == nullptr || !is_returning(node)) return;
@@ -69,10 +82,31 @@ class ModeSelector {
     }
     auto& modify = *write_.get_if<logical::Modify>();
     modify.verifies_rows = has_routine_write(statement, *modify.table);
+    if (modify.verifies_rows) log_routine_writes(statement, *modify.table);
     modify.mode = modify.verifies_rows ? std::max(mode, WriteMode::row_by_row) : mode;
     if (modify.mode == WriteMode::batch) return;
     LogicalNode& input = write_.inputs.front();
     input = make_filter(std::move(input), std::exchange(modify.conditions, {}));
+  }
+
+  // True if `node` itself makes a call that depends on the write after it has produced a row.
+  bool has_dependent_call(LogicalNode& node) {
+    const auto* values = node.get_if<logical::Values>();
+    if (node.get_if<logical::Append>() != nullptr ||
+        (values != nullptr && values->rows.size() > 1) ||
+        (&node == &write_ && node.inputs.empty())) {
+      return contains_dependent_call(node);
+    }
+    bool is_found = node.get_if<logical::Join>() != nullptr &&
+                    contains_dependent_call(node.inputs[1]) &&
+                    !find_free_columns(node.inputs[1]).empty();
+    visit_subquery_expressions(node, [&](const Expression& expression) {
+      is_found = is_found ||
+                 (expression.value.is_true() && use_subquery(expression, [&](LogicalNode& use) {
+                    return contains_dependent_call(use);
+                  }));
+    });
+    return is_found;
   }
 
  private:
@@ -108,26 +142,6 @@ class ModeSelector {
     return is_found;
   }
 
-  // True if `node` itself makes a call that depends on the write after it has produced a row.
-  bool has_dependent_call(LogicalNode& node) {
-    const auto* values = node.get_if<logical::Values>();
-    if (node.get_if<logical::Append>() != nullptr ||
-        (values != nullptr && values->rows.size() > 1) ||
-        (&node == &write_ && node.inputs.empty())) {
-      return contains_dependent_call(node);
-    }
-    bool is_found = node.get_if<logical::Join>() != nullptr &&
-                    contains_dependent_call(node.inputs[1]) &&
-                    !find_free_columns(node.inputs[1]).empty();
-    visit_subquery_expressions(node, [&](const Expression& expression) {
-      is_found = is_found ||
-                 (expression.value.is_true() && use_subquery(expression, [&](LogicalNode& use) {
-                    return contains_dependent_call(use);
-                  }));
-    });
-    return is_found;
-  }
-
   // Calls `function` with a temporary node that only evaluates the subquery of `expression`.
   static bool use_subquery(const Expression& expression,
                            absl::FunctionRef<bool(LogicalNode&)> function) {
@@ -135,18 +149,45 @@ class ModeSelector {
     return function(use);
   }
 
-  bool has_routine_write(LogicalNode& statement, const Table& table) {
-    const auto writes_table = [&](LogicalNode& node) {
-      return find_effects(plan_, node).write_counts.contains(table.id);
-    };
-    bool is_found = false;
+  // Visits the calls and subqueries of `statement`, without its AFTER triggers.
+  static void visit_calls(LogicalNode& statement, absl::FunctionRef<void(LogicalNode&)> visitor) {
     visit_statement_nodes(statement, [&](LogicalNode& node) {
-      is_found = is_found || (node.get_if<logical::Call>() != nullptr && writes_table(node));
+      if (node.get_if<logical::Call>() != nullptr) visitor(node);
       visit_subquery_expressions(node, [&](const Expression& expression) {
-        is_found = is_found || use_subquery(expression, writes_table);
+        use_subquery(expression, [&](LogicalNode& use) {
+          visitor(use);
+          return true;
+        });
       });
     });
+  }
+
+  bool has_routine_write(LogicalNode& statement, const Table& table) {
+    bool is_found = false;
+    visit_calls(statement, [&](LogicalNode& call) {
+      is_found = is_found || find_effects(plan_, call).write_counts.contains(table.id);
+    });
     return is_found;
+  }
+
+  // Sets `logs_keys` for the routines' writes that may leave a row of `table` as it was.
+  void log_routine_writes(LogicalNode& statement, const Table& table) {
+    std::vector<logical::Insert*> inserts;
+    bool may_remove_row = false;
+    visit_calls(statement, [&](LogicalNode& call) {
+      visit_tree_and_subqueries(plan_, call, [&](LogicalNode& node) {
+        const TableColumns* target = find_written_table(node);
+        if (target == nullptr || target->table->id != table.id) return;
+        may_remove_row |= may_remove_values(node, table.get_primary_key().columns);
+        if (auto* modify = node.get_if<logical::Modify>()) {
+          modify->logs_keys = !modify->assignments.empty();
+        } else {
+          inserts.push_back(node.get_if<logical::Insert>());
+        }
+      });
+    });
+    for (logical::Insert* insert : inserts)
+      insert->logs_keys |= may_remove_row || !insert->assignments.empty();
   }
 
   // A BEFORE trigger makes a joined write sort its rows, to remove duplicates. If `node` is that
@@ -189,9 +230,89 @@ class ModeSelector {
   LogicalNode& write_;
 };
 
+// Finds the writing WITH queries whose rows must be written one at a time, as they are read: a
+// routine runs between two of them, and depends on that write or on the one that reads them.
+class InterleavingFinder {
+ public:
+  InterleavingFinder(LogicalPlan& plan, LogicalNode& statement) : plan_(plan) {
+    std::vector<std::pair<LogicalNode*, LogicalNode*>> sources;  // A With, and its write.
+    visit_statement_nodes(statement, [&](LogicalNode& node) {
+      const auto* with = node.get_if<logical::With>();
+      if (with == nullptr) return;
+      tables_[with->table_index] = &node;
+      visit_statement_nodes(node.inputs[0], [&](LogicalNode& write) {
+        if (find_written_table(write) != nullptr && !inserts_single_row(write))
+          sources.emplace_back(&node, &write);
+      });
+    });
+    for (const auto& [with, write] : sources) find_readers(*with, *write);
+  }
+
+  WriteMode get_min_mode(const LogicalNode& write) const {
+    const auto entry = min_modes_.find(&write);
+    return entry != min_modes_.end() ? entry->second : WriteMode::batch;
+  }
+
+ private:
+  void find_readers(LogicalNode& with, LogicalNode& write) {
+    visit_tree_and_subqueries(plan_, with.inputs[1], [&](LogicalNode& node) {
+      if (node.inputs.empty()) return;
+      bool is_dependent = ModeSelector(plan_, write).has_dependent_call(node);
+      const bool is_write = find_written_table(node) != nullptr;
+      if (is_write) {
+        visit_statement_nodes(with.inputs[0], [&](LogicalNode& member) {
+          is_dependent = is_dependent || ModeSelector(plan_, node).has_dependent_call(member);
+        });
+      }
+      if (!is_dependent) return;
+      std::vector<LogicalNode*> path;
+      visited_tables_.clear();
+      if (!std::ranges::any_of(node.inputs,
+                               [&](LogicalNode& input) { return find_path(input, with, path); })) {
+        return;
+      }
+      if (is_write) min_modes_.try_emplace(&node, WriteMode::row_by_row);
+      min_modes_[&write] = WriteMode::streaming;
+      for (LogicalNode* member : path) {
+        if (auto* table = member->get_if<logical::With>()) table->is_incremental = true;
+        if (find_written_table(*member) != nullptr) min_modes_[member] = WriteMode::streaming;
+      }
+    });
+  }
+
+  // Returns true if `node` can produce a row before it has read all rows of `source`, a With. Then
+  // it adds the writes and With nodes that they pass to `path`.
+  bool find_path(LogicalNode& node, LogicalNode& source, std::vector<LogicalNode*>& path) {
+    check_stack_depth();
+    if (const auto* reference = node.get_if<logical::TableReference>()) {
+      const auto table = tables_.find(reference->table_index);
+      if (table == tables_.end() || !visited_tables_.insert(table->first).second) return false;
+      LogicalNode& with = *table->second;
+      if (&with != &source && !find_path(with.inputs[0], source, path)) return false;
+      path.push_back(&with);
+      return true;
+    }
+    if (node.get_if<logical::Sort>() != nullptr || node.get_if<logical::Group>() != nullptr ||
+        node.get_if<logical::Call>() != nullptr ||
+        std::ranges::none_of(node.inputs,
+                             [&](LogicalNode& input) { return find_path(input, source, path); })) {
+      return false;
+    }
+    if (find_written_table(node) != nullptr) path.push_back(&node);
+    return true;
+  }
+
+  LogicalPlan& plan_;
+  absl::flat_hash_map<std::uint32_t, LogicalNode*> tables_;  // The With nodes, by table_index.
+  absl::flat_hash_set<std::uint32_t> visited_tables_;
+  absl::flat_hash_map<const LogicalNode*, WriteMode> min_modes_;
+};
+
 void set_write_modes(LogicalPlan& plan, LogicalNode& statement) {
+  const InterleavingFinder finder(plan, statement);
   visit_statement_nodes(statement, [&](LogicalNode& node) {
-    if (find_written_table(node) != nullptr) ModeSelector(plan, node).set_mode(statement);
+    if (find_written_table(node) != nullptr)
+      ModeSelector(plan, node).set_mode(statement, finder.get_min_mode(node));
   });
 }
 

@@ -83,7 +83,7 @@ class ReadHoister {
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
       const auto* insert = node.get_if<logical::Insert>();
-      if (insert != nullptr && !insert->assignments.empty())
+      if (insert != nullptr && may_remove_values(node, insert->table->get_primary_key().columns))
         upsert_tables_.insert(insert->table->id);
     });
     visit_node(statement, writes);
@@ -209,8 +209,8 @@ class ReadHoister {
   ColumnSet targets_;
   ColumnSet leading_targets_;   // Of the row-by-row writes that follow all of their own Scan.
   ColumnSet verified_targets_;  // These keep no Scan even if they are in `targets_`.
-  TableIds upsert_tables_;
-  WriteCounts own_writes_;  // Without those of routines.
+  TableIds upsert_tables_;      // Those with an upsert that may change a primary key.
+  WriteCounts own_writes_;      // Without those of routines.
   absl::flat_hash_set<std::uint32_t> visited_subqueries_;
 };
 

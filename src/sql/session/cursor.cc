@@ -92,6 +92,11 @@ Task<> Cursor::run_to_end() {
   while (!is_complete_) co_await fetch_page();
 }
 
+Task<> Cursor::finish_reads() {
+  must_finish_reads_ = true;
+  while (!is_complete_ && !options_.ignores_writes) co_await fetch_page();
+}
+
 void Cursor::report_row_error() {
   if (!next_row_error_) return;
   is_complete_ = false;  // So fetch_page() refuses any further read.

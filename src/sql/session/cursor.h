@@ -19,7 +19,7 @@ class Session;
 struct CursorOptions {
   bool is_scrollable = false;   // It keeps the rows that it has passed, and so can move backward.
   bool is_holdable = false;     // It outlives its transaction's commit.
-  bool ignores_writes = false;  // It reads no table, so a later write cannot change its rows.
+  bool ignores_writes = false;  // It reads no more tables, so a later write cannot change its rows.
 };
 
 // A result that the client reads at its own pace, between other statements. Its statement stays
@@ -46,6 +46,11 @@ class Cursor {
     return options_.is_holdable && (statement_ || next_row_error_);
   }
   Task<> run_to_end();
+  // Runs the statement until needs_completion_before_write() is false.
+  Task<> finish_reads();
+  // For the statement. See StatementContext.
+  bool must_finish_reads() const { return must_finish_reads_; }
+  void mark_reads_finished() { options_.ignores_writes = true; }
   // Throws the error that follows the rows that it holds, if there is one.
   void report_row_error();
 
@@ -81,6 +86,7 @@ class Cursor {
   std::shared_ptr<const Error> next_row_error_;
   TimerQueue::Timer deadline_timer_;
   bool is_complete_ = false;
+  bool must_finish_reads_ = false;
   bool is_expired_ = false;
   bool is_closed_ = false;
 };

@@ -242,6 +242,10 @@ Task<> PendingStatement::drain_notices() {
   co_await request;
 }
 
+bool PendingStatement::must_finish_reads() const { return cursor_->must_finish_reads(); }
+
+void PendingStatement::mark_reads_finished() { cursor_->mark_reads_finished(); }
+
 void PendingStatement::set_suspended_bytes(std::size_t byte_count) {
   cursor_->set_statement_bytes(byte_count);
 }

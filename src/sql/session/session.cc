@@ -219,7 +219,7 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   Task<> execution = execute_part(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
-  if (is_write) co_await cursor->run_to_end();
+  if (is_write) co_await cursor->finish_reads();
   transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
                           plan->get_description().read_table_ids);
   co_return std::exchange(opening_cursor_, nullptr);
@@ -231,7 +231,8 @@ Task<> Session::complete_cursors(bool only_holdable) {
     co_await flush_results();
     // Its rows are not computed again if the running statement is.
     SessionChanges changes = std::exchange(changes_, {});
-    co_await cursor->run_to_end();
+    Task<> completion = only_holdable ? cursor->run_to_end() : cursor->finish_reads();
+    co_await completion;
     changes_ = std::move(changes);
     if (only_holdable) cursor->report_row_error();
   }

@@ -56,8 +56,10 @@ std::string format_stored_expression(const CatalogSnapshot& snapshot, const std:
 // `type` is what `declared` was bound to, or the base type if that is a domain.
 RoutineDescription::Parameter describe_type(const CatalogSnapshot& snapshot,
                                             const BindContext& header,
-                                            const PgQuery__TypeName& declared, Type type) {
-  const std::shared_ptr<const UserType> user_type = header.find_user_type(declared);
+                                            const PgQuery__TypeName& declared, Type type,
+                                            const std::shared_ptr<const UserType>& domain) {
+  const std::shared_ptr<const UserType> user_type =
+      domain != nullptr ? domain : header.find_user_type(declared);
   const std::uint32_t oid = user_type != nullptr && user_type->is_domain
                                 ? snapshot.get_oid(NameKind::type, user_type->name)
                                 : type.get_oid();
@@ -171,14 +173,17 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
     const PgQuery__FunctionParameter& declared = *item->function_parameter;
     const char mode = get_mode(declared.mode);
     std::optional<Type> type;
+    std::shared_ptr<const UserType> domain;
     if (mode == 'i' || mode == 'b') {
+      if (signature) domain = signature->parameter_domains.at(input_count);
       type = routine.parameters.at(input_count++).type;
     } else if (signature) {
       type = signature->results.at(outputs.size()).type;
+      domain = signature->result_domains.at(outputs.size());
     }
-    Parameter& parameter =
-        parameters.emplace_back(type ? describe_type(snapshot, header, *declared.arg_type, *type)
-                                     : describe_type_name(snapshot, *declared.arg_type));
+    Parameter& parameter = parameters.emplace_back(
+        type ? describe_type(snapshot, header, *declared.arg_type, *type, domain)
+             : describe_type_name(snapshot, *declared.arg_type));
     parameter.name = declared.name;
     parameter.mode = mode;
     if (declared.defexpr != nullptr && type)
@@ -195,10 +200,10 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
     result = {.type_oid = pseudo_types[0].oid,
               .type_text = catalog.format_name(NameKind::relation, row_relation)};
   } else if (node.return_type != nullptr && outputs.empty()) {
-    result =
-        signature && !signature->results.empty()
-            ? describe_type(snapshot, header, *node.return_type, signature->results.front().type)
-            : describe_type_name(snapshot, *node.return_type);
+    result = signature && !signature->results.empty()
+                 ? describe_type(snapshot, header, *node.return_type,
+                                 signature->results.front().type, signature->result_domains.front())
+                 : describe_type_name(snapshot, *node.return_type);
   }
   result_oid = result.type_oid;
   returns_set = node.return_type != nullptr && node.return_type->setof != 0;

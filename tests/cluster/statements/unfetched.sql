@@ -33,21 +33,26 @@ FETCH held;
 SELECT * FROM routes;
 
 -- It calls nextval() only for the fetched rows, and does not see its transaction's later writes.
--- tests/regression/test_open_sql_differences.py has the cursors that compute further rows.
 CREATE SEQUENCE tickets;
 BEGIN;
-DECLARE series CURSOR FOR SELECT nextval('tickets') FROM generate_series(1, 5);
-UPDATE slots SET available = 1;
-SELECT nextval('tickets');
-FETCH 2 FROM series;
 DECLARE numbered CURSOR FOR SELECT nextval('tickets'), id, credit,
   (SELECT count(*) FROM bookings WHERE customer_id = customers.id) FROM customers ORDER BY id;
+UPDATE customers SET credit = 0;
 SELECT nextval('tickets');
 FETCH 2 FROM numbered;
-SELECT nextval('tickets');
-UPDATE customers SET credit = 0;
 DELETE FROM bookings;
 DELETE FROM customers WHERE id = 3;
+SELECT nextval('tickets');
 FETCH 2 FROM numbered;
 ROLLBACK;
+BEGIN;
+DECLARE single CURSOR FOR SELECT nextval('tickets'), (SELECT max(credit) FROM customers);
+DECLARE locked CURSOR FOR SELECT nextval('tickets'), id FROM customers WHERE site = 1 ORDER BY site, id FOR UPDATE;
+UPDATE slots SET available = 1;
+FETCH locked;
+UPDATE customers SET credit = 1 WHERE site = 2;
+SELECT nextval('tickets');
+FETCH ALL FROM single;
+ROLLBACK;
+SELECT nextval('tickets');
 DROP SEQUENCE tickets;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "sql/bind/bind_context.h"
+
+// The constraints of a domain, for the variables, parameters and results of routines. A Type is
+// always the base type.
+namespace interlock::sql {
+
+bool has_constraints(const UserType& type);
+// True for a domain with constraints, or with a length, scale or precision.
+bool restricts_values(const UserType& type);
+
+// These return the domain of a column, or null unless it restricts_values().
+std::shared_ptr<const UserType> find_domain(const Catalog& catalog, const Column& column);
+std::shared_ptr<const UserType> find_column_domain(
+    const BindContext& context, const std::vector<std::string_view>& relation_names,
+    std::string_view column_name);
+
+struct DomainViolation {
+  Expression condition;
+  Error error;
+};
+
+// Returns the ways in which `value` can violate `domain`; none if that is null.
+std::vector<DomainViolation> list_domain_violations(const UserType* domain,
+                                                    const Expression& value);
+
+// Returns an expression that fails if `value` violates `domain`, and otherwise equals `value`. It
+// evaluates `value` several times.
+Expression make_checked_value(const UserType& domain, const Expression& value);
+
+}  // namespace interlock::sql
