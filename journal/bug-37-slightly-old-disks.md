@@ -17,10 +17,18 @@ evidence of its prepares. A site's state has the starts of its last 32 terms, an
 **Failed attempt.** The first version corrected the position after a replay, but kept the verdict. The old site took that for an
 acceptance, and stopped sending its term starts.
 
-**What remains.** A site serves its own rows if no other site answers within 2.5 s, because it must survive a partition. It is
-accepted after more than 32 leaders on the old disks. A loss that no other site has logged is still invisible.
+**Without another site.** A site serves after 2.5 s if no other one answers, because it must survive a restart during a partition. That served old disks too.
+A data directory now records the inode and birth time of its `identity` file, which a copy does not keep. A site whose nodes all run on copies serves only once every other site has accepted it.
+The mark is on disk, so a restart does not clear it. One node with its original files does, because Raft then elects a log that is at least as new.
+
+**Many leaders.** Term starts beyond 32 are dropped only while every other site accepts the leader. Otherwise the oldest 1,023 stay.
+
+**What remains, and why.** Compare two runs. In one, a site stops, and restarts during a partition. In the other it stops at the same state, runs and commits, is rolled back to a snapshot of
+its volumes, and restarts during a partition. Its nodes read the same bytes and inodes, and receive the same messages, so they act alike. Serving is wrong in the second run. Waiting makes
+a site's availability depend on the others after every restart. No rule gives both, without state outside the volumes. For the same reason, a loss that no other site has logged is invisible.
 
 **Cost.** About 12 bytes in an entry for each site whose position has advanced, and up to 800 bytes in the `lineage` record of every 2 s.
+A site that was moved by copying its files needs all other sites once, or a forced recovery.
 
 **Tests.** `test_slightly_old_disk_is_refused_after_a_restart_of_all_sites` in `tests/regression/test_log_damage.py`; `test_old_disks.py`.
-There, `test_old_disks_serve_no_old_rows_while_other_sites_are_down` shows the first remainder, and is expected to fail. The other two have no test.
+There, `test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down` shows the remainder, and is expected to fail.

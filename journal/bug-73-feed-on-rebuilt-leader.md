@@ -6,6 +6,15 @@
 
 **Cause.** A Raft snapshot has no log below its index, and leadership does not consider which node has the log that readers need.
 
-**Open.** No fix was attempted yet. A fix must copy the retained log with the snapshot.
+**Fix.** A snapshot names the position that readers need. The follower installs the rows, but resets its log to that position, and ordinary replication sends the entries in between.
+A second transfer protocol for old entries would have needed a log store that can prepend. While the log is behind the rows, the node votes with the snapshot's position, because it has
+applied that. If it is elected, or a leader lacks those entries, it gives them up.
 
-**Tests.** `tests/regression/test_feed_retention.py`, expected to fail. The archive has no test.
+The copy starts 64 entries early, because each restart turns the first stored entry into the log's base.
+
+**Cost.** A rebuild also transfers the retained log, up to `raft.reader_log_mib`, before the node counts toward a majority.
+
+**What remains.** A node that restarts during this transfer continues from its snapshot, and lacks the earlier log.
+
+**Tests.** `tests/regression/test_feed_retention.py`, for a feed and an archive; `Replication.SnapshotReceiverGetsTheEntriesThatReadersNeed`,
+`Replication.NextLeaderContinuesABackfill` and `RandomFaults.SiteStaysSafeWhileLogsBackfill`.

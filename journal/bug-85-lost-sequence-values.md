@@ -14,15 +14,19 @@ A counter is logged only at its own site.
 
 Before the site serves clients, each of its counters repeats a `setval()` that another site has, and skips an eighth of its remaining values.
 
-No exact amount is known. Logging each refill at a second site would put the WAN into `nextval()`. Scanning for the largest value misses values
-that are outside the owning column, and does not fit a transaction. So a repeat remains possible if the lost transactions used more than the
-skipped share: about 268 million divided by the number of sites, for a young `serial` or `bigserial`.
+An eighth of a small sequence is few values, and one with `CYCLE` skips none. So where the skip is below 4 million, the counter first passes the furthest value in each integer column that the
+sequence fills or belongs to.
+
+A value that is in no such column can still repeat, if more than the skipped share was lost, and that cannot be fixed. `nextval()` is acknowledged once its own site has logged it, also during a partition.
+So two runs that drew different numbers of values leave the same state on every surviving disk, and only ending the sequence is safe in both. Logging each refill at a second site would stop `nextval()`,
+and with it local inserts, in a partition.
 
 ## Cost
 
-A gap in every sequence at that site. A site that was forced under an earlier release gets it once, at the upgrade.
+A gap in every sequence at that site. A row with an explicit value near the end of a small sequence exhausts it, until `setval()`.
 
 ## Tests
 
 `test_sequence_does_not_repeat_values_that_another_site_stores` in tests/regression/test_forced_recovery_repair.py.
-`test_small_sequence_does_not_repeat_lost_values` in test_forced_recovery_remainders.py shows the remainder, and is expected to fail.
+`test_small_sequence_does_not_repeat_lost_values` in test_forced_recovery_rows.py.
+There, `test_small_sequence_does_not_repeat_values_that_only_a_client_has` shows the remainder, and is expected to fail.

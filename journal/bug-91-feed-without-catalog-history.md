@@ -14,3 +14,7 @@ have the later names.
 **Cost.** Such a copy must be made again.
 
 **Tests.** tests/unit/cli/change_encoder_test.cc.
+
+**Why it cannot resume.** Take two clusters of version 2 whose table had different column names at the cursor, and was then renamed to the same one.
+The change logs only the new descriptor, and overwrites the old one. The cursor has only positions, and the log before it may be truncated. So both give the
+feed the same input, and the right lines before the change differ. No program can print both.

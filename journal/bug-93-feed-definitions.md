@@ -13,6 +13,7 @@ normalized.
 
 **Tests.** tests/regression/test_feed_definitions.py.
 
-**Open.** The catalog history has only tables. Formatting against a catalog that lacked a later dropped schema gave
-`public."yard.f"(s ???)`, so a resumed feed prints the stored text there, which is wrong after a rename. A complete fix needs a
-history of all definitions, whose rows could reach the size of the catalog.
+**A resumed feed.** The catalog history had only tables. Formatting against a catalog that lacked a later dropped schema gave
+`public."yard.f"(s ???)`, so a resumed feed printed the stored text there, which is wrong after a rename. From cluster version 4 the
+history also has views, routines, types, sequences and schemas. A statement that replaces over 8 MiB of them stores only its tables, so that
+it still fits a transaction. The stored text remains the fallback for those, and for changes of version 3, whose earlier definitions were never stored.

@@ -4,6 +4,7 @@
 
 #include "base/serialization.h"
 #include "net/framing.h"
+#include "net/send_window.h"
 
 namespace interlock::net {
 namespace {
@@ -34,14 +35,20 @@ class OutboundLink::Connection final : public StreamHandler {
     stream_.start_tls(link.tls_, TlsRole::peer_dialer);
   }
 
-  // Returns the buffer to which the caller appends `size` bytes.
-  std::string& prepare_output(std::size_t size) {
+  // `append` adds `size` bytes to its argument.
+  void send_bytes(std::size_t size, absl::FunctionRef<void(std::string&)> append) {
+    if (is_paced_) {
+      append(paced_bytes_);
+      return send_paced_bytes();
+    }
     sent_byte_count_ += size;
-    return stream_.get_output_buffer();
+    window_.record_sent_bytes(size);
+    append(stream_.get_output_buffer());
   }
 
   std::size_t get_queued_byte_count() const {
-    return waiting_frames_.size() + stream_.get_unsent_byte_count();
+    return waiting_frames_.size() + paced_bytes_.size() - paced_offset_ +
+           stream_.get_unsent_byte_count();
   }
 
   Stream& get_stream() { return stream_; }
@@ -69,8 +76,14 @@ class OutboundLink::Connection final : public StreamHandler {
     const bool is_valid = reader_.read_frames(bytes, [&](std::string_view payload) {
       acknowledged_byte_count_ = decode_acknowledgement(payload);
       has_new_acknowledgement_ = true;
+      // Only a receiver that acknowledges promptly sends 0.
+      if (acknowledged_byte_count_ == 0) is_paced_ = link_.options_.is_paced;
     });
     if (!is_valid) return handle_closed("it sent an oversized frame");
+    if (is_paced_) {
+      window_.record_acknowledgement(acknowledged_byte_count_, read_clock());
+      send_paced_bytes();
+    }
     if (std::exchange(link_.is_failure_logged_, false)) {
       spdlog::info("reconnected to {}", link_.options_.expected_identity);
     }
@@ -81,6 +94,17 @@ class OutboundLink::Connection final : public StreamHandler {
   void handle_closed(std::string_view reason) override { link_.remove_connection(*this, reason); }
 
  private:
+  void send_paced_bytes() {
+    const std::size_t byte_count =
+        window_.take_bytes(paced_bytes_.size() - paced_offset_, read_clock());
+    if (byte_count == 0) return;
+    stream_.send_bytes(std::string_view(paced_bytes_).substr(paced_offset_, byte_count));
+    sent_byte_count_ += byte_count;
+    paced_offset_ += byte_count;
+    if (2 * paced_offset_ >= paced_bytes_.size())
+      paced_bytes_.substr(std::exchange(paced_offset_, 0)).swap(paced_bytes_);
+  }
+
   OutboundLink& link_;
   Stream stream_;
   FrameReader reader_;
@@ -89,6 +113,10 @@ class OutboundLink::Connection final : public StreamHandler {
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t acknowledged_byte_count_ = 0;
   bool has_new_acknowledgement_ = false;
+  bool is_paced_ = false;
+  SendWindow window_;
+  std::string paced_bytes_;  // Those from paced_offset_ wait for the window.
+  std::size_t paced_offset_ = 0;
 };
 
 OutboundLink::OutboundLink(EventLoop& loop, const TlsContext& tls, LinkOptions options)
@@ -104,11 +132,14 @@ std::size_t OutboundLink::send_message(const google::protobuf::MessageLite& mess
   const std::size_t frame_size = frame_header_size + payload_size;
   if (payload_size > max_payload_size || get_queued_byte_count() >= max_queued_bytes) return 0;
 
-  std::string& buffer =
-      is_established_ ? connections_.front().prepare_output(frame_size) : waiting_frames_;
-  append_frame_header(buffer, payload_size);
-  append_measured_message(message, payload_size, buffer);
-  if (!is_established_) {
+  const auto append_frame = [&](std::string& buffer) {
+    append_frame_header(buffer, payload_size);
+    append_measured_message(message, payload_size, buffer);
+  };
+  if (is_established_) {
+    connections_.front().send_bytes(frame_size, append_frame);
+  } else {
+    append_frame(waiting_frames_);
     last_waiting_frame_time_ = read_clock();
     if (last_waiting_frame_time_ >= next_attempt_time_) start_attempt(last_waiting_frame_time_);
   }
@@ -180,7 +211,7 @@ void OutboundLink::start_attempt(TimePoint now) {
 
 void OutboundLink::adopt_connection(Connection& connection) {
   const auto send_frames = [&](const std::string& frames) {
-    connection.prepare_output(frames.size()).append(frames);
+    connection.send_bytes(frames.size(), [&](std::string& buffer) { buffer.append(frames); });
   };
   for (Connection& attempt : connections_) send_frames(attempt.take_waiting_frames());
   send_frames(std::exchange(waiting_frames_, {}));

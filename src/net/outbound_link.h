@@ -21,6 +21,7 @@ struct LinkOptions {
   Endpoint endpoint;
   std::string expected_identity;
   StreamOptions stream;
+  bool is_paced = false;  // By a SendWindow, unless the receiver runs an earlier release.
 };
 
 // The sending side of one stream to one peer. It connects on demand and drops what it cannot

@@ -4,6 +4,7 @@
 
 #include "net/certificates.h"
 #include "net/framing.h"
+#include "net/send_window.h"
 
 namespace interlock::net {
 namespace {
@@ -44,14 +45,16 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
     if (acknowledged_byte_count_ == received_byte_count_) return;
     if (stream_.get_unsent_byte_count() > 0) return;
     next_acknowledgement_time_ = now + acknowledgement_interval;
-    acknowledged_byte_count_ = received_byte_count_;
-    append_acknowledgement(stream_.get_output_buffer(), received_byte_count_);
+    acknowledge_bytes();
   }
 
   void receive_bytes(std::string_view bytes) override {
     if (preamble_size_ < encoded_preamble_.size()) return receive_preamble(bytes);
     received_byte_count_ += bytes.size();
     network_.counters_.received_bytes += bytes.size();
+    if (is_paced() &&
+        received_byte_count_ - acknowledged_byte_count_ >= SendWindow::acknowledgement_bytes)
+      acknowledge_bytes();
     const bool is_valid = reader_.read_frames(bytes, [&](std::string_view payload) {
       ++network_.counters_.received_messages;
       network_.on_message_(preamble_.source, payload);
@@ -63,7 +66,10 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
     const std::string identity = stream_.get_peer_identity();
     const std::string expected =
         format_node_identity(network_.options_.cluster_id, preamble_.source);
-    if (identity == expected) return network_.admit_connection(*this);
+    if (identity == expected) {
+      if (is_paced()) acknowledge_bytes();  // A count of 0 lets the sender start to pace.
+      return network_.admit_connection(*this);
+    }
     network_.reject_connection(
         *this, fmt::format("its certificate names {}, expected {}", identity, expected));
   }
@@ -74,6 +80,15 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
   }
 
  private:
+  bool is_paced() const {
+    return preamble_.stream_index >= network_.options_.first_paced_stream_index;
+  }
+
+  void acknowledge_bytes() {
+    acknowledged_byte_count_ = received_byte_count_;
+    append_acknowledgement(stream_.get_output_buffer(), received_byte_count_);
+  }
+
   void receive_preamble(std::string_view bytes) {
     const std::string_view part = bytes.substr(0, encoded_preamble_.size() - preamble_size_);
     std::ranges::copy(part, encoded_preamble_.begin() + preamble_size_);
@@ -135,10 +150,10 @@ OutboundLink* PeerNetwork::open_link(NodeAddress destination, std::uint8_t strea
   if (link == links_.end()) {
     const auto peer = options_.peers.find(destination);
     if (peer == options_.peers.end()) return nullptr;
-    LinkOptions options{
-        .preamble = {options_.address, destination, stream_index},
-        .endpoint = peer->second,
-        .expected_identity = format_node_identity(options_.cluster_id, destination)};
+    LinkOptions options{.preamble = {options_.address, destination, stream_index},
+                        .endpoint = peer->second,
+                        .expected_identity = format_node_identity(options_.cluster_id, destination),
+                        .is_paced = stream_index >= options_.first_paced_stream_index};
     if (destination.site != options_.address.site) {
       options.stream.congestion_control = options_.wan_congestion_control;
     }

@@ -26,6 +26,8 @@ struct PeerNetworkOptions {
   std::optional<Endpoint> listen_endpoint;
   absl::btree_map<NodeAddress, Endpoint> peers;  // Where this node connects to each other node.
   std::string wan_congestion_control;            // For connections to other sites.
+  // Streams from this index on yield to other traffic; see SendWindow. Use send_message() for them.
+  std::uint8_t first_paced_stream_index = UINT8_MAX;
   // If set, it may return a network on another loop, which then takes that inbound connection.
   std::function<PeerNetwork*(const Preamble&)> find_receiver;
 };

@@ -25,8 +25,7 @@ void MaintenanceService::poll_replica() {
   if (!maintenance_ || term_ != status.raft.term) {
     term_ = status.raft.term;
     maintenance_.emplace(gateway_.get_service(), replica_.get_query_resources(),
-                         status.raft.forced_recovery_term.get_value(), generate_seed(),
-                         net::read_clock,
+                         status.repair_term.get_value(), generate_seed(), net::read_clock,
                          [](std::string_view message) { spdlog::info("{}", message); });
   }
   replica_.read_local_rows([this](const kv::RowReader& store) {

@@ -15,9 +15,11 @@ constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::cont
 constexpr auto bulk_stream = static_cast<std::uint8_t>(site::StreamKind::bulk);
 
 net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
-  net::PeerNetworkOptions result{.cluster_id = options.config.cluster_id,
-                                 .address = options.address,
-                                 .wan_congestion_control = settings.wan_congestion_control};
+  net::PeerNetworkOptions result{
+      .cluster_id = options.config.cluster_id,
+      .address = options.address,
+      .wan_congestion_control = settings.wan_congestion_control,
+      .first_paced_stream_index = static_cast<std::uint8_t>(site::StreamKind::changes)};
   for (const NodeAddress address : options.config.list_nodes()) {
     if (address == options.address) continue;
     const NodeConfig& peer = options.config.get_node(address);
@@ -98,9 +100,11 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       snapshot_workers_(settings.worker_thread_count),
       prefetch_workers_(prefetch_thread_count),
       serialization_workers_(serialization_thread_count) {
-  replica_ = site::create_replica(
-      make_replica_options(options, settings, views_, mirror_thread_.get_service()), *log_store_,
-      *row_store_, *executor_, *this);
+  site::ReplicaOptions replica_options =
+      make_replica_options(options, settings, views_, mirror_thread_.get_service());
+  if (directory_.is_copy())
+    replica_options.on_copy_verified = [this] { directory_.record_inode(); };
+  replica_ = site::create_replica(replica_options, *log_store_, *row_store_, *executor_, *this);
 }
 
 ReplicaThread::~ReplicaThread() { stop(); }

@@ -6,6 +6,8 @@ namespace interlock::raft {
 namespace {
 
 constexpr std::uint64_t max_bytes_per_call = std::uint64_t{512} << 10;
+// A restart turns the first stored entry into the base, so a copied log starts this much earlier.
+constexpr std::uint64_t log_base_margin = 64;
 
 }  // namespace
 
@@ -67,6 +69,7 @@ void Applier::start_checkpoint_if_due() {
 void Applier::compact_log(LogIndex retained_index) {
   while (!truncation_candidates_.empty()) {
     const CheckpointMark& mark = truncation_candidates_.front();
+    if (mark.index > node_.log.get_durable_index()) return;  // The log is backfilling.
     const std::uint64_t retained_bytes = mark.index <= retained_index
                                              ? node_.options.retained_log_bytes
                                              : node_.options.max_retained_log_bytes;
@@ -79,6 +82,14 @@ void Applier::compact_log(LogIndex retained_index) {
     node_.log.truncate_prefix(mark.index);
     truncation_candidates_.pop_front();
   }
+}
+
+LogPosition Applier::get_snapshot_log_base() const {
+  const LogIndex needed_index = state_machine_.get_needed_index();
+  const LogIndex index = std::clamp<LogIndex>(
+      needed_index > log_base_margin ? needed_index - log_base_margin : LogIndex{},
+      node_.log.get_base_index(), applied_index_);
+  return {node_.log.get_term(index), index};
 }
 
 std::unique_ptr<kv::SnapshotReader> Applier::create_snapshot() {

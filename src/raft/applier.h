@@ -35,6 +35,9 @@ class Applier {
   // Keeps the entries after `retained_index` if Options::max_retained_log_bytes allows it.
   void compact_log(LogIndex retained_index);
 
+  // Returns the position from which the log of a snapshot's receiver must continue, so that it has
+  // the entries that log readers need.
+  LogPosition get_snapshot_log_base() const;
   // Returns a copy of the rows and the state machine at the applied index.
   std::unique_ptr<kv::SnapshotReader> create_snapshot();
 

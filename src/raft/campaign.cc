@@ -24,7 +24,7 @@ void Campaign::send_requests() const {
   proto::RaftMessage message;
   proto::RaftVoteRequest& request = *message.mutable_vote_request();
   request.set_is_pre_vote(is_pre_vote());
-  request.set_last_index(node_.log.get_last_index());
+  request.set_last_index(node_.log.get_last_position().index);
   request.set_last_term(node_.log.get_last_position().term);
   request.set_round(round_);
   request.set_is_forced(phase_ == Phase::forced_election);

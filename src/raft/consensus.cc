@@ -172,7 +172,7 @@ void Consensus::send_stop_record() {
   record.set_incarnation(node_.incarnation);
   record.set_term(node_.get_term());
   record.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
-  record.set_last_index(node_.log.get_last_index());
+  record.set_last_index(node_.log.get_last_position().index);
   record.set_last_term(node_.log.get_last_position().term);
   record.set_campaign_count(campaign_count_);
   record.set_sequence(follower_.get_leader_sequence());
@@ -311,7 +311,10 @@ void Consensus::start_campaign(Campaign::Phase phase) {
 
 void Consensus::handle_election_timeout() {
   if (node_.now - leader_contact_time_ >= node_.options.quorum_timeout) leader_id_ = 0;
-  if (is_installing_snapshot() || node_.log.has_pending_writes()) {
+  // Winning would end a backfill, so the members with whole logs campaign first.
+  const bool defers_campaign = node_.log.is_backfilling() &&
+                               node_.now - leader_contact_time_ < 4 * node_.options.quorum_timeout;
+  if (is_installing_snapshot() || node_.log.has_pending_writes() || defers_campaign) {
     reset_election_deadline(get_pre_vote_interval());  // This node could not finish an election.
   } else if (!campaign_ || !campaign_->is_pre_vote()) {
     start_campaign(Campaign::Phase::pre_vote);
@@ -357,6 +360,7 @@ void Consensus::become_leader(Quorum quorum) {
   for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
     if (incarnations[member - 1] != 0) voters.push_back(member);
   }
+  node_.log.cancel_backfill();
   if (quorum != Quorum::majority) node_.admitted_incarnations = incarnations;
   node_.callbacks.log_event(fmt::format("elected leader of term={} by nodes {} at index={}",
                                         node_.get_term(), voters, node_.log.get_last_index()));

@@ -85,13 +85,16 @@ void Follower::receive_entries(proto::RaftAppendRequest& request) {
 LogIndex Follower::find_hint_index(LogIndex previous_index) const {
   const Log& log = node_.log;
   if (previous_index > log.get_last_index()) return log.get_last_index();
-  if (previous_index <= node_.commit_index) return node_.commit_index;
+  if (previous_index <= node_.commit_index)
+    return std::min(node_.commit_index, log.get_last_index());
   // Skip the whole conflicting term.
   return std::max(log.get_term_start(previous_index).index, node_.commit_index + 1) - 1;
 }
 
 void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
   if (is_installing_snapshot()) return;
+  // A new transfer means that this leader lacks the entries that the backfill needs.
+  if (chunk.transfer_id() > session_.transfer_id) node_.log.cancel_backfill();
   if (!has_divergent_history()) {
     if (node_.log.contains({chunk.snapshot_term(), chunk.snapshot_index()})) {
       session_.matched_index = std::max<LogIndex>(session_.matched_index, chunk.snapshot_index());
@@ -99,11 +102,8 @@ void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
       return;
     }
     if (chunk.snapshot_index() <= node_.commit_index) {
-      session_.rejection.emplace();
-      session_.rejection->set_previous_index(chunk.snapshot_index());
-      session_.rejection->set_hint_index(node_.commit_index);
-      session_.is_response_due = true;
-      return;
+      return reject_snapshot(chunk.snapshot_index(),
+                             std::min(node_.commit_index, node_.log.get_last_index()));
     }
   }
   if (chunk.transfer_id() > session_.transfer_id) {
@@ -113,6 +113,14 @@ void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
     snapshot_forced_recovery_term_ = session_.forced_recovery_term;
   }
   if (snapshot_) snapshot_->receive_chunk(chunk);
+}
+
+// Makes the leader end its transfer, and send the entries after `hint_index`.
+void Follower::reject_snapshot(LogIndex snapshot_index, LogIndex hint_index) {
+  session_.rejection.emplace();
+  session_.rejection->set_previous_index(snapshot_index);
+  session_.rejection->set_hint_index(hint_index);
+  session_.is_response_due = true;
 }
 
 void Follower::advance_snapshot() {
@@ -132,13 +140,19 @@ void Follower::advance_snapshot() {
 
 void Follower::finish_install() {
   const LogPosition position = snapshot_->get_position();
+  // The snapshot proves a match only with the log of the leader that sent it.
+  const bool has_same_leader = snapshot_leader_term_ == node_.get_term();
+  // The leader never resends the entries that this node has reported.
+  const LogPosition base = snapshot_->get_log_base().index >= session_.matched_index
+                               ? snapshot_->get_log_base()
+                               : position;
   snapshot_.reset();
-  node_.log.reset(position);
+  node_.log.start_backfill(base, position);
   node_.set_forced_recovery_term(snapshot_forced_recovery_term_);
   node_.commit_index = position.index;
   applier_.restore_checkpoint();
-  // The snapshot proves a match only with the log of the leader that sent it.
-  if (snapshot_leader_term_ == node_.get_term()) session_.matched_index = position.index;
+  if (has_same_leader) session_.matched_index = base.index;
+  if (has_same_leader && base != position) reject_snapshot(position.index, base.index);
   session_.is_response_due = true;
   node_.callbacks.log_event(fmt::format("installed a snapshot at index={}", position.index));
 }

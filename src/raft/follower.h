@@ -63,6 +63,7 @@ class Follower {
   void receive_entries(proto::RaftAppendRequest& request);
   LogIndex find_hint_index(LogIndex previous_index) const;
   void receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk);
+  void reject_snapshot(LogIndex snapshot_index, LogIndex hint_index);
   void finish_install();
 
   NodeState& node_;

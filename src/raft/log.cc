@@ -110,6 +110,7 @@ void Log::truncate_prefix(LogIndex base_index) {
 
 void Log::reset(LogPosition base) {
   term_starts_ = {base};
+  backfill_end_ = {};
   last_index_ = flushed_index_ = durable_index_ = base.index;
   cache_.clear();
   cache_bytes_ = 0;
@@ -117,6 +118,15 @@ void Log::reset(LogPosition base) {
   ++generation_;
   // If a crash comes first, the constructor repeats the reset.
   store_.reset(base.index + 1, [] {});
+}
+
+void Log::start_backfill(LogPosition base, LogPosition checkpoint) {
+  reset(base);
+  backfill_end_ = checkpoint;
+}
+
+void Log::cancel_backfill() {
+  if (is_backfilling()) reset(backfill_end_);
 }
 
 void Log::flush() {

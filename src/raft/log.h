@@ -39,7 +39,10 @@ class Log {
 
   LogIndex get_base_index() const { return term_starts_.front().index; }
   LogIndex get_last_index() const { return last_index_; }
-  LogPosition get_last_position() const { return {term_starts_.back().term, last_index_}; }
+  // For elections. During a backfill it is the checkpoint's position, which this node has applied.
+  LogPosition get_last_position() const {
+    return is_backfilling() ? backfill_end_ : LogPosition{term_starts_.back().term, last_index_};
+  }
   LogIndex get_flushed_index() const { return flushed_index_; }
   LogIndex get_durable_index() const { return durable_index_; }
   std::size_t get_cache_bytes() const { return cache_bytes_; }
@@ -56,6 +59,12 @@ class Log {
   void truncate_prefix(LogIndex base_index);
   // Removes every entry. `base` must be a durable checkpoint.
   void reset(LogPosition base);
+  // As reset(checkpoint), but the log continues from the earlier `base`, so that the leader sends
+  // the entries in between, for log readers. Until it has, the log is *backfilling*.
+  void start_backfill(LogPosition base, LogPosition checkpoint);
+  bool is_backfilling() const { return last_index_ < backfill_end_.index; }
+  // Resets a backfilling log to its checkpoint, as a restart would.
+  void cancel_backfill();
   // Passes the changes since the last call to the store, as one write.
   void flush();
   // Evicts durable entries through at most `last_index` while the cache exceeds `max_bytes`.
@@ -76,6 +85,7 @@ class Log {
   HardState hard_state_;
   bool is_hard_state_flushed_ = true;
   std::vector<LogPosition> term_starts_;  // The base, then the first entry of each later term.
+  LogPosition backfill_end_;
   LogIndex last_index_ = 0;
   LogIndex flushed_index_ = 0;
   LogIndex durable_index_ = 0;

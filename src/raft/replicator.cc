@@ -107,7 +107,8 @@ void Replicator::receive_rejection(const proto::RaftFollowerResponse::Rejection&
 void Replicator::start_snapshot() {
   const LogIndex index = applier_.get_applied_index();
   snapshot_.emplace(node_, ++counters_.transfer_count,
-                    LogPosition{node_.log.get_term(index), index}, applier_.create_snapshot());
+                    LogPosition{node_.log.get_term(index), index}, applier_.get_snapshot_log_base(),
+                    applier_.create_snapshot());
   sent_index_ = index;
   is_probing_ = true;
   last_bulk_index_ = 0;

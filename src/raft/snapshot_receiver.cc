@@ -9,6 +9,9 @@ namespace interlock::raft {
 SnapshotReceiver::SnapshotReceiver(kv::RowStore& row_store, const proto::RaftSnapshotChunk& chunk)
     : transfer_id_(chunk.transfer_id()),
       position_{chunk.snapshot_term(), chunk.snapshot_index()},
+      log_base_(chunk.log_base_index() != 0
+                    ? LogPosition{chunk.log_base_term(), chunk.log_base_index()}
+                    : position_),
       writer_(row_store.receive_snapshot()) {}
 
 SnapshotReceiver::Phase SnapshotReceiver::get_phase() const {

@@ -21,6 +21,7 @@ class SnapshotReceiver {
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
 
   LogPosition get_position() const { return position_; }
+  LogPosition get_log_base() const { return log_base_; }
   Phase get_phase() const;
 
   // Ignores `chunk` unless it is the next one.
@@ -33,6 +34,7 @@ class SnapshotReceiver {
  private:
   std::uint64_t transfer_id_;
   LogPosition position_;
+  LogPosition log_base_;
   std::unique_ptr<kv::SnapshotWriter> writer_;
   std::uint64_t received_count_ = 0;
   std::uint64_t written_count_ = 0;

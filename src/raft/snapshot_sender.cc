@@ -12,10 +12,12 @@ constexpr std::size_t max_window_chunk_count = 8;
 }  // namespace
 
 SnapshotSender::SnapshotSender(const NodeState& node, std::uint64_t transfer_id,
-                               LogPosition position, std::unique_ptr<kv::SnapshotReader> reader)
+                               LogPosition position, LogPosition log_base,
+                               std::unique_ptr<kv::SnapshotReader> reader)
     : node_(node),
       transfer_id_(transfer_id),
       position_(position),
+      log_base_(log_base),
       reader_(std::move(reader)),
       progress_time_(node.now) {}
 
@@ -37,6 +39,8 @@ void SnapshotSender::start_read() {
     chunk.set_chunk_index(acknowledged_count_ + window_.size());
     chunk.set_snapshot_index(position_.index);
     chunk.set_snapshot_term(position_.term);
+    chunk.set_log_base_index(log_base_.index);
+    chunk.set_log_base_term(log_base_.term);
     chunk.set_is_end(!data);
     can_read_ = data.has_value();
     if (data) chunk.set_data(std::move(*data));

@@ -16,7 +16,7 @@ namespace interlock::raft {
 class SnapshotSender {
  public:
   SnapshotSender(const NodeState& node, std::uint64_t transfer_id, LogPosition position,
-                 std::unique_ptr<kv::SnapshotReader> reader);
+                 LogPosition log_base, std::unique_ptr<kv::SnapshotReader> reader);
   SnapshotSender(const SnapshotSender&) = delete;
   SnapshotSender& operator=(const SnapshotSender&) = delete;
 
@@ -32,6 +32,7 @@ class SnapshotSender {
   const NodeState& node_;
   std::uint64_t transfer_id_;
   LogPosition position_;
+  LogPosition log_base_;
   std::unique_ptr<kv::SnapshotReader> reader_;
   std::deque<proto::RaftSnapshotChunk> window_;  // Read, and not acknowledged.
   std::uint64_t acknowledged_count_ = 0;

@@ -8,26 +8,45 @@ namespace interlock::site {
 namespace {
 
 constexpr Duration retention = 30s;  // No gateway waits longer.
-constexpr std::size_t max_total_bytes = std::size_t{16} << 20;
-constexpr std::size_t max_reply_bytes = std::size_t{256} << 10;
+// For each node. It may install a snapshot before it has applied the entries that it has.
+constexpr std::size_t retained_bytes = std::size_t{8} << 20;
+// For each node. It bounds a replay of the log, during which no node may have reported.
+constexpr std::size_t max_bytes = std::size_t{512} << 20;
 
 }  // namespace
 
-void CommitReplyCache::add_reply(const proto::RoundReply& reply, TimePoint now) {
-  if (reply.ByteSizeLong() > max_reply_bytes) return;
-  entries_.push_back(
-      {TransactionId{reply.transaction_id()}, now + retention, serialize_message(reply)});
-  byte_count_ += sizeof(Entry) + entries_.back().encoded_reply.size();
-  while (byte_count_ > max_total_bytes || entries_.front().expiry < now) {
-    byte_count_ -= sizeof(Entry) + entries_.front().encoded_reply.size();
-    entries_.pop_front();
+void CommitReplyCache::Queue::pop_entry() {
+  byte_count -= sizeof(Entry) + entries.front().encoded_reply.size();
+  entries.pop_front();
+}
+
+void CommitReplyCache::add_reply(NodeId node, LogIndex index, const proto::RoundReply& reply,
+                                 TimePoint now) {
+  Queue& queue = queues_[node];
+  queue.entries.push_back(
+      {TransactionId{reply.transaction_id()}, index, now + retention, serialize_message(reply)});
+  queue.byte_count += sizeof(Entry) + queue.entries.back().encoded_reply.size();
+  while (queue.byte_count > max_bytes) queue.pop_entry();
+}
+
+void CommitReplyCache::evict_replies(absl::FunctionRef<LogIndex(NodeId)> get_commit_index,
+                                     TimePoint now) {
+  for (auto& [node, queue] : queues_) {
+    while (!queue.entries.empty() && (queue.entries.front().expiry < now ||
+                                      (queue.byte_count > retained_bytes &&
+                                       queue.entries.front().index <= get_commit_index(node)))) {
+      queue.pop_entry();
+    }
   }
 }
 
-std::optional<proto::RoundReply> CommitReplyCache::find_reply(TransactionId id) const {
-  const auto entry = std::ranges::find(entries_.rbegin(), entries_.rend(), id, &Entry::id);
+std::optional<proto::RoundReply> CommitReplyCache::find_reply(NodeId node, TransactionId id) const {
+  const auto queue = queues_.find(node);
+  if (queue == queues_.end()) return std::nullopt;
+  const std::deque<Entry>& entries = queue->second.entries;
+  const auto entry = std::ranges::find(entries.rbegin(), entries.rend(), id, &Entry::id);
   proto::RoundReply reply;
-  if (entry == entries_.rend() || !parse_message(entry->encoded_reply, reply)) return std::nullopt;
+  if (entry == entries.rend() || !parse_message(entry->encoded_reply, reply)) return std::nullopt;
   return reply;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <deque>
 #include <optional>
@@ -13,21 +16,32 @@ namespace interlock::site {
 
 // The replies to recent commits of other nodes' clients. A node that misses the leader's reply
 // takes it from its own log, but not if it catches up by a snapshot. The leader then answers from
-// here.
+// here. So a reply of any size stays until its node has the entry. A node that is cut off has at
+// most one for each of its clients.
 class CommitReplyCache {
  public:
-  void add_reply(const proto::RoundReply& reply, TimePoint now);
-  std::optional<proto::RoundReply> find_reply(TransactionId id) const;
+  // `reply` is for a client of `node`, and its commit is in the entry at `index`.
+  void add_reply(NodeId node, LogIndex index, const proto::RoundReply& reply, TimePoint now);
+  // `get_commit_index` returns the last one that a node has reported, or 0.
+  void evict_replies(absl::FunctionRef<LogIndex(NodeId)> get_commit_index, TimePoint now);
+  std::optional<proto::RoundReply> find_reply(NodeId node, TransactionId id) const;
 
  private:
   struct Entry {
     TransactionId id;
+    LogIndex index;
     TimePoint expiry;
     std::string encoded_reply;
   };
 
-  std::deque<Entry> entries_;  // Oldest first. Lookups are rare, so there is no index.
-  std::size_t byte_count_ = 0;
+  struct Queue {
+    std::deque<Entry> entries;  // Oldest first. Lookups are rare, so there is no index.
+    std::size_t byte_count = 0;
+
+    void pop_entry();
+  };
+
+  absl::btree_map<NodeId, Queue> queues_;
 };
 
 }  // namespace interlock::site

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 #include <utility>
 
@@ -16,7 +17,10 @@ constexpr std::uint64_t bootstrap_origin = 1;
 constexpr Duration acceptance_timeout = 2500ms;
 // Before cluster version 4, only these records have the other sites' positions.
 constexpr Duration record_interval = 2s;
-constexpr int max_term_start_count = 32;
+// Older term starts are dropped only while every other site accepts this one. Otherwise the oldest
+// stay, because they contradict what a site on old disks has lost.
+constexpr int retained_term_start_count = 32;
+constexpr int max_term_start_count = 1024;
 constexpr Duration report_interval = 30s;
 // A deposed leader commits nothing, and has resigned after this. Below acceptance_timeout.
 constexpr Duration old_term_timeout = 1500ms;
@@ -87,10 +91,48 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
       state_(state),
       log_event_(std::move(log_event)),
       peers_(options.site_count),
-      is_accepted_(options.site_count == 1) {}
+      is_accepted_(options.site_count == 1) {
+  if (!options.on_copy_verified) return;
+  is_unverified_copy_ = true;
+  if (options.site_count == 1 || options.is_recovery_forced) verify_copy();
+}
+
+std::string LineageGuard::describe_refusal() const {
+  if (refusing_sites_ != 0) return problem_;
+  return fmt::format(
+      "the data directories of site {0} are copies, which may be old. It serves once all other "
+      "sites have accepted them. To serve without that, restart the nodes of site {0}, one of them "
+      "with --force-recovery",
+      options_.address.site);
+}
+
+void LineageGuard::verify_copy() {
+  if (!std::exchange(is_unverified_copy_, false)) return;
+  if (options_.on_copy_verified) options_.on_copy_verified();
+}
+
+// Raft protects a site of which any node has its original files. An empty node gets a copy's data.
+void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp) {
+  if (stamp.is_unverified_copy()) {
+    if (get_origin() == 0) is_unverified_copy_ = true;
+  } else if (stamp.origin() != 0) {
+    verify_copy();
+  }
+}
+
+Term LineageGuard::get_repair_term() const {
+  return leadership_ && leadership_->forced_recovery_term > leadership_->earlier_release_term
+             ? leadership_->forced_recovery_term
+             : Term{};
+}
 
 void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint now) {
-  leadership_ = {status.term, status.applied_index, status.forced_recovery_term, now};
+  // The first entry of a leader of this release has its term start.
+  const proto::SiteLineage& lineage = state_.get_lineage();
+  leadership_ = {
+      status.term, status.applied_index, status.forced_recovery_term,
+      lineage.term_starts().empty() ? applied_term_ : Term{lineage.earlier_release_term()}, now};
+  if (is_unverified_copy_) log_event_(describe_refusal());
   applied_index_ = status.applied_index;
   next_record_time_ = now;
   for (Peer& peer : peers_) {
@@ -110,6 +152,7 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_site_count(options_.site_count);
   stamp.set_node_count(options_.node_count);
   stamp.set_origin(get_origin());
+  stamp.set_is_unverified_copy(is_unverified_copy_);
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   if (destination == options_.address.site || !leadership_) return;
@@ -136,7 +179,10 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
            admit_site_message(source.site, stamp, status, now);
   }
   const proto::LineageConflict conflict = find_node_conflict(stamp);
-  if (conflict == proto::CONFLICT_NONE) return true;
+  if (conflict == proto::CONFLICT_NONE) {
+    compare_copy_state(stamp);
+    return true;
+  }
   const bool is_count =
       conflict == proto::CONFLICT_SITE_COUNT || conflict == proto::CONFLICT_NODE_COUNT;
   const std::string problem =
@@ -238,7 +284,7 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
   const bool is_about_this_node = stamp.heard_nonce() == options_.seed;
   peers_[source - 1].has_accepted_leader =
       is_about_this_node && stamp.heard_term() == status.term &&
-      stamp.conflict() == proto::CONFLICT_NONE && !is_site_refused();
+      stamp.conflict() == proto::CONFLICT_NONE && refusing_sites_ == 0;
   if (stamp.heard_term() != status.term) return;
   const bool is_following = status.leader != 0 && status.leader != options_.address.node;
   if (!is_about_this_node && !is_following) return;
@@ -253,6 +299,9 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
   if (stamp.conflict() == proto::CONFLICT_NONE || is_source_wrong) {
     is_accepted_ = true;
     refusing_sites_ &= ~bit;
+    accepting_sites_ |= bit;
+    if (refusing_sites_ == 0 && std::cmp_equal(std::popcount(accepting_sites_) + 1, peers_.size()))
+      verify_copy();
   } else if ((std::exchange(refusing_sites_, refusing_sites_ | bit) & bit) == 0) {
     problem_ = describe_site_conflict(options_.address.site, source, stamp.conflict());
     log_event_(fmt::format("this site does not serve: {}", problem_));
@@ -264,6 +313,7 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   next_record_time_ = options_.site_count > 1 ? now + record_interval : TimePoint::max();
   proto::SiteLineage lineage;
   lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
+  lineage.set_earlier_release_term(leadership_->earlier_release_term);
   const std::uint64_t site_id = state_.get_lineage().site_id();
   lineage.set_site_id(site_id != 0 ? site_id : options_.seed | 1);
   for (SiteId site = 1; site <= options_.site_count; ++site) {
@@ -271,8 +321,12 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
     *lineage.add_sites() = peers_[site - 1].position;
   }
   auto& starts = *lineage.mutable_term_starts() = state_.get_lineage().term_starts();
+  const auto accepting_count = std::ranges::count_if(peers_, &Peer::has_accepted_leader);
+  if (std::cmp_equal(accepting_count + 1, peers_.size()) &&
+      starts.size() > retained_term_start_count)
+    starts.erase(starts.begin(), starts.end() - retained_term_start_count);
   if (starts.empty() || starts.rbegin()->term() != leadership_->term) {
-    if (starts.size() == max_term_start_count) starts.erase(starts.begin());
+    if (starts.size() == max_term_start_count) starts.RemoveLast();
     proto::SitePosition& start = *starts.Add();
     start.set_term(leadership_->term);
     start.set_leader_nonce(options_.seed);
@@ -299,7 +353,7 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
-  return !is_accepted_ && !is_site_refused() && leadership_ &&
+  return (!is_accepted_ || is_unverified_copy_) && refusing_sites_ == 0 && leadership_ &&
          now < leadership_->start_time + acceptance_timeout;
 }
 

@@ -30,6 +30,8 @@ class LineageGuard {
     SiteId site_count = 0;
     NodeId node_count = 0;
     std::uint64_t seed = 0;
+    std::function<void()> on_copy_verified;  // As in ReplicaOptions.
+    bool is_recovery_forced = false;
   };
 
   LineageGuard(const Options& options, const ReplicatedState& state,
@@ -37,7 +39,14 @@ class LineageGuard {
 
   void record_leadership_start(const raft::Status& status, TimePoint now);
   void record_leadership_end() { leadership_.reset(); }
-  void record_applied_index(LogIndex index) { applied_index_ = index; }
+  // Call it for each applied entry that has a payload.
+  void record_applied_entry(Term term, LogIndex index) {
+    applied_term_ = term;
+    applied_index_ = index;
+  }
+  // While this node leads: the term of the site's last forced recovery. 0 if there was none, or if
+  // an earlier release, which records no repair, has served since.
+  Term get_repair_term() const;
 
   void stamp_message(SiteId destination, proto::PeerMessage& message) const;
   // Returns false if `message` must be dropped. `status` is this node's.
@@ -51,10 +60,13 @@ class LineageGuard {
   void add_heard_positions(proto::EntryPayload& entry);
 
   // True for a moment after a whole site has started, until another site has accepted its data.
-  // If none answers, it serves anyway.
+  // If none answers, it serves anyway, unless its files are copies.
   bool is_awaiting_acceptance(TimePoint now) const;
-  // True if another site refuses this site's data, which must then not be served.
-  bool is_site_refused() const { return refusing_sites_ != 0; }
+  // True if another site refuses this site's data, or if that is a copy that not all other sites
+  // have accepted. It must then not be served.
+  bool is_site_refused() const { return refusing_sites_ != 0 || is_unverified_copy_; }
+  // Requires is_site_refused(). A copy is no get_problem(), because it usually serves in a moment.
+  std::string describe_refusal() const;
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
   const std::string& get_problem() const { return problem_; }
 
@@ -63,6 +75,7 @@ class LineageGuard {
     Term term;
     LogIndex first_index;
     Term forced_recovery_term;
+    Term earlier_release_term;
     TimePoint start_time;
   };
 
@@ -87,6 +100,8 @@ class LineageGuard {
   bool admit_site_message(SiteId source, const proto::LineageStamp& stamp,
                           const raft::Status& status, TimePoint now);
   void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
+  void compare_copy_state(const proto::LineageStamp& stamp);
+  void verify_copy();
   void merge_logged_position(SiteId site);
   void report_conflict(const std::string& message, TimePoint now);
 
@@ -95,8 +110,11 @@ class LineageGuard {
   const std::function<void(std::string_view)> log_event_;
   std::vector<Peer> peers_;  // In site order.
   std::optional<Leadership> leadership_;
+  Term applied_term_ = 0;
   LogIndex applied_index_;
   bool is_accepted_;
+  bool is_unverified_copy_ = false;
+  txn::SiteMask accepting_sites_ = 0;
   txn::SiteMask refusing_sites_ = 0;
   std::string problem_;
   TimePoint next_record_time_;

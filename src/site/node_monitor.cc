@@ -39,6 +39,7 @@ NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_co
       failure_detector_(failure_detector),
       callbacks_(std::move(callbacks)),
       now_(lossy_timeout_factor * base_peer_timeout_),  // So that no initial time is recent.
+      start_time_(now_),
       members_(node_counts[address.site - 1]),
       remote_sites_(node_counts.size()),
       leader_contact_time_(now_) {
@@ -96,6 +97,12 @@ std::vector<NodeId> NodeMonitor::list_disconnected_nodes() const {
   return nodes;
 }
 
+LogIndex NodeMonitor::get_commit_index(NodeId node) const {
+  const proto::NodeReport* report =
+      node >= 1 && node <= members_.size() ? find_report(node) : nullptr;
+  return report != nullptr ? report->commit_index() : 0;
+}
+
 const proto::NodeReport* NodeMonitor::find_report(NodeId node) const {
   if (node == address_.node) return &report_;
   const Member& member = members_[node - 1];
@@ -114,7 +121,7 @@ bool NodeMonitor::is_connected(SiteId site, bool is_leader) const {
 // better link to a site only if the leader's link also fails the follower's test.
 bool NodeMonitor::has_lost_site_of(const proto::NodeReport& follower) const {
   for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
-    if ((follower.connected_sites() & txn::get_site_bit(site)) != 0 &&
+    if ((get_linked_sites(follower) & txn::get_site_bit(site)) != 0 &&
         !is_recent(remote_sites_[site - 1].two_way_time + max_report_lag)) {
       return true;
     }
@@ -123,7 +130,12 @@ bool NodeMonitor::has_lost_site_of(const proto::NodeReport& follower) const {
 }
 
 void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
-  if (source.site != address_.site || report.node_links_size() != report_.node_links_size() ||
+  if (source.site != address_.site) {
+    if ((report.heard_nodes() & get_node_bit(address_.node)) != 0)
+      remote_sites_[source.site - 1].probe_time = now_;
+    return;
+  }
+  if (report.node_links_size() != report_.node_links_size() ||
       report.site_links_size() != report_.site_links_size()) {
     return;
   }
@@ -232,7 +244,9 @@ void NodeMonitor::update_report(const raft::Status& status) {
     *report_.mutable_node_links(node - 1) = loss.get_loss();
   }
   txn::SiteMask connected_sites = 0;
+  txn::SiteMask linked_sites = 0;
   for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
+    if (is_recent(remote_sites_[site - 1].probe_time)) linked_sites |= txn::get_site_bit(site);
     const NodeId leader = failure_detector_.get_leader(site);
     if (leader == 0) continue;
     if (is_connected(site, status.role == raft::Role::leader))
@@ -245,6 +259,7 @@ void NodeMonitor::update_report(const raft::Status& status) {
     *report_.mutable_site_links(site - 1) = remote.loss.get_loss();
   }
   report_.set_connected_sites(connected_sites);
+  report_.set_linked_sites(linked_sites | connected_sites);
 }
 
 void NodeMonitor::update_site_loss(NodeId leader) {
@@ -291,8 +306,18 @@ void NodeMonitor::send_reports(bool includes_probes) {
   if (!includes_probes) return;
   next_probe_time_ = now_ + 2 * sample_interval;
   for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
-    const NodeId leader = failure_detector_.get_leader(site);
-    if (leader != 0) callbacks_.send_report({site, leader}, {});
+    if (site == address_.site) continue;
+    proto::NodeReport probe;
+    probe.set_heard_nodes(get_heard_nodes(site));
+    // If both leaders are cut off, only their followers' probes show that the sites have a link.
+    // The delay outlasts a start or an election, after which their connections would be idle.
+    const bool probes_all_nodes =
+        now_ - remote_sites_[site - 1].two_way_time >= 2 * get_peer_timeout() &&
+        now_ - start_time_ >= 2 * get_peer_timeout();
+    for (NodeId node = 1; node <= heard_times_[site - 1].size(); ++node) {
+      if (probes_all_nodes || node == failure_detector_.get_leader(site))
+        callbacks_.send_report({site, node}, probe);
+    }
   }
 }
 

@@ -60,6 +60,8 @@ class NodeMonitor {
   NodeMask get_recovering_nodes() const;
   // Returns the available nodes of this site that lack a link to a site which this node reaches.
   std::vector<NodeId> list_disconnected_nodes() const;
+  // Returns the commit index that `node` has recently reported, or 0.
+  LogIndex get_commit_index(NodeId node) const;
   // True if this node cannot reach its site's leader, and other nodes presumably can.
   bool is_isolated() const { return is_isolated_; }
   // More than 1 while links between followers lose packets. TCP then stalls for longer than the
@@ -77,6 +79,7 @@ class NodeMonitor {
   struct RemoteSite {
     TimePoint heartbeat_time;
     TimePoint two_way_time;  // Of the last heartbeat that said that its leader hears this node.
+    TimePoint probe_time;    // Of the last probe that said that its sender hears this node.
 
     NodeMask heard_nodes = 0;  // The nodes of this site that its leader hears.
     NodeId measured_leader{};
@@ -105,6 +108,7 @@ class NodeMonitor {
 
   // Excludes the time for which this process was stalled, which is no evidence against a peer.
   TimePoint now_;
+  const TimePoint start_time_;
   std::optional<TimePoint> last_call_time_;
   TimePoint next_sample_time_;
   TimePoint next_report_time_;

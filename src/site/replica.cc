@@ -18,6 +18,7 @@
 #include "site/mirror_reads.h"
 #include "site/reader_registry.h"
 #include "site/replicated_state.h"
+#include "txn/errors.h"
 #include "txn/failure_detector.h"
 #include "txn/protocol.h"
 
@@ -52,7 +53,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         supported_versions_(options.address, options.node_counts[options.address.site - 1],
                             options.node_counts.size(), options.supported_version),
         lineage_guard_({options.address, static_cast<SiteId>(options.node_counts.size()),
-                        options.node_counts[options.address.site - 1], options.seed},
+                        options.node_counts[options.address.site - 1], options.seed,
+                        options.on_copy_verified, options.raft.force_recovery},
                        state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
             options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
@@ -127,6 +129,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       leader_->send_messages();
     }
     update_mirrors();
+    commit_replies_.evict_replies(
+        [this](NodeId node) { return node_monitor_.get_commit_index(node); },
+        environment_.get_time());
     if (on_stopped_) continue_stop();
   }
 
@@ -165,7 +170,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             is_isolated,
             is_serving ? "" : lineage_guard_.get_problem(),
             node_monitor_.get_silent_nodes(),
-            node_monitor_.get_recovering_nodes()};
+            node_monitor_.get_recovering_nodes(),
+            lineage_guard_.get_repair_term()};
   }
 
  private:
@@ -178,7 +184,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       state_.get_versions().set_clock_sample({entry.closed_timestamp(), environment_.get_time()});
     }
     state_.apply_entry(entry, environment_.get_time());
-    lineage_guard_.record_applied_index(index);
+    lineage_guard_.record_applied_entry(raft_log_->get_log().get_term(index), index);
     maintain_versions(index);
     mirror_controller_.publish_own_view(state_.get_versions());
     if (state_.get_cluster_version() != previous_version) {
@@ -187,7 +193,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       send_to_local_gateways({});
     }
     for (const proto::Record& record : entry.records()) {
-      if (record.has_commit()) send_commit_reply(record.commit());
+      if (record.has_commit()) send_commit_reply(index, record.commit());
     }
     if (leader_) leader_->on_entry_applied(index, entry.records_size());
   }
@@ -220,7 +226,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
-    unrepaired_term_ = raft_log_->get_status().forced_recovery_term;
+    unrepaired_term_ = lineage_guard_.get_repair_term();
     repair_deadline_ = environment_.get_time() + repair_timeout;
     state_.get_versions().start_history(environment_.get_time());
     mirror_controller_.publish_own_view(state_.get_versions());
@@ -235,7 +241,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     supported_versions_,
                                     lineage_guard_,
                                     mirror_controller_,
-                                    std::bind_front(&ReplicaImpl::send_to_gateway, this)};
+                                    std::bind_front(&ReplicaImpl::send_to_gateway, this),
+                                    std::bind_front(&ReplicaImpl::awaits_repair, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
     release_early_requests();
@@ -290,17 +297,17 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
   }
 
-  // After a forced recovery the catalog and the sequences may be outdated, and their repair could
-  // discard what clients write meanwhile. Other sites' operations name the current table versions.
-  bool awaits_repair(const proto::GatewayRequest& request) {
+  // After a forced recovery the catalog, the sequences and the global keys may be outdated, and
+  // their repair could discard what clients write meanwhile.
+  bool awaits_repair() {
     if (unrepaired_term_ != 0 &&
         executor_.is_recovery_repaired(unrepaired_term_.get_value(), row_store_))
       unrepaired_term_ = 0;
-    return unrepaired_term_ != 0 && !request.is_maintenance() && !request.has_call();
+    return unrepaired_term_ != 0;
   }
 
   void receive_request_as_leader(proto::GatewayRequest request) {
-    const bool is_unrepaired = awaits_repair(request);
+    const bool is_unrepaired = awaits_repair() && !request.is_maintenance() && !request.has_call();
     if (lineage_guard_.is_awaiting_acceptance(environment_.get_time()) ||
         (is_unrepaired && environment_.get_time() < repair_deadline_)) {
       return early_requests_.push_back(std::move(request));
@@ -311,11 +318,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         (request.round().round_number() != 1 && request.snapshot().reads().empty())) {
       return leader_->receive_gateway_request(std::move(request));
     }
-    const proto::Error error = kv::encode_error(Error(
-        error_code::serialization_failure,
+    const proto::Error error = kv::encode_error(
         lineage_guard_.is_site_refused()
-            ? lineage_guard_.get_problem()
-            : "after its forced recovery, the site must compare its catalog with the other sites"));
+            ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
+            : txn::make_unrepaired_error(options_.address.site));
     proto::GatewayReply reply;
     for (const proto::SnapshotRead& read : request.snapshot().reads()) {
       reply.mutable_snapshot()->set_read_id(read.read_id());
@@ -377,13 +383,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   // The gateway's own node replies too, so the client gets its result even if the leader fails.
-  void send_commit_reply(const proto::CommitRecord& commit) {
+  void send_commit_reply(LogIndex index, const proto::CommitRecord& commit) {
     proto::GatewayReply reply;
     reply.mutable_round()->set_transaction_id(commit.transaction_id());
     reply.mutable_round()->set_round_number(commit.round_number());
     *reply.mutable_round()->mutable_results() = commit.results();
     const bool is_own_gateway = commit.gateway().node() == options_.address.node;
-    if (!is_own_gateway) commit_replies_.add_reply(reply.round(), environment_.get_time());
+    if (!is_own_gateway)
+      commit_replies_.add_reply(commit.gateway().node(), index, reply.round(),
+                                environment_.get_time());
     if (leader_ || is_own_gateway) send_to_gateway(commit.gateway(), std::move(reply));
   }
 
@@ -405,7 +413,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void send_to_gateway(const proto::GatewayAddress& gateway, proto::GatewayReply reply) {
     if (reply.status().status() == proto::TRANSACTION_COMMITTED) {
-      if (auto round = commit_replies_.find_reply(TransactionId{reply.status().transaction_id()})) {
+      if (auto round = commit_replies_.find_reply(gateway.node(),
+                                                  TransactionId{reply.status().transaction_id()})) {
         *reply.mutable_round() = std::move(*round);
       }
     }

@@ -50,6 +50,9 @@ struct ReplicaOptions {
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
   std::uint64_t seed = 0;  // Must differ after every restart.
+  // Set if the node's files are copies, which may be old. It runs once they are known to be
+  // current.
+  std::function<void()> on_copy_verified;
 };
 
 // What a replica needs from its process. No method calls back into the replica before returning.
@@ -87,6 +90,8 @@ struct ReplicaStatus {
   // Bit N stands for node N of its site.
   std::uint64_t silent_nodes = 0;
   std::uint64_t recovering_nodes = 0;
+  // While it leads: the term of the forced recovery that the site must have repaired, or 0.
+  Term repair_term = 0;
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

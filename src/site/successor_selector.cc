@@ -37,6 +37,12 @@ Duration get_mean_sync(const proto::NodeReport& report) { return Duration(report
 
 int count_sites(const proto::NodeReport& report) { return std::popcount(report.connected_sites()); }
 
+// A link to a site's follower counts after those to leaders: if its leader is cut off too, one of
+// the two sites must move first, and the other then finds a leader that its followers reach.
+std::pair<int, int> rank_connections(const proto::NodeReport& report) {
+  return {count_sites(report), std::popcount(get_linked_sites(report))};
+}
+
 // Returns 0 unless the link is lossy.
 float get_loss_rate(const proto::LinkLoss& link) {
   return link.is_lossy() ? link.retransmitted_count() / link.sent_count() : 0;
@@ -59,7 +65,8 @@ std::optional<Successor> SuccessorSelector::select_successor(Reports reports,
   std::optional<Successor> best;
   const auto get_rank = [&](NodeId node) {
     const proto::NodeReport& report = *reports[node - 1];
-    return std::tuple(count_sites(report), !has_lossy_link(node, reports), -get_mean_sync(report));
+    return std::tuple(rank_connections(report), !has_lossy_link(node, reports),
+                      -get_mean_sync(report));
   };
   for (NodeId node = 1; node <= reports.size(); ++node) {
     if (node == leader_.node) continue;
@@ -68,8 +75,10 @@ std::optional<Successor> SuccessorSelector::select_successor(Reports reports,
     const proto::NodeReport& report = *reports[node - 1];
     if (is_better_connected) {
       best = {node, false,
-              fmt::format("it reaches {} other sites, and this node reaches {}",
-                          count_sites(report), count_sites(own))};
+              count_sites(report) > count_sites(own)
+                  ? fmt::format("it reaches {} other sites, and this node reaches {}",
+                                count_sites(report), count_sites(own))
+                  : "it reaches the followers of a site of which this node reaches no node"};
     } else if (report.is_held_down() || count_sites(report) < count_sites(own)) {
       continue;
     } else if (slow_disk_score_ == max_slow_disk_score &&
@@ -99,12 +108,12 @@ bool SuccessorSelector::has_better_connections(NodeId node, Reports reports, Tim
   const proto::NodeReport& own = *reports[leader_.node - 1];
   const proto::NodeReport* report = reports[node - 1];
   std::optional<TimePoint>& start_time = candidates_[node - 1].advantage_start_time;
-  if (report == nullptr || count_sites(*report) <= count_sites(own)) {
+  if (report == nullptr || rank_connections(*report) <= rank_connections(own)) {
     start_time.reset();
     return false;
   }
   if (!start_time) start_time = now;
-  const txn::SiteMask gained_sites = report->connected_sites() & ~own.connected_sites();
+  const txn::SiteMask gained_sites = get_linked_sites(*report) & ~own.connected_sites();
   const bool is_lower_site =
       std::has_single_bit(gained_sites) && gained_sites > txn::get_site_bit(leader_.site);
   return now - *start_time >=

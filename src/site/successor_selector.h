@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -10,6 +11,11 @@
 #include "proto/health.pb.h"
 
 namespace interlock::site {
+
+// Returns the sites with any of whose nodes the sender of `report` has a two-way link.
+inline std::uint64_t get_linked_sites(const proto::NodeReport& report) {
+  return report.linked_sites() | report.connected_sites();
+}
 
 struct Successor {
   NodeId node;

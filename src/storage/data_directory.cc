@@ -25,6 +25,7 @@ constexpr std::string_view log_name = "log";
 constexpr std::string_view rows_name = "rows";
 constexpr std::string_view mirrors_name = "mirrors";
 constexpr std::string_view topology_name = "topology";
+constexpr std::string_view inode_name = "inode";
 constexpr std::string_view incomplete_marker_name = "incomplete";
 constexpr std::string_view version_prefix = "format_version=";
 
@@ -130,6 +131,7 @@ void check_no_stores(const fs::path& path) {
 void write_identity(const fs::path& path, const NodeIdentity& identity) {
   fs::permissions(path, fs::perms::owner_all);
   fs::remove_all(path / mirrors_name);  // They may be of another cluster's logs.
+  fs::remove(path / inode_name);
   replace_file(path / topology_name,
                format_topology(identity.site_count, identity.node_count) + "\n");
   replace_file(path / identity_name,
@@ -171,6 +173,15 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
     check_no_stores(path_);
     write_identity(path_, identity);
   }
+  if (!fs::exists(path_ / inode_name)) record_inode();
+}
+
+bool DataDirectory::is_copy() const {
+  return read_file(path_ / inode_name) != describe_inode(path_ / identity_name);
+}
+
+void DataDirectory::record_inode() const {
+  replace_file(path_ / inode_name, describe_inode(path_ / identity_name));
 }
 
 std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,
@@ -208,9 +219,11 @@ std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,
                       log_path.native(), next_index, checkpoint_index));
     }
   };
-  return open_log_store(
-      log_path, {.allows_lost_end = allows_lost_end, .check_recovered_log = check_recovered_log},
-      std::move(post));
+  return open_log_store(log_path,
+                        {.allows_lost_end = allows_lost_end,
+                         .is_only_copy = node_count_ == 1,
+                         .check_recovered_log = check_recovered_log},
+                        std::move(post));
 }
 
 fs::path DataDirectory::get_log_path() const { return path_ / log_name; }

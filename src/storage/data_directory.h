@@ -54,6 +54,11 @@ class DataDirectory {
   // rows' checkpoint together hold every entry. See LogStoreOptions for `allows_lost_end`.
   std::unique_ptr<raft::LogStore> open_log(bool allows_lost_end, PostFunction post) const;
 
+  // True if the files are copies of those that a node last opened, which may have advanced since.
+  bool is_copy() const;
+  // Makes is_copy() false for these files.
+  void record_inode() const;
+
   std::filesystem::path get_log_path() const;
   std::filesystem::path get_rows_path() const;
   std::filesystem::path get_mirrors_path() const;

@@ -66,4 +66,11 @@ inline Error make_lost_locks_error(SiteId site) {
   return make_site_error(site, "no longer holds the transaction's locks");
 }
 
+inline Error make_unrepaired_error(SiteId site) {
+  return {error_code::serialization_failure,
+          fmt::format(
+              "after its forced recovery, site {} must compare its catalog with the other sites",
+              site)};
+}
+
 }  // namespace interlock::txn

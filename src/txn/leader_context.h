@@ -33,6 +33,8 @@ struct LeaderContext {
   std::size_t max_worker_operation_count = 16;
   // True while large messages for the clients of `home_site` wait for the network.
   std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
+  // True from a forced recovery until its repair. Only maintenance transactions may start then.
+  std::function<bool()> awaits_repair = [] { return false; };
   ContentionOptions contention;
   const mirror::MirrorSet* mirrors = nullptr;  // Null if this node can keep none.
   Random random;

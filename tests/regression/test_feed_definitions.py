@@ -52,8 +52,6 @@ def test_resumed_feed_prints_definitions_of_objects_that_were_dropped_later(star
     assert rows.fetchall() == [(7, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="BUG-93: a resumed feed prints a renamed view's original "
-                                       "text if its schema was dropped later")
 def test_resumed_feed_follows_rename_in_schema_that_was_dropped_later(start_cluster):
     cluster = start_cluster()
     connection = cluster.connect()
@@ -64,3 +62,37 @@ def test_resumed_feed_follows_rename_in_schema_that_was_dropped_later(start_clus
     with follow_changes(cluster, "--cursor", cursor) as lines:
         definitions = next(line["definitions"] for line in lines if "definitions" in line)
     assert any("tariffs" in definition.get("sql", "") for definition in definitions)
+
+
+def test_resumed_feed_prints_what_an_uninterrupted_one_prints(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("""
+        CREATE SCHEMA yard; CREATE TYPE yard.state AS ENUM ('free'); CREATE SEQUENCE yard.numbers;
+        CREATE TABLE yard.slots (price int, state yard.state);
+        CREATE VIEW yard.offers AS SELECT * FROM yard.slots;
+        CREATE FUNCTION yard.add_tax(price int) RETURNS int RETURN price + 1;
+        CREATE VIEW yard.prices AS SELECT yard.add_tax(price), nextval('yard.numbers')
+          FROM yard.offers WHERE state = 'free';
+        CREATE FUNCTION yard.count_slots(s yard.state) RETURNS bigint
+          RETURN (SELECT count(price) FROM yard.slots WHERE state = s)""")
+
+    def collect_definitions(lines):
+        definitions = []
+        for line in lines:
+            definitions += line.get("definitions", [])
+            if definitions and definitions[-1].get("name") == "last":
+                return definitions
+        pytest.fail("the feed ended before the last definition")
+
+    with follow_changes(cluster) as lines:
+        cursor = next(lines)["cursor"]
+        for statement in ["ALTER TABLE yard.slots RENAME price TO cost",
+                          "ALTER TABLE yard.slots RENAME TO berths",
+                          "ALTER VIEW yard.prices RENAME TO tariffs",
+                          "ALTER VIEW yard.offers RENAME TO bids", "DROP SCHEMA yard CASCADE",
+                          "CREATE VIEW last AS SELECT 1"]:
+            connection.execute(statement)
+        expected = collect_definitions(lines)
+    with follow_changes(cluster, "--cursor", cursor) as lines:
+        assert collect_definitions(lines) == expected

@@ -1,10 +1,11 @@
-"""A change feed within its retention limits resumes on any leader."""
+"""A change feed or archive within its retention limits resumes on any leader."""
 
 import shutil
+import subprocess
 
 import pytest
 
-from support import SUCCESS, try_statement, wait_until
+from support import EXECUTABLE, SUCCESS, try_statement, wait_until
 from test_feed_resume import fetch_cursor, fetch_first_changes
 
 
@@ -12,13 +13,23 @@ def is_serving(cluster, node):
     return any(status["node"] == node and status["is_serving"] for status in cluster.list_nodes())
 
 
-@pytest.mark.parametrize("replaces_disks", [
-    False,
-    pytest.param(True, marks=pytest.mark.xfail(
-        strict=True, raises=pytest.fail.Exception,
-        reason="BUG-73: a node that was rebuilt from a snapshot lacks the log that a feed needs")),
-], ids=["control", "replaced_disks"])
-def test_feed_resumes_after_each_node_restarts(start_cluster, replaces_disks):
+def update_archive(cluster, directory):
+    """Runs `interlock archive` until it has stored more of the log."""
+    def count_bytes():
+        return sum(path.stat().st_size for path in directory.glob("site1/*.pages"))
+
+    byte_count = count_bytes()
+    with subprocess.Popen([EXECUTABLE, "archive", "--data-dir", cluster.directory,
+                           "--output-dir", directory]) as process:
+        try:
+            assert wait_until(lambda: process.poll() is not None or count_bytes() > byte_count, 60)
+            assert process.poll() is None
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("replaces_disks", [False, True], ids=["control", "replaced_disks"])
+def test_readers_resume_after_each_node_restarts(start_cluster, tmp_path, replaces_disks):
     cluster = start_cluster(1, 3,
                             settings=["raft.checkpoint_entries=100", "raft.retained_log_mib=0"])
     connection = cluster.connect()
@@ -30,6 +41,7 @@ def test_feed_resumes_after_each_node_restarts(start_cluster, replaces_disks):
             assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
 
     insert_rows(range(400))  # The log loses its start, so an empty node needs a snapshot.
+    update_archive(cluster, tmp_path / "archive")
     cursor = fetch_cursor(cluster)
     insert_rows(range(400, 800))
     for node in (1, 2, 3):
@@ -39,6 +51,5 @@ def test_feed_resumes_after_each_node_restarts(start_cluster, replaces_disks):
         cluster.run_local("restart", "--site", 1, "--node", node)
         assert wait_until(lambda: is_serving(cluster, node), 60)
     changes = fetch_first_changes(cluster, cursor)
-    if not changes:
-        pytest.fail("the feed ended without a change")
     assert [change["key"] for change in changes] == [{"id": "400"}]
+    update_archive(cluster, tmp_path / "archive")

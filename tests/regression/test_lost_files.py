@@ -7,7 +7,8 @@ import subprocess
 
 import pytest
 
-from support import EXECUTABLE, run_interlock, wait_until
+from fault_injection import inject_fault
+from support import EXECUTABLE, SUCCESS, run_interlock, try_statement, wait_until
 
 ROW_COUNT = 600
 
@@ -102,19 +103,28 @@ def test_restored_node_does_not_start_without_its_rows(start_cluster, tmp_path):
     assert count_bookings(restored) == ROW_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-22: damage to frames after the durable log/end goes unnoticed")
-def test_damaged_last_frame_is_reported_after_a_power_loss(start_cluster):
-    """Putting back an earlier log/end simulates the loss of its unsynchronized writes."""
+def test_damaged_last_frame_is_reported_after_a_power_loss(start_cluster, tmp_path):
+    """Putting back an earlier log/end simulates the loss of its writes, unless they were synced."""
     cluster = create_bookings(start_cluster)
     directory = cluster.get_data_directory(1, 1) / "log"
     earlier_end = (directory / "end").read_bytes()
-    cluster.connect().execute("INSERT INTO bookings VALUES (-1, 'last booking')")
-    cluster.stop_node(1, signal_number=signal.SIGKILL)
-    (directory / "end").write_bytes(earlier_end)
+    with inject_fault(cluster.pids[1, 1], "log-writer", "fdatasync", "delay_enter=1",
+                      tmp_path / "trace", [directory / "end"]):
+        cluster.connect().execute("INSERT INTO bookings VALUES (-1, 'last booking')")
+        cluster.stop_node(1, signal_number=signal.SIGKILL)
+    if ") = 0" not in (tmp_path / "trace").read_text():
+        (directory / "end").write_bytes(earlier_end)
     segment, = (path for path in directory.glob("*.segment")
                 if b"last booking" in path.read_bytes())
     contents = segment.read_bytes()
     segment.write_bytes(contents[:contents.index(b"last booking")].ljust(len(contents), b"\0"))
     if not is_start_refused(cluster) and count_bookings(cluster) != ROW_COUNT + 1:
         pytest.fail("the node serves without an acknowledged row")
+
+
+def test_commit_is_not_acknowledged_before_the_log_end_is_durable(start_cluster, tmp_path):
+    cluster = create_bookings(start_cluster)
+    connection = cluster.connect()
+    with inject_fault(cluster.pids[1, 1], "log-writer", "fdatasync", "error=EIO",
+                      tmp_path / "trace", [cluster.get_data_directory(1, 1) / "log" / "end"]):
+        assert try_statement(connection, "INSERT INTO bookings VALUES (-1)") != SUCCESS

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 
+import psycopg
 import pytest
 
 from support import BY_SITE, EXECUTABLE, fetch_value, wait_until
@@ -104,16 +105,73 @@ def test_mirror_drops_commits_that_a_forced_recovery_lost(start_cluster):
     assert fetch_value(reader, "SELECT count(*) FROM legs WHERE site = 2") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-37: a site on old disks serves if no other site answers")
-def test_old_disks_serve_no_old_rows_while_other_sites_are_down(start_cluster):
-    cluster = start_cluster(2, is_manual=True)
+def count_rows_without_site_1(cluster):
+    """Returns the count of site 2's rows, or None once it says that its files may be old."""
+    def try_count():
+        try:
+            return cluster.connect(2).execute("SELECT count(*) FROM legs WHERE site = 2").fetchone()
+        except psycopg.Error as error:
+            return "are copies" in str(error) and (None,)
+
+    start_site(cluster, 2)
+    return wait_until(try_count, 60)[0]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_old_disks_serve_no_old_rows_while_other_sites_are_down(start_cluster, node_count):
+    cluster = start_cluster(2, node_count, is_manual=True)
     create_legs(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (2, 0)", site=2, timeout_s=60)
     copy_disks(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
     roll_back_disks(cluster)
-    start_site(cluster, 2)
-    cursor = cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2, timeout_s=45)
-    if cursor and (row_count := cursor.fetchone()[0]) != 2:
-        pytest.fail(f"site 2 serves row_count={row_count} of its 2 acknowledged rows")
+    for _ in range(2):
+        assert count_rows_without_site_1(cluster) is None
+        kill_site(cluster, 2)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_current_copies_serve_once_they_have_been_accepted(start_cluster, node_count):
+    cluster = start_cluster(2, node_count, is_manual=True)
+    create_legs(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    kill_site(cluster, 2)
+    for directory, old_directory in list_disks(cluster):
+        shutil.copytree(directory, old_directory)
+    roll_back_disks(cluster)
+    for site in (1, 2):
+        start_site(cluster, site)
+    assert wait_until(cluster.is_healthy, 60)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    assert count_rows_without_site_1(cluster) == 1
+
+
+def test_old_disks_are_refused_after_many_leaders(start_cluster):
+    cluster = start_cluster(2, is_manual=True)
+    create_legs(cluster)
+    copy_disks(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    roll_back_disks(cluster)
+    for start_count in range(1, 41):
+        start_site(cluster, 2)
+        assert wait_until(lambda: cluster.read_log(2).count("are copies") >= start_count, 60)
+        cluster.stop_node(2)
+    for site in (1, 2):
+        start_site(cluster, site)
+    assert wait_until(lambda: REFUSAL in cluster.read_log(2), 60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-37: a rolled back volume serves if no other site answers")
+def test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down(start_cluster):
+    """The files keep their inodes, as they do in a snapshot of a volume."""
+    cluster = start_cluster(2, is_manual=True)
+    create_legs(cluster)
+    copy_disks(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    (directory, old_directory), = list_disks(cluster)
+    (directory / "identity").replace(old_directory / "identity")
+    roll_back_disks(cluster)
+    if count_rows_without_site_1(cluster) == 0:
+        pytest.fail("site 2 serves without its acknowledged row")

@@ -195,8 +195,8 @@ Json describe_definition(const kv::Write& write,
   }
   result["name"] = suffix;
   if (is_drop) return result;
-  // The stored text has the names from before any renaming. It is used only where a resumed feed,
-  // which has the history of tables alone, lacks an object of that time.
+  // The stored text has the names from before any renaming. It is used only where a resumed feed
+  // lacks an object of that time, because the history of cluster version 3 has tables alone.
   const sql::CatalogSnapshot& snapshot = get_snapshot();
   const auto can_format = [&](const sql::NameBindings& bindings) {
     return !may_have_later_objects || has_bound_objects(snapshot.get_catalog(), suffix, bindings);

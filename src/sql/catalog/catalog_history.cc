@@ -1,6 +1,7 @@
 #include "sql/catalog/catalog_history.h"
 
 #include <functional>
+#include <optional>
 #include <string_view>
 
 #include "base/big_endian.h"
@@ -13,10 +14,47 @@ namespace {
 constexpr KeySpace history_key_space{0x0100'0000'0000'0080};
 // The rows form a ring, indexed by the count of changes in their version.
 constexpr std::uint32_t slot_count = 1 << 16;
+// Above it a row has only tables, so that the history cannot make a schema change too large.
+constexpr std::size_t max_definition_bytes = std::size_t{8} << 20;
 
 // Returns the number of changes from `earlier` to `later`, modulo 2^32.
 std::uint32_t count_changes(std::uint64_t earlier, std::uint64_t later) {
   return static_cast<std::uint32_t>((later >> 32) - (earlier >> 32));
+}
+
+// Returns a write batch that restores the views, routines, types, sequences, schemas and OIDs that
+// `change` replaces in `catalog`.
+std::string make_definition_undo_batch(const Catalog& catalog, const CatalogChange& change) {
+  std::string batch;
+  for (const auto& [key, row] : change.writes) {
+    const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
+    if (!kind) continue;
+    const std::string_view name = get_catalog_key_suffix(key);
+    std::optional<std::string> replaced;
+    if (kind == CatalogRowKind::view) {
+      if (const auto view = catalog.find_view(name)) replaced = encode_view(*view);
+    } else if (kind == CatalogRowKind::routine) {
+      if (const auto routine = catalog.find_routine(name)) replaced = encode_routine(*routine);
+    } else if (kind == CatalogRowKind::type) {
+      if (const auto type = catalog.find_type(name)) replaced = encode_user_type(*type);
+    } else if (kind == CatalogRowKind::sequence) {
+      const auto sequence = catalog.get_sequences().find_by_id(load_big_endian(name));
+      if (sequence != nullptr && sequence->defining_key == key) replaced = sequence->defining_row;
+    } else if (kind == CatalogRowKind::object_record) {
+      const auto record = catalog.get_object_records().find(std::string(name));
+      if (record != catalog.get_object_records().end())
+        replaced = encode_object_record(*record->second);
+    } else if (kind == CatalogRowKind::schema) {
+      if (catalog.has_schema(name)) replaced = schema_row;
+    } else {
+      continue;
+    }
+    if (replaced == row) continue;
+    kv::append_write(
+        batch, {replaced ? kv::WriteKind::put : kv::WriteKind::erase, key, replaced.value_or("")});
+    if (batch.size() > max_definition_bytes) return {};
+  }
+  return batch;
 }
 
 }  // namespace
@@ -32,11 +70,13 @@ void add_history_row(const Catalog& catalog, ClusterVersion cluster_version,
       replaced_tables[load_big_endian(get_catalog_key_suffix(key))] = nullptr;
     }
   }
-  if (replaced_tables.empty()) return;
+  const std::string definitions =
+      cluster_version >= ClusterVersion::v4 ? make_definition_undo_batch(catalog, change) : "";
+  if (replaced_tables.empty() && definitions.empty()) return;
   for (const auto& [name, table] : catalog.get_tables()) {
     if (replaced_tables.contains(table->id)) replaced_tables[table->id] = table.get();
   }
-  std::string row = encode_version(change.version);
+  std::string row = encode_version(change.version) + definitions;
   for (const auto& [id, table] : replaced_tables) {
     kv::append_write(row, {table != nullptr ? kv::WriteKind::put : kv::WriteKind::erase,
                            make_table_key(id), table != nullptr ? encode_table(*table) : ""});

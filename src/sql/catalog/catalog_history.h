@@ -9,8 +9,9 @@
 #include "kv/key_range.h"
 #include "sql/catalog/catalog.h"
 
-// The table descriptors that recent catalog changes replaced. A change feed that resumes needs them
-// to decode the rows that were written before those changes. docs/row_format.md has the layout.
+// The descriptors that recent catalog changes replaced. A change feed that resumes needs them to
+// decode the rows and print the definitions from before those changes. docs/row_format.md has the
+// layout.
 namespace interlock::sql {
 
 using RowsByKey = absl::btree_map<std::string, std::string>;
@@ -21,8 +22,9 @@ kv::KeyRange get_catalog_history_range();
 // Makes `change`, whose version is set, also store the descriptors that it replaces in `catalog`.
 void add_history_row(const Catalog& catalog, ClusterVersion cluster_version, CatalogChange& change);
 
-// Gives `catalog_rows` the tables of catalog version `version`. `history_rows` must have been read
-// after them; neither read has to be atomic. Returns false if the history is too short.
+// Gives `catalog_rows` the tables, and from cluster version 4 the other definitions, of catalog
+// version `version`. `history_rows` must have been read after them; neither read has to be atomic.
+// Returns false if the history is too short.
 [[nodiscard]] bool roll_back_tables(RowsByKey& catalog_rows, const RowsByKey& history_rows,
                                     std::uint64_t version);
 

@@ -54,6 +54,7 @@ std::string make_table_version_key(std::uint64_t table_id);
 std::string make_routine_key(std::string_view name);
 std::string make_view_key(std::string_view name);
 std::string make_schema_key(std::string_view name);
+inline constexpr std::string_view schema_row = "\x01";  // Its format version.
 std::string make_type_key(std::string_view name);
 std::string make_object_record_key(std::string_view identity);
 std::string make_user_key(std::string_view name);

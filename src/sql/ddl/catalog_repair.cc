@@ -8,12 +8,10 @@
 #include <set>
 #include <vector>
 
-#include "base/big_endian.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/backfill.h"
 #include "sql/ddl/row_repair.h"
-#include "sql/ddl/sequence_recovery.h"
 #include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
 
@@ -22,7 +20,6 @@ namespace {
 
 // Long enough for a schema change that is being committed to reach every site.
 constexpr Duration confirmation_delay = 500ms;
-constexpr std::uint32_t max_row_repair_attempt_count = 5;
 
 struct SiteCatalog {
   std::vector<KeyValue> rows;
@@ -117,6 +114,14 @@ struct RowRepair {
   }
 };
 
+// Before cluster version 4, a rewrite and a TRUNCATE left the same descriptor. The rows are then
+// kept.
+bool is_truncated_since(const Table& table, const Table& stale) {
+  return stale.get_original_key_space() != table.get_original_key_space() &&
+         (!stale.rewrites.empty() ||
+          std::ranges::count(table.rewrites, KeySpace{}, &TableRewrite::source) != 0);
+}
+
 std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
                                         const Catalog& newest, Environment& environment) {
   std::vector<RowRepair> repairs;
@@ -129,8 +134,7 @@ std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
         continue;
       if (table->is_replicated) {
         repairs.push_back({table, site});
-      } else if (stale != nullptr &&
-                 stale->get_original_key_space() == table->get_original_key_space() &&
+      } else if (stale != nullptr && !is_truncated_since(*table, *stale) &&
                  (table->fixed_site == 0 || table->fixed_site == site)) {
         repairs.push_back({table, site, make_recovered_table(newest, *stale, site, environment)});
       }
@@ -150,10 +154,73 @@ std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
 Task<> run_row_repair(JobTransaction& transaction, const Catalog& catalog, const RowRepair& repair,
                       SiteId current_site) {
   const Table& table = *catalog.find_table(repair.table->name);
-  if (repair.recovered) return repeat_rewrites(transaction, catalog, *repair.recovered, table);
-  if (repair.global_key != nullptr)
-    return refill_entry_table(transaction, catalog, table, *repair.global_key);
-  return copy_replica(transaction, table, current_site, repair.site);
+  if (repair.recovered) {
+    co_await repeat_rewrites(transaction, catalog, *repair.recovered, table);
+  } else if (repair.global_key != nullptr) {
+    co_await repair_entry_table(transaction, catalog, table, *repair.global_key);
+  } else {
+    for (const Index& index : table.indexes) {
+      kv::KeyRange range = get_key_range(index.key_space);
+      for (bool has_rows = true; has_rows;)
+        has_rows = co_await copy_replica_page(transaction, range, current_site, repair.site);
+    }
+  }
+}
+
+// Applies `completion` to the catalogs of `version`, drops `converted_tables`, and commits.
+Task<> commit_conversions(JobTransaction& transaction, std::uint64_t version,
+                          CatalogChange completion, std::vector<const Table*> converted_tables) {
+  for (const Table* table : converted_tables) completion.drop_table(*table);
+  completion.version = version;
+  SiteOperations completions;
+  for (SiteId site = 1; site <= transaction.get_site_count(); ++site) {
+    // Another site may have to keep its rows of the same key space.
+    completion.dropped_ranges.clear();
+    for (const Table* table : converted_tables) {
+      if (table->fixed_site == site) completion.drop_key_space(table->get_primary_key().key_space);
+    }
+    completions.push_back({site, make_catalog_change_operation(version, completion)});
+  }
+  co_await transaction.run_operations(std::move(completions), Continuation::more_rounds);
+  co_await transaction.commit_writes();
+}
+
+// Returns `table` as the conversion of rows must see it.
+Table make_conversion_target(const Table& table, Environment& environment) {
+  Table target = suspend_unvalidated_checks(table);
+  target.version = environment.draw_random_bits();
+  return target;
+}
+
+// Runs a repair that did not fit the transaction that repaired the catalogs. A rewrite fitted one
+// transaction, and a replicated table takes several.
+Task<> run_deferred_repair(RepairContext& context, const RowRepair& repair, SiteId current_site) {
+  if (repair.table->is_replicated) {
+    co_await copy_replica(context, *repair.table, current_site, repair.site);
+    co_return;
+  }
+  const Catalog catalog = co_await context.read_home_catalog();
+  // An attempt with an unknown outcome may have committed.
+  if (repair.recovered && catalog.find_table_by_id(repair.recovered->id) == nullptr) co_return;
+  const std::shared_ptr<const Table> table = catalog.find_table_by_id(repair.table->id);
+  if (table == nullptr || table->name != repair.table->name) co_return;
+  CatalogChange start;
+  start.put_table(make_conversion_target(*table, context.get_environment()));
+  start.version = catalog.make_next_version(context.get_environment().draw_random_bits());
+  SiteOperations changes;
+  for (SiteId site = 1; site <= context.get_site_count(); ++site)
+    changes.push_back({site, make_catalog_change_operation(catalog.get_version(), start)});
+  const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+  co_await transaction->run_operations(std::move(changes), Continuation::more_rounds);
+  const Catalog started = catalog.apply_change(start);
+  co_await run_row_repair(*transaction, started, repair, current_site);
+  CatalogChange completion;
+  completion.put_table(*table);
+  std::vector<const Table*> converted_tables;
+  if (repair.recovered) converted_tables.push_back(&*repair.recovered);
+  Task<> commit = commit_conversions(*transaction, start.version, std::move(completion),
+                                     std::move(converted_tables));
+  co_await commit;
 }
 
 std::string describe_failure(const RowRepair& repair, const RepairFailure& failure) {
@@ -194,9 +261,7 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
   CatalogChange completion;
   for (const RowRepair& repair : repairs) {
     if (!repair.recovered) continue;
-    Table target = suspend_unvalidated_checks(*repair.table);
-    target.version = environment.draw_random_bits();
-    rebuild.put_table(target);
+    rebuild.put_table(make_conversion_target(*repair.table, environment));
     rebuild.put_table(*repair.recovered);
     completion.put_table(*repair.table);
   }
@@ -213,85 +278,51 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
     change.version = rebuild.version;
     changes.push_back({site, make_catalog_change_operation(catalog.get_version(), change)});
   }
-  if (stale_sites.empty()) co_return messages;
+  // Only a stale site's own leader can keep it from serving until the deferred repairs have ended.
+  const bool has_deferred_repairs =
+      std::ranges::any_of(failures, [](const auto& entry) { return entry.second.is_deferred; });
+  if (stale_sites.empty() ||
+      (has_deferred_repairs && std::ranges::count(stale_sites, context.get_home_site()) == 0))
+    co_return messages;
   messages.push_back(fmt::format("repaired the catalog of site {}, which had lost a schema change",
                                  fmt::join(stale_sites, ", ")));
+  const auto current_site = static_cast<SiteId>(&newest - sites.data() + 1);
   const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
   co_await transaction->run_operations(std::move(changes), Continuation::more_rounds);
   std::vector<const Table*> converted_tables;
   for (const RowRepair& repair : repairs) {
     RepairFailure& failure = failures[repair.get_failure_key()];
-    if (failure.count >= max_row_repair_attempt_count) {
-      messages.push_back(describe_failure(repair, failure));
-      continue;
-    }
+    if (failure.is_deferred || failure.is_final()) continue;
     try {
-      co_await run_row_repair(*transaction, repaired, repair,
-                              static_cast<SiteId>(&newest - sites.data() + 1));
+      co_await run_row_repair(*transaction, repaired, repair, current_site);
     } catch (const Error& error) {
-      failure = {is_transient_failure(error) ? failure.count + 1 : max_row_repair_attempt_count,
-                 error.message};
+      if (error.code == error_code::program_limit_exceeded) {
+        failure.is_deferred = true;
+      } else {
+        failure.record_error(error);
+      }
       throw;
     }
     if (repair.recovered) converted_tables.push_back(&*repair.recovered);
   }
-  for (const Table* table : converted_tables) completion.drop_table(*table);
-  completion.version = rebuild.version;
-  SiteOperations completions;
-  for (SiteId site = 1; site <= context.get_site_count(); ++site) {
-    // Another site may have to keep its rows of the same key space.
-    completion.dropped_ranges.clear();
-    for (const Table* table : converted_tables) {
-      if (table->fixed_site == site) completion.drop_key_space(table->get_primary_key().key_space);
+  Task<> commit = commit_conversions(*transaction, rebuild.version, std::move(completion),
+                                     std::move(converted_tables));
+  co_await commit;
+
+  for (const RowRepair& repair : repairs) {
+    RepairFailure& failure = failures[repair.get_failure_key()];
+    while (failure.is_deferred && !failure.is_final()) {
+      try {
+        co_await run_deferred_repair(context, repair, current_site);
+        failure = {};
+      } catch (const Error& error) {
+        failure.record_error(error);
+      }
+      if (failure.is_deferred) co_await context.sleep_for(confirmation_delay);
     }
-    completions.push_back({site, make_catalog_change_operation(rebuild.version, completion)});
+    if (failure.is_final()) messages.push_back(describe_failure(repair, failure));
   }
-  co_await transaction->run_operations(std::move(completions), Continuation::more_rounds);
-  co_await transaction->commit_writes();
   co_return messages;
-}
-
-Task<bool> try_finish_recovery(RepairContext& context, std::uint64_t recovery_term) {
-  const SiteId home_site = context.get_home_site();
-  const KeyValue record{make_recovery_key(), encode_version(recovery_term)};
-  SiteOperations read;
-  read.push_back({home_site, make_get_operation(record.key)});
-  const OperationResults recorded = co_await context.run_transaction(std::move(read));
-  if (std::ranges::count(decode_scanned_rows(recorded.front()), record.value, &KeyValue::value) !=
-      0)
-    co_return true;
-
-  // Every site has prepared each committed change, so any other one can tell. The check waits for a
-  // change that is in doubt. A catalog without a version has no table that could lose rows.
-  const Catalog catalog = co_await context.read_home_catalog();
-  SiteId witness = home_site;
-  if (context.get_site_count() > 1 && catalog.get_version() != 0) {
-    std::vector<SiteOperations> checks;
-    for (SiteId site = 1; site <= context.get_site_count(); ++site) {
-      checks.emplace_back().push_back(
-          {site, make_check_operation(make_catalog_version_key(),
-                                      encode_version(catalog.get_version()))});
-    }
-    const RoundResults results = co_await context.run_transactions(std::move(checks));
-    for (SiteId site = 1; site <= context.get_site_count(); ++site) {
-      const Result<OperationResults>& result = results[site - 1];
-      if (!result.has_value() && result.error().code == error_code::stale_catalog) co_return false;
-      if (result.has_value() && site != home_site) witness = site;
-    }
-    if (witness == home_site) co_return false;
-  }
-
-  std::vector<Sequence> sequences;
-  for (const auto& [id, sequence] : catalog.get_sequences().get_all())
-    sequences.push_back(resolve_site_count(*sequence, context.get_site_count()));
-  const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
-  Task<> skip = skip_lost_values(*transaction, std::move(sequences), home_site, witness);
-  co_await skip;
-  Task<proto::OperationResult> recording =
-      transaction->run_operation(home_site, make_put_operation({record}));
-  co_await recording;
-  co_await transaction->commit_writes();
-  co_return true;
 }
 
 }  // namespace interlock::sql

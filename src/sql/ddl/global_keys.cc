@@ -67,6 +67,8 @@ EntryQuery make_entry_query(const Catalog& catalog, const Table& table, const In
   // Only this query can name the entry table.
   Table entries = *get_entry_table(catalog, index);
   entries.name = fmt::format("pg_global_key_{:x}", entries.id);
+  for (std::size_t position = 0; position < entries.columns.size(); ++position)
+    entries.columns[position].name = fmt::format("c{}", position);
   CatalogChange renaming;
   renaming.put_table(entries);
   const auto format_stored = [&](const StoredExpression& stored) {
@@ -88,13 +90,14 @@ EntryQuery make_entry_query(const Catalog& catalog, const Table& table, const In
                       format_expression(catalog, *conjunct, index.predicate->text, table, false));
     }
   }
-  return {fmt::format("INSERT INTO public.{0} SELECT {1}({2}, {3}), {3}, {4} FROM {5} AS {6} WHERE "
-                      "CASE WHEN {7} THEN num_nulls({3}) = 0 END",
-                      entries.name, key_site_function_name, index.global_site_count,
-                      fmt::join(values, ", "),
-                      quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
-                      catalog.format_qualified_name(table.name),
-                      quote_identifier(catalog.split_name(table.name).name), condition),
+  const std::string select_text = fmt::format(
+      "SELECT {0}({1}, {2}), {2}, {3} FROM {4} AS {5} WHERE CASE WHEN {6} THEN num_nulls({2}) = 0 "
+      "END",
+      key_site_function_name, index.global_site_count, fmt::join(values, ", "),
+      quote_identifier(table.columns[table.get_primary_key().columns.front()].name),
+      catalog.format_qualified_name(table.name),
+      quote_identifier(catalog.split_name(table.name).name), condition);
+  return {fmt::format("INSERT INTO public.{} {}", entries.name, select_text), select_text,
           entries.name, std::make_shared<const Catalog>(catalog.apply_change(renaming))};
 }
 

@@ -16,8 +16,10 @@ void update_entry_tables(SchemaContext& context, CatalogChange& change);
 Task<> fill_entry_table(SchemaContext& context, const Table& table, const Index& index);
 
 // The INSERT that fill_entry_table() runs, and a catalog in which it can name the entry table.
+// There, its columns are c0, c1 and so on.
 struct EntryQuery {
   std::string text;
+  std::string select_text;  // Its SELECT.
   std::string entry_table_name;
   std::shared_ptr<const Catalog> catalog;
 };

@@ -8,6 +8,7 @@
 #include "base/cluster_version.h"
 #include "base/time.h"
 #include "kv/key_range.h"
+#include "sql/plan/statement.h"
 #include "sql/plan/statement_context.h"
 
 namespace interlock::sql {
@@ -17,8 +18,10 @@ using RoundResults = std::vector<Result<OperationResults>>;  // One for each tra
 // A transaction of several rounds. Destroying it aborts it. Its tasks throw Error.
 class JobTransaction : public StatementContext {
  public:
-  // Runs the write `text`, without privilege checks. It cannot call a session function.
-  virtual Task<> run_query(std::string text, std::shared_ptr<const Catalog> catalog) = 0;
+  // Runs `text`, which returns few rows, without privilege checks. It cannot call a session
+  // function.
+  virtual Task<StatementResult> run_query(std::string text,
+                                          std::shared_ptr<const Catalog> catalog) = 0;
   virtual Task<> commit_writes() = 0;
 
   Task<proto::OperationResult> run_operation(SiteId site, proto::Operation operation);

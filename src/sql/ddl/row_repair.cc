@@ -5,13 +5,17 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
+#include "kv/write_batch.h"
 #include "sql/catalog/expression_text.h"
+#include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/global_keys.h"
 #include "sql/ddl/table_rewrite.h"
@@ -22,6 +26,9 @@
 
 namespace interlock::sql {
 namespace {
+
+constexpr std::size_t replica_page_bytes = std::size_t{4} << 20;
+constexpr int max_transaction_page_count = 4;
 
 // By column. nullopt stands for the column's default.
 using RowConversion = std::vector<std::optional<Expression>>;
@@ -42,6 +49,8 @@ RowConversion apply_rewrite(const TableRewrite& rewrite, const Table& table, Row
       if (node.kind != ExpressionKind::column) return;
       const std::optional<Expression>& value = values.at(node.index);
       if (!value) throw_unsupported("converting a column whose values are lost");
+      if (node.type.is_user_defined() && value->type.id != node.type.id)
+        throw_unsupported("converting an enum whose labels have changed since");
       // An integer may have been widened without a rewrite.
       node =
           node.type.is_integer() ? make_cast(*value, node.type, CastContext::assignment) : *value;
@@ -49,6 +58,29 @@ RowConversion apply_rewrite(const TableRewrite& rewrite, const Table& table, Row
     converted.at(position) = std::move(conversion);
   }
   return converted;
+}
+
+// Returns `recovered`, in which each enum column that is converted has the labels of that time.
+Table restore_labels(Table recovered, std::span<const TableRewrite> rewrites) {
+  for (std::uint32_t position = 0; position < recovered.columns.size(); ++position) {
+    const auto rewrite = std::ranges::find_if(rewrites, [&](const TableRewrite& candidate) {
+      return candidate.conversions.contains(position);
+    });
+    if (rewrite == rewrites.end() || !recovered.columns[position].type.is_user_defined()) continue;
+    Expression conversion = rewrite->conversions.at(position);
+    rewrite_nodes(conversion, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::column && node.index == position)
+        recovered.columns[position].type = node.type;
+    });
+  }
+  return recovered;
+}
+
+// For a value whose column was widened later, so that storing it does not repeat its last cast.
+Expression make_explicit(Expression value) {
+  if (value.kind == ExpressionKind::cast)
+    value.index = static_cast<std::uint32_t>(CastContext::explicit_cast);
+  return value;
 }
 
 }  // namespace
@@ -75,18 +107,19 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
                                              &TableRewrite::source),
                            table.rewrites.end());
   refuse_if(rewrites.empty(), "repeating a rewrite that the catalog does not record");
+  const Table source = restore_labels(recovered, rewrites);
   RowConversion values;
-  for (const Column& column : recovered.columns)
+  for (const Column& column : source.columns)
     values.emplace_back(make_column(values.size(), column.type));
   for (const TableRewrite& rewrite : rewrites) {
     refuse_if(rewrite.time_zone != rewrites.front().time_zone,
-              "repeating rewrites of several time zones");
+              "repeating rewrites of several time zones or interval styles");
     values = apply_rewrite(rewrite, table, std::move(values));
   }
   for (const Column& column : std::span(table.columns).subspan(values.size()))
     values.emplace_back(make_constant(column.missing_value, column.type));
   Environment& environment = transaction.get_environment();
-  environment.time_zone = find_time_zone(rewrites.front().time_zone).value_or(TimeZone());
+  restore_settings(rewrites.front(), environment);
   environment.transaction_timestamp = environment.statement_timestamp = rewrites.back().timestamp;
 
   std::vector<std::string> names;
@@ -97,7 +130,11 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
     if (column.is_hidden || column.generated_value || !value) continue;
     names.push_back(quote_identifier(column.name));
     outputs.push_back(fmt::format(
-        "{} AS {}", format_expression(catalog, skip_assignment_cast(*value), "", recovered, false),
+        "{} AS {}",
+        format_expression(
+            catalog,
+            value->type == column.type ? skip_assignment_cast(*value) : make_explicit(*value), "",
+            source, false),
         names.back()));
   }
   std::string query = fmt::format(
@@ -117,31 +154,76 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
   table.foreign_keys.clear();
   CatalogChange change;
   change.put_table(table);
-  Task<> copy = transaction.run_query(
+  change.put_table(source);
+  Task<StatementResult> copy = transaction.run_query(
       std::move(query), std::make_shared<const Catalog>(catalog.apply_change(change)));
   co_await copy;
 }
 
-Task<> copy_replica(JobTransaction& transaction, const Table& table, SiteId source,
-                    SiteId destination) {
-  for (const Index& index : table.indexes) {
-    Task<proto::OperationResult> scan =
-        transaction.run_operation(source, make_scan_operation(get_key_range(index.key_space)));
-    const proto::OperationResult rows = co_await scan;
+Task<bool> copy_replica_page(JobTransaction& transaction, kv::KeyRange& range, SiteId source,
+                             SiteId destination) {
+  proto::Operation scan = make_scan_operation(range);
+  scan.set_page_bytes(replica_page_bytes);
+  SiteOperations scans;
+  for (const SiteId site : {source, destination}) scans.push_back({site, scan});
+  const OperationResults pages =
+      co_await transaction.run_operations(std::move(scans), Continuation::more_rounds);
+  const std::vector<KeyValue> source_rows = decode_scanned_rows(pages[0]);
+  const std::vector<KeyValue> destination_rows = decode_scanned_rows(pages[1]);
+  if (source_rows.empty() && destination_rows.empty()) co_return false;
+  std::string end = range.end;  // Of the keys that both pages cover.
+  for (const std::vector<KeyValue>* rows : {&source_rows, &destination_rows}) {
+    if (!rows->empty()) end = std::min(end, rows->back().key + '\0');
+  }
+  std::map<std::string_view, kv::Write> differences;
+  for (const auto& [key, row] : source_rows) differences[key] = {kv::WriteKind::put, key, row};
+  for (const auto& [key, row] : destination_rows) {
+    const auto [difference, is_extra] =
+        differences.try_emplace(key, kv::Write{kv::WriteKind::erase, key, {}});
+    if (!is_extra && difference->second.value == row) differences.erase(difference);
+  }
+  std::string writes;
+  for (const auto& [key, write] : differences) {
+    if (key < end) kv::append_write(writes, write);
+  }
+  if (!writes.empty()) {
     Task<proto::OperationResult> copy =
-        transaction.run_operation(destination, make_put_operation(decode_scanned_rows(rows)));
+        transaction.run_operation(destination, make_replication_operation(writes));
     co_await copy;
+  }
+  range.begin = std::move(end);
+  co_return true;
+}
+
+Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination) {
+  for (const Index& index : table.indexes) {
+    kv::KeyRange range = get_key_range(index.key_space);
+    for (bool has_rows = true; has_rows;) {
+      const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+      for (int page_count = 0; has_rows && page_count < max_transaction_page_count; ++page_count)
+        has_rows = co_await copy_replica_page(*transaction, range, source, destination);
+      co_await transaction->commit_writes();
+    }
   }
 }
 
-Task<> refill_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
+Task<> repair_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
                           const Index& index) {
   const EntryQuery query = make_entry_query(catalog, table, index);
-  Task<> removal =
-      transaction.run_query("DELETE FROM public." + query.entry_table_name, query.catalog);
+  const std::string entry_table = "public." + query.entry_table_name;
+  std::vector<std::string> columns;
+  while (columns.size() < get_entry_table(catalog, index)->columns.size())
+    columns.push_back(fmt::format("c{}", columns.size()));
+  Task<StatementResult> removal = transaction.run_query(
+      fmt::format("DELETE FROM {0} WHERE ({1}) IN (SELECT * FROM {0} EXCEPT {2})", entry_table,
+                  fmt::join(columns, ", "), query.select_text),
+      query.catalog);
   co_await removal;
   // A lost transaction may have removed a duplicate.
-  Task<> insert = transaction.run_query(query.text + " ON CONFLICT DO NOTHING", query.catalog);
+  Task<StatementResult> insert = transaction.run_query(
+      fmt::format("INSERT INTO {0} {1} EXCEPT SELECT * FROM {0} ON CONFLICT DO NOTHING",
+                  entry_table, query.select_text),
+      query.catalog);
   co_await insert;
 }
 

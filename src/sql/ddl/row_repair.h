@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "sql/ddl/job_context.h"
+#include "sql/ddl/catalog_repair.h"
 
 // Repeats, for one site, what a schema change that it has lost did to rows. `catalog` is the
 // repaired one. The tasks throw Error.
@@ -17,12 +17,16 @@ Table make_recovered_table(const Catalog& catalog, const Table& stale, SiteId si
 Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, const Table& recovered,
                        Table table);
 
-// Copies a replicated table and its indexes between two sites.
-Task<> copy_replica(JobTransaction& transaction, const Table& table, SiteId source,
-                    SiteId destination);
+// Makes the first rows of `range`, of a replicated table, at `destination` equal those at `source`,
+// and removes them from `range`. Returns false if neither site has any.
+Task<bool> copy_replica_page(JobTransaction& transaction, kv::KeyRange& range, SiteId source,
+                             SiteId destination);
 
-// Replaces all entries of the global key `index`.
-Task<> refill_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
+// The same for all of `table` and its indexes, in transactions of bounded size.
+Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination);
+
+// Makes the entries of the global key `index` match the rows. It writes only the differences.
+Task<> repair_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
                           const Index& index);
 
 }  // namespace interlock::sql

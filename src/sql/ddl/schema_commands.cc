@@ -17,8 +17,6 @@
 namespace interlock::sql {
 namespace {
 
-constexpr std::string_view schema_row = "\x01";  // Its format version.
-
 Task<> drop_schema(SchemaContext& context, std::string_view name) {
   CatalogChange contents;
   std::vector<std::string> types;

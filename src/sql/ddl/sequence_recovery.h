@@ -12,4 +12,9 @@ namespace interlock::sql {
 Task<> skip_lost_values(JobTransaction& transaction, std::vector<Sequence> sequences, SiteId site,
                         SiteId other_site);
 
+// Advances the counter of `sequence` at `site` past the values in the columns that it fills, unless
+// skip_lost_values() skips millions. Reads every site. Throws Error.
+Task<> skip_stored_values(JobTransaction& transaction, const Catalog& catalog,
+                          const Sequence& sequence, SiteId site, SiteId other_site);
+
 }  // namespace interlock::sql

@@ -71,11 +71,18 @@ std::shared_ptr<const Catalog> make_copy_catalog(const Catalog& catalog, const T
   return std::make_shared<const Catalog>(catalog.apply_change(change));
 }
 
+// Returns TableRewrite::time_zone: the zone's name, a NUL, and the output style.
+std::string encode_settings(const Environment& environment) {
+  const OutputStyle& style = environment.output_style;
+  return std::string(environment.time_zone.name()) + '\0' + (style.has_iso_intervals ? 'i' : 'p') +
+         style.zone_abbreviation.value_or("");
+}
+
 TableRewrite describe_rewrite(const TableEdit& edit, const Table& original,
                               const Environment& environment) {
   TableRewrite rewrite{.source = original.get_primary_key().key_space,
                        .column_count = static_cast<std::uint32_t>(edit.table.columns.size()),
-                       .time_zone = environment.time_zone.name(),
+                       .time_zone = encode_settings(environment),
                        .timestamp = environment.transaction_timestamp};
   for (std::uint32_t position = 0; position < original.columns.size(); ++position) {
     const Column& column = original.columns[position];
@@ -119,6 +126,15 @@ Table make_source_table(const Catalog& catalog, const Table& original, SiteId si
                             .columns = key.columns,
                             .is_unique = true});
   return source;
+}
+
+void restore_settings(const TableRewrite& rewrite, Environment& environment) {
+  const std::string& settings = rewrite.time_zone;
+  const std::size_t name_size = std::min(settings.find('\0'), settings.size());
+  environment.time_zone = find_time_zone(settings.substr(0, name_size)).value_or(TimeZone());
+  const std::string style = settings.substr(std::min(name_size + 1, settings.size()));
+  environment.output_style = {.has_iso_intervals = style.starts_with('i')};
+  if (style.size() > 1) environment.output_style.zone_abbreviation = style.substr(1);
 }
 
 Table suspend_unvalidated_checks(Table table) {

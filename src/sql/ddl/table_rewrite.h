@@ -16,4 +16,7 @@ Table make_source_table(const Catalog& catalog, const Table& original, SiteId si
 // Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
 Table suspend_unvalidated_checks(Table table);
 
+// Gives `environment` the time zone and the output style that `rewrite` ran with.
+void restore_settings(const TableRewrite& rewrite, Environment& environment);
+
 }  // namespace interlock::sql

@@ -41,14 +41,15 @@ class BackgroundTransaction final : public JobTransaction {
     co_return std::move(*results);
   }
 
-  Task<> run_query(std::string text, std::shared_ptr<const Catalog> catalog) override {
+  Task<StatementResult> run_query(std::string text,
+                                  std::shared_ptr<const Catalog> catalog) override {
     catalog_ = std::move(catalog);
     PrepareEnvironment environment = make_prepare_environment(catalog_);
     environment.is_nested = true;
     const std::shared_ptr<const Statement> statement =
         prepare_statement(parse_query(text).front(), environment, {});
     Task<StatementResult> execution = statement->execute(*this, {});
-    co_await execution;
+    co_return co_await execution;
   }
 
   Task<> commit_writes() override {

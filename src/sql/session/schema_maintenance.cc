@@ -12,6 +12,7 @@
 #include "sql/catalog/keys.h"
 #include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/site_recovery.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/background_transaction.h"
 #include "sql/session/merged_round.h"
@@ -63,17 +64,17 @@ void SchemaMaintenance::observe_jobs(const std::vector<KeyValue>& rows) {
 
 Task<> SchemaMaintenance::inspect_schema() {
   RepairFailures failures;
-  bool is_recovered = recovery_term_ == 0;
+  SiteRecovery recovery(*this, recovery_term_, log_event_);
   for (Duration backoff = min_inspection_backoff;;
        backoff = std::min(2 * backoff, max_inspection_backoff)) {
     try {
       // The first call needs only one other site, and a repair needs all.
-      if (!is_recovered) is_recovered = co_await try_finish_recovery(*this, recovery_term_);
+      co_await recovery.advance_recovery();
       const std::vector<std::string> messages = co_await repair_catalogs(*this, failures);
       std::ranges::for_each(messages, log_event_);
-      if (!is_recovered) is_recovered = co_await try_finish_recovery(*this, recovery_term_);
+      if (!messages.empty()) co_await recovery.advance_recovery();
       co_await create_missing_jobs();
-      if (is_recovered) co_return;
+      if (recovery.is_finished()) co_return;
     } catch (const Error& error) {
       if (!is_transient_failure(error)) {
         log_event_(fmt::format("could not inspect the schema: {}", error.message));

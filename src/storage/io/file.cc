@@ -85,6 +85,17 @@ std::string read_file(const std::filesystem::path& path) {
   return file.read_at(0, file.get_size());
 }
 
+std::string describe_inode(const std::filesystem::path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw make_io_error(fmt::format("statx of \"{}\" failed: {}", path.native(),
+                                    std::generic_category().message(errno)));
+  }
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  return fmt::format("inode={} birth_time={}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
+
 void sync_directory(const std::filesystem::path& path) {
   const File directory(path, O_RDONLY | O_DIRECTORY);
   if (::fsync(directory.descriptor_) != 0) directory.throw_system_error("fsync");

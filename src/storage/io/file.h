@@ -39,6 +39,9 @@ class File {
 
 std::string read_file(const std::filesystem::path& path);
 
+// Returns the inode number and birth time of `path`, as text. A copy of the file has others.
+std::string describe_inode(const std::filesystem::path& path);
+
 // Makes the creation, renaming and removal of the entries of directory `path` durable.
 void sync_directory(const std::filesystem::path& path);
 

@@ -11,9 +11,9 @@ namespace interlock::storage {
 // The number of a log's last durable frame, outside the segments. From those alone, recovery cannot
 // tell a lost end from one that was never written. Throws Error.
 //
-// A frame is recorded after its sync and before its acknowledgement, with no further sync. So the
-// number covers every acknowledged frame after the process ends, and is a lower bound after a power
-// loss.
+// A frame is recorded after its sync and before its acknowledgement. So the number covers every
+// acknowledged frame after the process ends. After a power loss it is a lower bound, unless
+// LogStoreOptions::is_only_copy is set.
 class LogEndFile {
  public:
   static std::filesystem::path get_path(const std::filesystem::path& directory);

@@ -140,7 +140,8 @@ void LogFiles::sync_changes() {
   const std::uint64_t offset = write_offset_;
   write_offset_ = last_segment_->write_frame(offset, frame_);
   end_file_.record_frame(frame_.frame_number());
-  if (offset == 0) end_file_.sync_data();  // A missing segment then shows after a power loss too.
+  // A missing segment then shows after a power loss too.
+  if (offset == 0 || options_.is_only_copy) end_file_.sync_data();
   index_frame(frame_, last_segment_->get_name(), offset);
   if (frame_.is_reset()) truncate_prefix(0);
 

@@ -77,7 +77,8 @@ Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const 
 void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   const proto::GatewayAddress& gateway = request.gateway();
   gateway_heard_times_[get_gateway_key(gateway)] = context_.now;
-  if (request.has_round()) return receive_round(gateway, std::move(*request.mutable_round()));
+  if (request.has_round())
+    return receive_round(gateway, std::move(*request.mutable_round()), request.is_maintenance());
   if (request.has_status()) return receive_status_request(gateway, request.status());
   if (request.has_abandoned_id()) return abandon_transaction(TransactionId{request.abandoned_id()});
   if (!request.has_id_block() || stop_deadline_) return;
@@ -88,7 +89,8 @@ void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   }
 }
 
-void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request) {
+void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request,
+                                bool is_maintenance) {
   const TransactionId id{request.transaction_id()};
   if (get_home_term(id) != context_.term) {
     proto::GatewayReply reply;
@@ -114,6 +116,7 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   Transaction& transaction = *(transactions_[id] = std::make_unique<Transaction>());
   transaction.id = id;
   transaction.gateway = gateway;
+  transaction.is_maintenance = is_maintenance;
   transaction.deadline = context_.now + Duration(request.remaining_us());
   transaction.request = std::move(request);
   const Attempt& attempt = transaction.attempt =
@@ -397,6 +400,7 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
       *context_.outbox.get_message(site.site, byte_count, context_.now + max_delay).add_executes();
   execute.set_transaction_id(to_integer(transaction.id));
   execute.set_serial(transaction.serial);
+  execute.set_is_maintenance(transaction.is_maintenance);
   execute.set_round_number(++site.round_number);
   execute.set_participant_term(site.term);
   execute.set_prepare(round.commit() && !transaction.is_preliminary_round);

@@ -125,6 +125,7 @@ class Coordinator {
     TransactionId id{};
     std::uint64_t serial = 0;  // 0 until it is admitted.
     proto::GatewayAddress gateway;
+    bool is_maintenance = false;  // As in proto::GatewayRequest.
     Phase phase = Phase::queued;
     Attempt attempt;
     Rank rank = lowest_rank;
@@ -147,7 +148,8 @@ class Coordinator {
   using GatewayKey = std::tuple<NodeId, std::uint32_t, std::uint32_t>;
 
   Transaction* find_transaction(TransactionId id) const;
-  void receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request);
+  void receive_round(const proto::GatewayAddress& gateway, proto::RoundRequest request,
+                     bool is_maintenance);
   void receive_status_request(const proto::GatewayAddress& gateway,
                               const proto::StatusRequest& request);
   void abandon_transaction(TransactionId id);

@@ -117,6 +117,10 @@ void Participant::receive_execute(proto::Execute request) {
       send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
       return;
     }
+    if (!request.is_maintenance() && context_.awaits_repair()) {
+      send_abort_reply(id, round_number, make_unrepaired_error(context_.site));
+      return;
+    }
     branch = (branches_[id] = std::make_unique<Branch>()).get();
     branch->id = id;
     branch->serial = request.serial();

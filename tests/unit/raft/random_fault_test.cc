@@ -16,8 +16,9 @@ namespace {
 // Runs a workload under random faults. TestProcess checks safety throughout.
 class FaultRun {
  public:
-  FaultRun(std::uint64_t seed, bool has_graceful_stops)
+  FaultRun(std::uint64_t seed, bool has_graceful_stops, bool has_log_reader)
       : has_graceful_stops_(has_graceful_stops),
+        has_log_reader_(has_log_reader),
         random_(seed),
         node_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
         site_(node_count_, create_small_options(), seed) {
@@ -34,6 +35,8 @@ class FaultRun {
   void run_faults() {
     for (int fault_count = 0; fault_count < 60; ++fault_count) {
       inject_fault();
+      if (has_log_reader_ && fault_count % 10 == 9 && !site_.history.digests.empty())
+        site_.history.needed_index = site_.history.digests.rbegin()->first;
       const std::uint64_t step_count = random_.draw_below(random_.draw_chance(0.5) ? 10 : 300);
       for (std::uint64_t step = 0; step < step_count; ++step) run_workload_step();
     }
@@ -149,6 +152,7 @@ class FaultRun {
   }
 
   bool has_graceful_stops_;
+  const bool has_log_reader_;
   Random random_;
   NodeId node_count_;
   TestSite site_;
@@ -162,14 +166,14 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void check_seeds(bool has_graceful_stops) {
+void check_seeds(bool has_graceful_stops, bool has_log_reader = false) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("RAFT_SEED_COUNT", 500);
   std::size_t committed_count = 0;
   for (std::uint64_t seed = first_seed;
        seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RAFT_FIRST_SEED={}", seed));
-    FaultRun run(seed, has_graceful_stops);
+    FaultRun run(seed, has_graceful_stops, has_log_reader);
     run.run_faults();
     run.check_liveness();
     committed_count += run.get_committed_count();
@@ -180,6 +184,8 @@ void check_seeds(bool has_graceful_stops) {
 TEST(RandomFaults, SiteStaysSafeAndRecovers) { check_seeds(false); }
 
 TEST(RandomFaults, SiteStaysSafeWithGracefulStops) { check_seeds(true); }
+
+TEST(RandomFaults, SiteStaysSafeWhileLogsBackfill) { check_seeds(true, /*has_log_reader=*/true); }
 
 }  // namespace
 }  // namespace interlock::raft

@@ -253,6 +253,38 @@ TEST(Replication, TermChangeDuringSnapshotInstallation) {
   EXPECT_EQ(site.get_process(3).get_applied_count(), 105);
 }
 
+// Returns when node 3 has installed a snapshot, and lacks some of the entries that a reader needs.
+void start_backfill(TestSite& site) {
+  site.wait_for_convergence();
+  site.isolate_node(3);
+  site.run_for(2s);
+  site.commit_entries(100);
+  site.history.needed_index = site.get_status(site.find_leader()).applied_index;
+  site.commit_entries(200);
+  site.heal_network();
+  ASSERT_TRUE(site.run_until([&] { return site.get_process(3).log->get_log().is_backfilling(); }));
+}
+
+TEST(Replication, SnapshotReceiverGetsTheEntriesThatReadersNeed) {
+  TestSite site(3, create_small_options());
+  start_backfill(site);
+  site.commit_entries(1);
+  site.wait_for_convergence();
+  site.start_node(3);
+  site.commit_entries(100);
+  site.wait_for_convergence();
+  EXPECT_LE(site.get_process(3).log->get_log().get_base_index(), site.history.needed_index);
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 401);
+}
+
+TEST(Replication, NextLeaderContinuesABackfill) {
+  TestSite site(3, create_small_options());
+  start_backfill(site);
+  site.crash_node(site.find_leader());
+  site.wait_for_convergence();
+  EXPECT_LE(site.get_process(3).log->get_log().get_base_index(), site.history.needed_index);
+}
+
 TEST(Replication, CrashBetweenSnapshotInstallationAndLogReset) {
   TestSite site(3, create_small_options());
   site.wait_for_convergence();

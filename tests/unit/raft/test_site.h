@@ -17,6 +17,7 @@ namespace interlock::raft {
 struct SiteHistory {
   std::map<LogIndex, std::uint64_t> digests;  // Of all payloads through each index.
   std::map<Term, NodeId> leaders;
+  LogIndex needed_index = UINT64_MAX;  // Of a log reader.
 };
 
 // One start of a node. Its state machine adds a test failure when it sees a safety violation.
@@ -41,6 +42,7 @@ class TestProcess final : public StateMachine {
   void apply_entry(LogIndex index, std::string_view payload) override;
   std::function<std::string()> capture_state() override;
   void restore_state(std::string_view state) override;
+  LogIndex get_needed_index() const override { return history_.needed_index; }
   void on_leadership_acquired(Term term) override;
   void on_leadership_lost() override;
   void on_leader_changed(NodeId, Term) override {}

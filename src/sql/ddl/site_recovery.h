@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "sql/ddl/catalog_repair.h"
+
+namespace interlock::sql {
+
+// Restores what relates the home site's rows to those of other sites, after the forced recovery of
+// `term`: the copies of replicated tables, the entries of global keys, and the positions of
+// sequences. Each step is idempotent, and the site records its progress, so that the next leader
+// continues.
+class SiteRecovery {
+ public:
+  // `context` must outlive this object. With a `term` of 0 it has nothing to do.
+  SiteRecovery(RepairContext& context, std::uint64_t term,
+               std::function<void(std::string_view)> log_event)
+      : context_(context), term_(term), log_event_(std::move(log_event)), is_finished_(term == 0) {}
+
+  // Does what the reachable sites allow. The site serves once another one has confirmed that its
+  // catalog is current. The comparison of rows needs all, and follows later if one is missing.
+  // Throws Error.
+  Task<> advance_recovery();
+  bool is_finished() const { return is_finished_; }
+
+ private:
+  Task<bool> is_recorded(std::string key);
+  Task<> record_term(JobTransaction& transaction, std::string key);
+  // Returns false if a step is left for a later call.
+  Task<bool> compare_rows(const Catalog& catalog, SiteId other_site);
+  Task<bool> copy_replicas(const Catalog& catalog, SiteId other_site);
+  Task<> commit_work(std::function<Task<>(JobTransaction&)> work);
+  // Runs `step` unless the object `id` is done. Returns false if it should be tried again.
+  Task<bool> run_step(std::uint64_t id, std::string description, std::function<Task<>()> step);
+
+  RepairContext& context_;
+  const std::uint64_t term_;
+  const std::function<void(std::string_view)> log_event_;
+  bool is_finished_;
+  RepairFailures failures_;
+  std::set<std::uint64_t> finished_ids_;  // Of tables and sequences.
+};
+
+}  // namespace interlock::sql

@@ -1,0 +1,198 @@
+"""After a forced recovery, global keys and sequences agree with the rows that survive."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+from local_cluster import REPOSITORY
+from support import (BY_SITE, SUCCESS, assert_script_results, fetch_value, insert_series,
+                     try_statement, wait_until)
+from test_forced_recovery_repair import create_wagons, force_recovery_after
+from test_stored_releases import install_data_directories
+
+
+def test_global_key_covers_rows_that_survive_at_another_site(start_cluster):
+    cluster, connection = create_wagons(start_cluster)
+    connection.execute("ALTER TABLE wagons ADD UNIQUE (code)")
+    with force_recovery_after(cluster, is_lost=True):
+        connection.execute("INSERT INTO wagons SELECT 1, n, n FROM generate_series(101, 140) n")
+    assert_script_results(connection, """
+INSERT INTO wagons SELECT 2, n, n FROM generate_series(101, 140) n ON CONFLICT (code) DO NOTHING
+-- expected: INSERT 0 0
+""")
+
+
+def test_global_key_follows_every_kind_of_lost_write(start_cluster):
+    cluster, connection = create_wagons(start_cluster)
+    connection.execute("CREATE UNIQUE INDEX ON wagons (code, (weight % 2)) WHERE weight > 0")
+    with force_recovery_after(cluster, is_lost=True):
+        connection.execute("INSERT INTO wagons SELECT n % 2 + 1, n, n, n "
+                           "FROM generate_series(101, 140) n")
+        connection.execute("DELETE FROM wagons WHERE id <= 20")
+        connection.execute("UPDATE wagons SET code = code + 20 WHERE id <= 40")
+    used_codes = {code for code, in connection.execute("SELECT code FROM wagons")}
+    inserted_codes = {code for code, in connection.execute(
+        "INSERT INTO wagons SELECT 1, 1000 + n, n, n FROM generate_series(1, 140) n "
+        "ON CONFLICT DO NOTHING RETURNING code")}
+    assert inserted_codes == set(range(1, 141)) - used_codes
+
+
+def test_other_site_cannot_insert_a_duplicate_before_the_repair(start_cluster):
+    cluster, connection = create_wagons(start_cluster)
+    connection.execute("ALTER TABLE wagons ADD UNIQUE (code)")
+    with force_recovery_after(cluster, is_lost=True, waits_for_repair=False):
+        connection.execute("INSERT INTO wagons SELECT 1, n, n FROM generate_series(101, 140) n")
+    sql = ("INSERT INTO wagons SELECT 2, n, n FROM generate_series(101, 140) n "
+           "ON CONFLICT (code) DO NOTHING")
+    assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
+    assert fetch_value(connection, "SELECT count(*) FROM wagons WHERE site = 2") == 20
+
+
+def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
+    cluster = start_cluster(3, 3)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
+    with force_recovery_after(cluster, is_lost=True, waits_for_repair=False):
+        connection.execute("INSERT INTO wagons SELECT 1, n FROM generate_series(1, 40) n")
+        cluster.run_local("kill", "--site", 3)
+
+    def count_found_rows():
+        with contextlib.suppress(psycopg.OperationalError):
+            return sum(fetch_value(connection, f"SELECT count(*) FROM wagons WHERE code = {code}")
+                       for code in range(1, 41))
+
+    sql = "SELECT * FROM wagons WHERE site = 2 FOR UPDATE"
+    assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
+    cluster.run_local("restart", "--site", 3)
+    assert wait_until(lambda: count_found_rows() == 40, 60)
+
+
+def test_replicated_copies_are_equal_after_forced_recovery(start_cluster):
+    cluster, connection = create_wagons(start_cluster)
+    connection.execute("CREATE TABLE fares (id int PRIMARY KEY, price int UNIQUE) "
+                       "WITH (replicated = true)")
+    connection.execute("INSERT INTO fares VALUES (1, 5), (3, 500), (4, 600), (8, 700)")
+    with force_recovery_after(cluster, is_lost=True):
+        connection.execute("UPDATE fares SET price = price + 1 WHERE id < 4")
+        connection.execute("DELETE FROM fares WHERE id = 8; INSERT INTO fares VALUES (2, 9)")
+    connection.execute("UPDATE fares SET price = 7 WHERE id = 1")
+    assert_script_results(cluster.connect(2), """
+SELECT id, price FROM fares ORDER BY id
+-- expected: 1 | 7 / 2 | 9 / 3 | 501 / 4 | 600
+SELECT id FROM fares WHERE price IN (5, 6, 500, 700)
+-- expected: no rows
+INSERT INTO fares VALUES (9, 501)
+-- expected: ERROR 23505
+""")
+
+
+def test_repair_converts_values_as_the_lost_rewrite_did(start_cluster):
+    cluster, connection = create_wagons(start_cluster)
+    columns = [("before", "'open'"), ("after", "'open'"), ("interval", "'1 day 2 hours'"),
+               ("text", "'ab    '")]
+    for name in ("before", "after"):
+        connection.execute(f"CREATE TYPE {name} AS ENUM ('open', 'closed')")
+    for index, (column_type, value) in enumerate(columns):
+        connection.execute(f"CREATE TABLE t{index} (site int NOT NULL, v {column_type}) {BY_SITE}")
+        connection.execute(f"INSERT INTO t{index} VALUES (2, {value})")
+    with force_recovery_after(cluster, is_lost=True):
+        assert_script_results(connection, """
+ALTER TYPE before RENAME VALUE 'open' TO 'free'
+ALTER TABLE t0 ALTER v TYPE text
+DROP TYPE before
+ALTER TABLE t1 ALTER v TYPE text
+ALTER TYPE after RENAME VALUE 'open' TO 'free'
+ALTER TABLE t3 ALTER v TYPE varchar(3)
+ALTER TABLE t3 ALTER v TYPE text
+SET IntervalStyle = iso_8601
+ALTER TABLE t2 ALTER v TYPE text
+""")
+    assert connection.execute("SELECT t0.v, t1.v, t2.v, t3.v FROM t0, t1, t2, t3").fetchall() == [
+        ("free", "open", "P1DT2H", "ab ")]
+
+
+def test_repair_exceeds_the_size_of_a_transaction(start_cluster):
+    cluster, connection = create_wagons(start_cluster)
+    tables = ["manifests", "permits"]
+    for table in tables:
+        connection.execute(
+            f"CREATE TABLE {table} (site int, id int, note text, PRIMARY KEY (site, id)) {BY_SITE}")
+        insert_series(connection, table, "2, n, repeat('x', 100000)", 340)
+    with force_recovery_after(cluster, is_lost=True):
+        for table in tables:
+            connection.execute(f"ALTER TABLE {table} ALTER id TYPE numeric")
+        connection.execute(
+            "CREATE TABLE fares (id int PRIMARY KEY, note text) WITH (replicated = true)")
+        for first_id in range(0, 700, 100):
+            insert_series(connection, "fares", f"{first_id} + n, repeat('x', 100000)", 100)
+    assert_script_results(cluster.connect(2), """
+SELECT (SELECT count(*) FROM manifests), (SELECT count(*) FROM permits), count(*) FROM fares
+-- expected: 340 | 340 | 700
+SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'
+-- expected: no rows
+""")
+
+
+@pytest.mark.parametrize("options", ["MAXVALUE 200", "MAXVALUE 200 CYCLE",
+                                     "INCREMENT -3 MINVALUE -600"])
+def test_small_sequence_does_not_repeat_lost_values(start_cluster, options):
+    cluster, connection = create_wagons(start_cluster)
+    cluster.connect(2).execute(f"CREATE SEQUENCE numbers {options}")
+    connection.execute(
+        f"CREATE TABLE bookings (site int, id bigint DEFAULT nextval('numbers')) {BY_SITE}")
+    insert = "INSERT INTO bookings (site) SELECT 1 FROM generate_series(1, 40)"
+    with force_recovery_after(cluster, is_lost=True) as leader:
+        cluster.connect(2, leader).execute(insert)
+    cluster.connect(2).execute(insert)
+    assert_script_results(connection, """
+SELECT count(*), count(DISTINCT id) FROM bookings
+-- expected: 80 | 80
+""")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-85: no site knows the lost values that no column of a sequence has")
+def test_small_sequence_does_not_repeat_values_that_only_a_client_has(start_cluster):
+    cluster, _ = create_wagons(start_cluster)
+    cluster.connect(2).execute("CREATE SEQUENCE numbers MAXVALUE 200")
+    with force_recovery_after(cluster, is_lost=True) as leader:
+        last_value = fetch_value(cluster.connect(2, leader),
+                                 "SELECT max(nextval('numbers')) FROM generate_series(1, 40)")
+    if fetch_value(cluster.connect(2), "SELECT nextval('numbers')") <= last_value:
+        pytest.fail("the sequence repeats a value")
+
+
+def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(create_cluster):
+    """`tools/write_release_fixture --old-site 2 lost_rewrite/0.3.0` wrote the fixture."""
+    cluster = install_data_directories(
+        create_cluster, REPOSITORY / "tests" / "fixtures" / "lost_rewrite" / "0.3.0")
+    cluster.run_command("restart", "--force-recovery", site=2)
+    cluster.start()
+
+    def find_recovered_table():
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
+            return connection.execute(
+                "SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'").fetchone()
+
+    recovered_table, = wait_until(find_recovered_table, 60)
+    with cluster.connect(site=2) as connection:
+        assert connection.execute(f"TABLE {recovered_table}").fetchall() == [(2, 1, 7)]
+
+
+@pytest.mark.parametrize("is_alone", [False, True], ids=["control", "alone"])
+def test_site_with_an_earlier_forced_recovery_serves_after_upgrade(create_cluster, is_alone):
+    """`tools/write_release_fixture --force-site 2 forced_recovery/0.3.0` wrote the fixture."""
+    cluster = install_data_directories(
+        create_cluster, REPOSITORY / "tests" / "fixtures" / "forced_recovery" / "0.3.0")
+    if is_alone:
+        cluster.run_command("restart", site=2)
+    else:
+        cluster.start()
+
+    def try_insert():
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
+            return connection.execute("INSERT INTO legs VALUES (2, 2)")
+
+    if not wait_until(try_insert, 30):
+        pytest.fail("site 2 commits no local INSERT within timeout_s=30")
