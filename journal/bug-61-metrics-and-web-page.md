@@ -1,17 +1,22 @@
-# BUG-61: the metrics count commits that no client made, and the web page says untrue things
+# BUG-61: the metrics counted commits that no client made, and the web page said untrue things
 
 **Found by** an independent tester (a model).
 
-**How it showed.** 54 idle connections of an ordinary user showed as 89 commits/s. On the web page:
+| How it showed | Cause | Fix |
+|---|---|---|
+| 54 idle connections showed as 89 commits/s | The coordinator counted every transaction, also the check for dropped users, logins, catalog loads and sequence blocks | Commits, aborts and latencies count only transactions with a session |
+| The legend called a score within its noise inconclusive, but one was accepted. It blamed a site for a trial that ended with its load | It differed from the tuner's rules | It has the manual's meanings, and says that the estimate decides for a whole table |
+| "Oldest retries" listed sessions that had given up | Only a commit or a pause reset the count | So do another first statement, a voluntary rollback and another error |
+| It lost a session that waited over 3 s between retries | That was the longest pause | It is 30 s, and the card shows the session's state |
+| A blocker's "Timed out" count stopped at 100, and could fall | It counts rows of `interlock_recent_timeouts` | The card says so. The count is unchanged: a total would need a new column in that view |
+| After a change of the password, the node "does not answer" | Every failed request had that text | The page asks `/health`, and has another text if that answers. A test for status 401 failed: Chromium holds that response back |
+| A holder past its deadline was a live write | A session learns of the abort at its next statement | Its state is `idle in transaction (aborted)`, in `pg_stat_activity` too |
+| On a cut-off site, cards did not say that they were partial | Only the header named the missing sites | Each table and total names them |
 
-- The legend calls a score within its noise inconclusive, but one was accepted. It blames a site for a trial that ended with its load.
-- "Oldest retries" lists sessions that gave up, and loses one that waits over 3 s between retries.
-- A blocker's "Timed out" count stops at 100, and can fall.
-- After the viewer's password changes, the page says that the node does not answer.
-- A holder past its deadline is shown as a live write. On a cut-off site, "Long transactions" and "Mirrors" do not say that they are partial.
+**Limits.** A client that gives up, and within 30 s starts new work with the same first statement, still counts as retrying. The tuner's score still
+includes the nodes' own commits.
 
-**Cause.** From reading: `UserWatcher::read_users()` runs a transaction every 500 ms, which counts as a client's. The page's defects were not traced.
+**Cost.** A few comparisons for each statement; not measured.
 
-**Open.** No fix was attempted yet.
-
-**Tests.** `tests/regression/test_commit_metric.py`, expected to fail. The web page's defects have no test.
+**Tests** (in `tests/cluster`). `test_commit_count_omits_the_nodes_own_transactions` in `test_monitoring.py`; `test_retries_*` and
+`test_writer_past_its_deadline_is_shown_as_aborted` in `test_activity.py`; `test_web_page.py` and `test_web_page_faults.py`.

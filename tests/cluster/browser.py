@@ -12,7 +12,7 @@ from local_cluster import wait_until
 
 
 @contextlib.contextmanager
-def open_web_page(cluster, node, scheme="http"):
+def open_web_page(cluster, node, scheme="http", credentials=None):
     """Yields a Selenium driver. `node` is an entry of `local status`."""
     options = webdriver.ChromeOptions()
     options.accept_insecure_certs = True  # Chromium does not know the cluster's authority.
@@ -24,7 +24,8 @@ def open_web_page(cluster, node, scheme="http"):
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")  # Chromium's sandbox refuses root.
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        driver.get(f"{scheme}://{get_credentials(cluster)}@{node['host']}:{node['http_port']}/")
+        credentials = credentials or get_credentials(cluster)
+        driver.get(f"{scheme}://{credentials}@{node['host']}:{node['http_port']}/")
         yield driver
 
 

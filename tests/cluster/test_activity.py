@@ -1,6 +1,7 @@
 """Finding and ending sessions at any site, session timeouts, statement statistics and sizes."""
 import contextlib
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -205,3 +206,57 @@ def test_sizes_are_formatted_as_in_postgresql(cluster, postgresql):
              "generate_series(0, 47) AS shift, generate_series(-1, 0) AS step) AS sizes (bytes) "
              "ORDER BY bytes")
     assert cluster.execute(query) == postgresql.execute(query)
+
+
+@pytest.fixture
+def aborted_client(cluster, table):
+    """Yields (observer, client, abort). abort() makes the client's next attempt time out."""
+    with (cluster.connect() as observer, contextlib.closing(cluster.connect()) as holder,
+          contextlib.closing(cluster.connect(options="-c lock_timeout=10")) as client):
+        def abort():
+            holder.execute(f"BEGIN; SELECT FROM {table} WHERE site = 1 FOR UPDATE")
+            client.execute("BEGIN")
+            client.execute(f"SELECT FROM {table} WHERE site = 2")
+            with pytest.raises(errors.DeadlockDetected):
+                client.execute(f"DELETE FROM {table} WHERE site = 1")
+            client.execute("ROLLBACK")
+            holder.execute("ROLLBACK")
+
+        abort()
+        yield observer, client, abort
+
+
+def test_retries_continue_after_a_long_backoff(aborted_client):
+    observer, client, abort = aborted_client
+    time.sleep(3.2)
+    assert read_activity(observer, "retries", client) == (1,)
+    abort()
+    assert read_activity(observer, "retries", client) == (2,)
+
+
+@pytest.mark.parametrize("script, expected_count", [
+    ("BEGIN; SET LOCAL application_name = 'retry'; SELECT FROM {table} WHERE site = 3", 1),
+    ("BEGIN; SELECT count(*) FROM {table}", 0),
+    ("BEGIN; SELECT FROM {table} WHERE site = 2; ROLLBACK", 0),
+    ("BEGIN; SELECT FROM {table} WHERE site = 2; SELECT 1 / 0", 0),
+], ids=["retry", "other_statement", "rollback", "other_error"])
+def test_retries_end_when_the_client_gives_up(aborted_client, table, script, expected_count):
+    observer, client, _ = aborted_client
+    with contextlib.suppress(errors.DivisionByZero):
+        for statement in script.format(table=table).split("; "):
+            client.execute(statement)
+    assert read_activity(observer, "retries", client) == (expected_count,)
+
+
+def test_writer_past_its_deadline_is_shown_as_aborted(cluster, table):
+    with (cluster.connect() as observer,
+          contextlib.closing(cluster.connect(options="-c transaction_timeout=3s")) as writer):
+        def start_write():
+            with contextlib.suppress(errors.SerializationFailure):
+                return writer.execute(f"ROLLBACK; BEGIN; DELETE FROM {table} WHERE site = 1")
+
+        wait_until(start_write)
+        wait_until(lambda: read_activity(observer, "state", writer) ==
+                   ("idle in transaction (aborted)",))
+        with pytest.raises(errors.SerializationFailure):
+            writer.execute("COMMIT")

@@ -143,3 +143,19 @@ def test_log_lines_are_json(cluster):
     for record in map(json.loads, lines):
         assert list(record) == ["time", "level", "site", "node", "message"]
         assert (record["site"], record["node"]) == (1, 2)
+
+
+def test_commit_count_omits_the_nodes_own_transactions(create_cluster):
+    cluster = create_cluster(site_count=1, nodes_per_site=1)
+    with cluster.connect() as connection:
+        def read_commit_count():
+            return connection.execute("SELECT commits FROM interlock_sites").fetchone()[0]
+
+        connection.execute("CREATE USER clerk PASSWORD 'secret'")
+        initial_count = read_commit_count()
+        # Each of these makes the node run transactions of its own.
+        with cluster.connect(user="clerk", password="secret"):
+            time.sleep(1.5)  # The node checks every 500 ms that the user still exists.
+        connection.execute("CREATE TABLE items (id serial PRIMARY KEY)")
+        connection.execute("INSERT INTO items DEFAULT VALUES")
+        assert read_commit_count() == initial_count + 2

@@ -12,7 +12,7 @@ from selenium.webdriver.support.select import Select
 from browser import (count_elements, count_line_segments, get_text, list_overflowing_elements,
                      open_web_page, set_viewport, wait_for_health)
 from http_client import fetch_status
-from local_cluster import EXECUTABLE, wait_until
+from local_cluster import EXECUTABLE, REPOSITORY, wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -53,6 +53,14 @@ def check_phone_shows_main_figures(driver):
         return document.documentElement.scrollWidth <= 360 &&
             [...document.querySelectorAll("#health, .total")].every(
                 element => element.getBoundingClientRect().bottom <= 640)""")
+
+
+def check_legend_matches_the_manual(driver):
+    manual = (REPOSITORY / "docs" / "tuning.md").read_text().lower()
+    legend = get_text(driver, "#trial-legend").lower()
+    for verdict in ("inconclusive", "discarded"):
+        meaning = re.findall(rf"\| {verdict} \| (.*?) \|", manual)[0]
+        assert f"{verdict}: {meaning}." in legend
 
 
 def test_page_follows_the_cluster(create_cluster):
@@ -147,6 +155,7 @@ def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster)
         assert re.search(r"\d\d:\d\d:\d\d\tSite 1.*200 → 450 ms with 3 locks held\t-99.8%\t\+10%",
                          trials)
         assert "+10%\t-20% ± 3%\trejected" in trials
+        check_legend_matches_the_manual(driver)
         assert "operator\treset\t–\t–\t–\tapplied" in trials
         assert re.search(r"Site 1(\t[\d.,]+){4}", get_text(driver, "#timeouts"))
 
@@ -179,6 +188,8 @@ def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(create_cluste
                                      get_text(driver, "#blockers")))
         assert re.search(rf"write\s+{session}", get_text(driver, "#long-transactions"))
         assert count_elements(driver, "#blockers tbody tr") == 1
+        assert re.search("(?s)last 100 lock timeouts.*Recent timeouts",
+                         get_text(driver, "section:has(#blockers)"))
         assert count_elements(driver, "img") == 0
         for width in (1280, 360):
             set_viewport(driver, width, 640)

@@ -1,7 +1,7 @@
 """What the web page says about faults, in a real browser."""
 from browser import (count_elements, count_line_segments, get_text, open_web_page, set_viewport,
                      wait_for_health)
-from http_client import fetch_status
+from http_client import fetch_path, fetch_status
 from local_cluster import wait_until
 
 
@@ -28,8 +28,11 @@ def test_page_reports_cut_links_and_their_repair(create_cluster):
 
         cluster.run_command("partition", site=2)
         wait_for_health(driver, "bad", "^Site 2 does not answer$")
+        for card in ("long-transactions", "mirrors", "total-commits"):
+            wait_until(lambda: "Without site 2" in get_text(driver, f"section:has(#{card}) h2"))
         cluster.run_command("heal")
         wait_for_health(driver, "good", "Site 2 is back")
+        wait_until(lambda: count_elements(driver, ".partial") == 0)
 
         for node in cluster.get_nodes(2)[1::-1]:  # A follower, and then the leader.
             cluster.run_command("partition", "--wan-only", site=2, node=node["node"])
@@ -72,3 +75,14 @@ def test_page_says_when_it_is_paused_or_stale(create_cluster):
             """) == "The figures below are stale."
         cluster.run_command("restart", site=1)
         wait_until(lambda: count_line_segments(driver, 1) > segment_count)
+
+
+def test_page_tells_a_refused_password_from_a_stopped_node(create_cluster):
+    cluster = create_cluster(site_count=1, nodes_per_site=1)
+    cluster.execute("CREATE USER viewer PASSWORD 'secret'; GRANT pg_monitor TO viewer")
+    node = cluster.wait_for_leader(1)
+    wait_until(lambda: fetch_path(cluster, node, "/status", "viewer:secret")[0] == 200)
+    with open_web_page(cluster, node, credentials="viewer:secret") as driver:
+        wait_for_health(driver, "good", "All nodes")
+        cluster.execute("ALTER USER viewer PASSWORD 'changed'")
+        wait_for_health(driver, "bad", "^This node runs, .* If your password has changed")

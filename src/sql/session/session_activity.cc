@@ -15,14 +15,20 @@ namespace {
 
 constexpr std::size_t max_query_size = 1024;  // PostgreSQL's track_activity_query_size.
 // A client that is idle for this long after an abort has stopped retrying.
-constexpr Duration max_retry_delay = 3s;
+constexpr Duration max_retry_delay = 30s;
 
 static_assert(statement_counter::first_round_trip_cause + kv::round_trip_cause_names.size() <=
               statement_counter::count);
 
-proto::SessionRow::State get_idle_state(const TransactionState& transaction) {
-  if (transaction.get_status() == TransactionStatus::failed)
+proto::SessionRow::State get_idle_state(Session& session) {
+  const TransactionState& transaction = session.get_transaction();
+  Scheduler& scheduler = session.get_scheduler();
+  // A writer loses its locks at its deadline, although only its next statement gets the error.
+  if (transaction.get_status() == TransactionStatus::failed ||
+      (transaction.is_open() && scheduler.has_written() &&
+       session.get_engine().environment.get_time() >= scheduler.get_deadline())) {
     return proto::SessionRow::IDLE_IN_FAILED_TRANSACTION;
+  }
   return transaction.is_open() ? proto::SessionRow::IDLE_IN_TRANSACTION : proto::SessionRow::IDLE;
 }
 
@@ -60,7 +66,25 @@ SessionActivity::Call SessionActivity::begin_call(CachedStatement& statement) {
       cache, statement.get_parsed().text, session_.get_authorization().get_user_name());
   query_id_ = cache.query_id;
   if (session_.get_transaction().get_statement_count() == 0) transaction_time_ = event_time_;
+  detect_end_of_retries(statement);
   return {cache.totals, event_time_};
+}
+
+// A client has stopped retrying if it begins with another statement, or rolls back an attempt that
+// was not aborted.
+void SessionActivity::detect_end_of_retries(const CachedStatement& statement) {
+  const StatementKind kind = statement.get_kind();
+  if (kind == StatementKind::transaction_control) {
+    const bool is_rollback = statement.get_parsed().node->transaction_stmt->kind ==
+                             PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK;
+    if (is_rollback && !is_attempt_aborted_) retry_count_ = 0;
+    return;
+  }
+  if (kind == StatementKind::empty || kind == StatementKind::session_command) return;
+  const std::uint64_t number = session_.get_transaction().get_number();
+  if (std::exchange(attempt_number_, number) == number) return;
+  is_attempt_aborted_ = false;
+  if (std::exchange(first_query_id_, query_id_) != query_id_) retry_count_ = 0;
 }
 
 void SessionActivity::add_result(const Call& call, const StatementResult& result) {
@@ -84,6 +108,9 @@ void SessionActivity::fail_call(const Call& call, const Error& error) {
   if (error.is_retryable()) {
     if (retry_count_++ == 0) first_attempt_time_ = transaction_time_;
     aborted_query_ = query_;
+    is_attempt_aborted_ = true;
+  } else if (!is_attempt_aborted_ && !session_.get_transaction().has_savepoints()) {
+    retry_count_ = 0;
   }
   record_call(call, error.code);
 }
@@ -134,8 +161,7 @@ void SessionActivity::describe_session(proto::SessionRow& row) const {
   row.set_process_id(session_.get_process_id());
   row.set_user_name(session_.get_authorization().get_user_name());
   row.set_application_name(session_.get_settings().get_value("application_name"));
-  row.set_state(is_active_ ? proto::SessionRow::ACTIVE
-                           : get_idle_state(session_.get_transaction()));
+  row.set_state(is_active_ ? proto::SessionRow::ACTIVE : get_idle_state(session_));
   row.set_query(redact_passwords(query_));
   row.set_query_id(query_id_);
   row.set_transaction_id(to_integer(session_.get_scheduler().get_transaction_id()));

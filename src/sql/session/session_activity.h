@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -54,6 +55,7 @@ class SessionActivity {
 
  private:
   void record_call(const Call& call, std::string_view outcome);
+  void detect_end_of_retries(const CachedStatement& statement);
 
   Session& session_;
   bool is_active_ = false;
@@ -72,6 +74,10 @@ class SessionActivity {
   std::uint32_t retry_count_ = 0;
   WallTime first_attempt_time_;
   std::string aborted_query_;
+  // Of the latest transaction that had a statement other than BEGIN, SET and the like.
+  std::optional<std::uint64_t> attempt_number_;  // TransactionState::get_number().
+  std::uint64_t first_query_id_ = 0;
+  bool is_attempt_aborted_ = false;
 };
 
 }  // namespace interlock::sql

@@ -681,7 +681,9 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
       decision.set_outcome(proto::OUTCOME_RELEASE);
     }
   }
-  if (is_committed) {
+  if (!transaction.attempt.has_client) {
+    // The statistics omit logins, catalog loads and the other transactions of the nodes themselves.
+  } else if (is_committed) {
     ++statistics_.commit_count;
     const bool has_writes = std::ranges::any_of(transaction.sites, &SiteState::has_writes);
     if (!has_writes) ++statistics_.read_only_commit_count;

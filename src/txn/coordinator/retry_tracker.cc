@@ -51,6 +51,7 @@ Attempt RetryTracker::begin_attempt(const proto::GatewayAddress& gateway,
                                     LogicalTime clock) {
   last_serial_time_ = std::max<LogicalTime>(clock, last_serial_time_ + 1);
   Attempt attempt{now, last_serial_time_, now, last_serial_time_};
+  attempt.has_client = round.session_id() != 0;
   AttemptSignature& signature = attempt.signature;
   signature.session_hash = combine_hashes(gateway.incarnation(), round.session_id());
   signature.program_hash = round.program_hash();

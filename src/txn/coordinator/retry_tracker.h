@@ -36,6 +36,7 @@ struct Attempt {
   TimePoint previous_end_time;       // Of the attempt before, if any.
   bool has_diverged = false;         // It named other keys than the attempt that it repeats.
   bool has_requested_locks = false;  // The remembered ones.
+  bool has_client = false;           // False for the nodes' own transactions.
   AttemptSignature signature;
 };
 

@@ -63,7 +63,7 @@ function renderLockWaits(status) {
   renderTable(getElement("blockers"), [
     makeTextColumn("Transaction", "transaction_id"),
     makeNumberColumn("Waiters", "waiters"),
-    makeNumberColumn("Timed out", "victims"),
+    makeNumberColumn("Recent timeouts", "victims"),
     makeDurationColumn("Age", "age_ms"),
     sessionColumn,
     makeWrappedColumn("State", row => row.state ?? "ending"),
@@ -87,6 +87,7 @@ function renderLongTransactions(status) {
     makeDurationColumn("Since first attempt", "retry_age_ms"),
     makeNumberColumn("Aborts", "retries"),
     sessionColumn,
+    makeWrappedColumn("State", row => row.state),
     makeStatementColumn("Aborted statement", "aborted_query"),
   ], retries, describeEmpty(status, "None"));
 }

@@ -34,6 +34,17 @@ function getSiteRows(status) {
 // An empty table means "nothing" only if some site has answered.
 const describeEmpty = (status, text) => status.sites.some(site => site.error === null) ? text : "No data";
 
+// Every card but that of the sites, which lists them, lacks the data of a site that does not answer.
+function renderMissingSites({sites}) {
+  const missing = sites.filter(site => site.error !== null).map(({site}) => site);
+  for (const badge of document.querySelectorAll(".partial")) badge.remove();
+  if (missing.length === 0 || missing.length === sites.length) return;
+  const text = `Without ${missing.length > 1 ? "sites" : "site"} ${missing.join(", ")}`;
+  for (const heading of document.querySelectorAll("section:is(.total, :has(.table)):not(:has(#sites)) h2")) {
+    heading.append(createElement("span", "badge warning partial", text));
+  }
+}
+
 function renderSummary({node}, sites) {
   getElement("node").textContent = `Served by site ${node.site}, node ${node.node} (${node.role})`;
   const sampled = sites.filter(site => site.commit_rate !== undefined);
@@ -192,6 +203,17 @@ function mergeHistory(status) {
   }
 }
 
+// A browser holds back a response with status 401 while it asks for a password, so the request
+// times out. /health needs none, and shows whether the node answers.
+async function describeFetchFailure(error) {
+  try {
+    await fetch(`${location.origin}/health`, {signal: AbortSignal.timeout(1000)});
+  } catch {
+    return `This node does not answer: ${error.message}`;
+  }
+  return `This node runs, but gives no status: ${error.message}. If your password has changed, reload the page`;
+}
+
 async function refreshStatus() {
   let status;
   try {
@@ -202,10 +224,13 @@ async function refreshStatus() {
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     status = await response.json();
   } catch (error) {
+    const previousStatus = latestStatus;
+    const text = await describeFetchFailure(error);
+    if (latestStatus !== previousStatus) return;  // A later request has succeeded.
     document.querySelector("main").className = "stale";
     const age = latestStatus === null ? "" :
       ` The figures are ${formatDuration(performance.now() - latestStatusTime)} old.`;
-    return showProblems([{text: `This node does not answer: ${error.message}.${age}`, isSevere: true, remedy: "The figures below are stale."}]);
+    return showProblems([{text: `${text}.${age}`, isSevere: true, remedy: "The figures below are stale."}]);
   }
   document.querySelector("main").className = "";
   mergeHistory(status);
@@ -224,6 +249,7 @@ async function refreshStatus() {
   renderLogReaders(status);
   renderDetails(status);
   renderTrials(status);
+  renderMissingSites(status);
 }
 
 function redrawCharts() {
