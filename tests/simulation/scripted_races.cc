@@ -200,6 +200,26 @@ class Race {
     check_equal(first, second);
   }
 
+  // A new leader restores the lock of a prepared delete, which must exclude an assignment.
+  void assign_to_deleted_row() {
+    SqlClient& deleter = connect(3, true);
+    SqlClient& assigner = connect(1, false);
+    Network& network = cluster_.get_cluster().get_network();
+    network.set_send_observer([this](Network::Link link, const proto::PeerMessage& message) {
+      if (link.first.site == 3 && !message.site().decisions().empty()) cluster_.isolate_site(3, 5s);
+    });
+    run_statements(deleter, {"DELETE FROM items WHERE site = 1"});
+    run_for(10ms);
+    network.set_send_observer(nullptr);
+    get_leader(1).process.reset();
+    run_for(2s);
+    const Response response =
+        cluster_.run_query(assigner, "UPDATE items SET amount = 1 WHERE site = 1");
+    if (response.is_success() && response.results.at(0).command_tag != "UPDATE 0") {
+      throw Violation("stale read: an assignment found a deleted row");
+    }
+  }
+
  private:
   static std::string make_query(SiteId site) {
     return fmt::format("SELECT amount FROM items WHERE site = {}", site);
@@ -289,7 +309,7 @@ class Race {
   ScriptedCluster cluster_;
 };
 
-constexpr std::array<void (*)(Race&), 10> races = {
+constexpr std::array<void (*)(Race&), 11> races = {
     [](Race& race) { race.read_at_deposed_leader(); },
     [](Race& race) { race.read_above_bound(); },
     [](Race& race) { race.read_after_lost_lock(/*switches_to_snapshot=*/false); },
@@ -300,6 +320,7 @@ constexpr std::array<void (*)(Race&), 10> races = {
     [](Race& race) { race.read_deposed_leader_from_other_site(); },
     [](Race& race) { race.speculate_after_handover(); },
     [](Race& race) { race.read_pages_during_commit(); },
+    [](Race& race) { race.assign_to_deleted_row(); },
 };
 
 }  // namespace
