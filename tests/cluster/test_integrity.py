@@ -20,6 +20,7 @@ SCHEMA = """
         customer bigint REFERENCES {0}.customers ON DELETE CASCADE,
         payer bigint REFERENCES {0}.customers) """ + PLACEMENT
 TIMEOUT_SECONDS = 150
+PROGRESS_TIMEOUT_SECONDS = 120  # Between two commits.
 RANDOM_STATEMENTS = [
     *["INSERT INTO bookings VALUES ({site}, {id}, {request}, {customer}, NULL)"] * 3,
     "INSERT INTO bookings VALUES ({site}, {id}, {request}, {customer}) ON CONFLICT DO NOTHING",
@@ -134,7 +135,7 @@ def test_constraints_hold_under_contention_and_failovers(create_cluster, is_mirr
         clients = [executor.submit(run_random_statements, cluster, seed, 50, progress)
                    for seed in range(6)]
         for step in range(9):
-            assert all(progress.acquire(timeout=TIMEOUT_SECONDS) for _ in range(30))
+            assert all(progress.acquire(timeout=PROGRESS_TIMEOUT_SECONDS) for _ in range(30))
             if step in (2, 5):
                 site = 2 + step // 5
                 cluster.run_command("kill", site=site, node=cluster.wait_for_leader(site)["node"])

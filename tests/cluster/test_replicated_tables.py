@@ -113,8 +113,9 @@ def test_reads_need_only_their_site_and_writes_need_all(cluster):
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute("UPDATE tariffs SET price = 0")
     cluster.run_command("heal")
-    # The aborted write reaches site 1 only now, and is in doubt there until its abort follows.
-    assert execute_with_retries(cluster, "SELECT sum(price) FROM tariffs") == [["60"]]
+    # The aborted write reaches site 1 only now. It is in doubt there while site 2 is unreachable.
+    wait_until(lambda: cluster.execute("SELECT count(*) FROM interlock_sites "
+                                       "WHERE coalesce(unreachable_sites, '') = ''") == [(3,)])
     assert read_copies(cluster, "SELECT sum(price) FROM tariffs") == [(60,)]
 
 

@@ -88,6 +88,8 @@ def test_learned_table_survives_a_restart(create_cluster):
             stop_event.set()
         for client in clients:
             client.result()
+    assert cluster.execute("SELECT site FROM interlock_trials WHERE kind = 'joint' "
+                           "AND (verdict LIKE 'accepted%' OR verdict = 'restored')")
 
     # The pin stops the trial that may still be running, and the write follows it in the log.
     cluster.execute("SELECT interlock_pin_timeouts(1)")
