@@ -18,12 +18,18 @@ a plan found, but nothing checked the names that it did not find, a description,
 - A concurrent change still makes a statement run again. `SessionChanges` first undoes its settings and advisory locks. After an
   effect that cannot be undone, the error is 40001.
 
+**Objects that are created after the check.** A transaction inserted into `public.notes`. Another then created `tenant.notes`, earlier in the path, and set a flag, which the first
+one read. No serial order gives that. So a plan has a version check, at the home site, that each name which it passed over in an existing schema is absent. Tables are stored by id,
+so a new table also writes a row under its name. That needs cluster version 4. It costs such a statement what a view does: one more operation at its home site.
+
+**Remaining.** A schema that does not exist, or lacks `USAGE`, is no part of the resolved path, and is not checked. The default path names one, so the check would add that operation to
+every statement, and take every write off its fast path. A sequence or an index that hides a table is not checked either. `test_hidden_names.py` has the fixed cases, and that of a new schema.
+
 **Alternatives and failed attempts.** Considered, not built:
 
 - Telling every gateway before the acknowledgment, as GRANT does, misses a paused node. A lease closes that gap, but makes
   right answers depend on clocks, and on the committing node having this release.
 - Checking the catalog's version in every round would lock it, so every schema change would conflict with every transaction.
-- Checking that each missed name is absent needs a key for each name. Tables are stored by id.
 
 The first version lost a cancel that arrived during the check. A unit test showed it; see BUG-66. It also let
 `SELECT pg_current_xact_id()`, which needs no check, pin a restarted node's empty catalog for a long read. The history checker

@@ -16,6 +16,7 @@ schema change. Renewing the second attempt would queue behind a waiting schema c
 **Cost.** `FOR UPDATE` of a replicated row takes a round trip, and needs every site. So does the read of an UPDATE or DELETE of such a table that the gateway computes, as for a join.
 A change of a table waits for a whole `pg_dump`, which commits a renewal for each table every 5 s. After a weak `LOCK TABLE`, a transaction that is not `READ ONLY` locks what it reads.
 
-**Remaining.** `FOR UPDATE SKIP LOCKED` waits for a replicated row that is locked only in another copy.
+**Remaining.** `FOR UPDATE SKIP LOCKED` waits for a replicated row that is locked only in another copy. Skipping it would need the claim on the first copy to be
+released, and no single lock can be. Keeping it would claim a row that is not returned, and two consumers at different sites would then take each row from each other.
 
 **Tests.** `tests/regression/test_explicit_locks.py`, `test_explicit_lock_conflicts.py`, `test_weak_table_locks.py` and `test_weak_table_lock_keeps_definition`.

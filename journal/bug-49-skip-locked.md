@@ -18,10 +18,14 @@ the whole table. A plan with `SKIP LOCKED` keeps its lookups, and such a subquer
 locked rows took over 5 s, because each skipped row cost a run. After 16 skipped rows, a run gets a copy of their holders' locks, which took that to 7 ms.
 
 Grouping from 10,000 locks on was wrong, as a tester (a model) showed: a second claim skipped the unclaimed rows within the ranges, and batches waited for each other's index ranges.
-Groups start at 100,000 locks, where both remain possible (`test_lock_interference.py`).
+Groups start at 100,000 locks (`test_lock_interference.py`), and a group ends before any stored row that is not to be locked.
 
-A join that the gateway computes still switches to a scan after 32,768 rows, and may then wait.
+Without a limit, a join, subquery or function that the gateway computed ran above the claim, so the site claimed rows that it then discarded. Such plans now peek, and claim
+the remaining rows in a further round, as those with a limit did. The gateway's joins also keep their lookups, where they switched to a scan after 32,768 rows.
 
-**Cost.** Up to about 2 log2(n) range requests for each skipped row, and one more run of a bulk statement after a claim. Not timed.
+**Remaining.** Beyond 250,000 locks, a range includes the rows between its keys again. Exact locks on any number of alternate rows need as many entries, which the replica thread
+releases in one turn. A range with a set of exceptions would avoid that, but the lock table finds conflicts from counts of modes, not from holders. It was not built.
+
+**Cost.** Up to about 2 log2(n) range requests for each skipped row, and one more run of a bulk statement after a claim. One seek for each lock above 100,000. A claim under a gateway's join or filter takes a round for each 4,096 rows. Not timed.
 
 **Tests.** `tests/regression/test_explicit_locks.py` and `test_explicit_lock_conflicts.py`.

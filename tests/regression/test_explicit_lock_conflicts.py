@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import SUCCESS, create_counters, fetch_value, insert_series, try_statement
+from support import BY_SITE, SUCCESS, create_counters, fetch_value, insert_series, try_statement
 
 LOCK_TIMEOUT = "40P01"
 
@@ -115,14 +115,63 @@ def test_claim_skips_replicated_row_that_another_site_has_for_share(start_cluste
     assert consumer.execute("SELECT id FROM tariffs FOR UPDATE SKIP LOCKED").fetchall() == [(2,)]
 
 
-@pytest.mark.parametrize("has_second_claim", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, reason="BUG-49: above 100,000 locks, a claim also locks unclaimed rows"))])
-def test_claim_beyond_limit_of_row_locks(start_cluster, has_second_claim):
+def test_claim_beyond_limit_of_row_locks(start_cluster):
     cluster = start_cluster()
     holder, consumer = cluster.connect(), cluster.connect()
     create_counters(holder, 1, 110_000)
     holder.execute("BEGIN; SELECT FROM counters WHERE site = 1 AND id IN (5, 108000) FOR UPDATE")
-    claim = "SELECT id FROM counters WHERE site = 1 AND id {} 105000 FOR UPDATE SKIP LOCKED"
-    assert consumer.execute("BEGIN").execute(claim.format("<>")).rowcount == 110_000 - 3
-    if has_second_claim:
-        assert holder.execute(claim.format("=")).rowcount == 1
+    claim = "SELECT id FROM counters WHERE site = 1 AND id % 5000 {} 1 FOR UPDATE SKIP LOCKED"
+    assert consumer.execute("BEGIN").execute(claim.format("<>")).rowcount == 110_000 - 24
+    assert holder.execute(claim.format("=")).rowcount == 22
+
+
+@pytest.mark.parametrize("row_count", [240_000, pytest.param(520_000, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="BUG-49: above 250,000 separate runs of rows, a claim also locks the rows between"))])
+def test_claim_of_alternate_rows(start_cluster, row_count):
+    cluster = start_cluster()
+    first, second = cluster.connect(), cluster.connect()
+    create_counters(first, 1, row_count)
+    claim = "SELECT id FROM counters WHERE site = 1 AND {} FOR UPDATE SKIP LOCKED"
+    assert first.execute("BEGIN").execute(claim.format("id % 2 = 0")).rowcount == row_count // 2
+    assert second.execute(claim.format(f"id > {row_count - 1000}")).rowcount == 500
+
+
+@pytest.mark.parametrize("source, condition", [
+    ("counters JOIN requests USING (id)", "true"),
+    ("requests JOIN counters USING (id)", "true"),
+    ("counters LEFT JOIN requests USING (id)", "requests.site IS NOT NULL"),
+    ("counters", "EXISTS (SELECT FROM requests WHERE requests.id = counters.id)"),
+    ("counters", "id IN (SELECT id FROM requests)"),
+    ("counters", "is_requested(id)"),
+])
+def test_claim_across_sites_locks_only_the_rows_that_it_returns(start_cluster, source, condition):
+    cluster = start_cluster(2)
+    first, second = cluster.connect(1), cluster.connect(2)
+    create_counters(first, 2, 10)
+    first.execute(f"CREATE TABLE requests (site integer, id integer) {BY_SITE};"
+                  "INSERT INTO requests VALUES (1, 2), (2, 4), (1, 6);"
+                  "CREATE FUNCTION is_requested(key integer) RETURNS boolean STABLE "
+                  "LANGUAGE plpgsql AS "
+                  "'BEGIN RETURN EXISTS (SELECT FROM requests WHERE id = key); END'")
+    second.execute("BEGIN; SELECT FROM counters WHERE site = 2 AND id = 6 FOR UPDATE")
+    claimed_rows = first.execute("BEGIN").execute(
+        f"SELECT counters.site, id FROM {source} WHERE {condition} ORDER BY 1, 2 "
+        "FOR UPDATE OF counters SKIP LOCKED").fetchall()
+    assert claimed_rows == [(1, 2), (1, 4), (1, 6), (2, 2), (2, 4)]
+    assert second.execute("SELECT FROM counters FOR UPDATE SKIP LOCKED").rowcount == 15
+
+
+def test_large_claim_across_sites_skips_locked_rows(start_cluster):
+    cluster = start_cluster(2)
+    holder, consumer = cluster.connect(2), cluster.connect(1)
+    holder.execute("CREATE TABLE jobs (id integer PRIMARY KEY, state integer)")
+    insert_series(holder, "jobs", "n, 0", 40_000)
+    create_counters(consumer, 1, 40_000)
+    holder.execute("BEGIN; UPDATE jobs SET state = 1 WHERE id = 39000")
+    assert consumer.execute("SELECT state FROM counters JOIN jobs USING (id) WHERE site = 1 "
+                            "FOR UPDATE OF jobs SKIP LOCKED").rowcount == 39_999
+    holder.execute("SELECT FROM counters WHERE site = 1 AND id = 39000 FOR UPDATE")
+    assert consumer.execute(
+        "WITH claimed AS (SELECT id FROM counters WHERE site = 1 FOR UPDATE SKIP LOCKED) "
+        "SELECT state FROM claimed LEFT JOIN jobs USING (id)").rowcount == 39_999

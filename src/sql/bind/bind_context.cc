@@ -1,3 +1,4 @@
+#include "sql/catalog/keys.h"
 #include "sql/bind/bind_context.h"
 
 #include <algorithm>
@@ -155,10 +156,30 @@ const SearchPath& BindContext::get_unfiltered_search_path() const {
                                                                            : path;
 }
 
+namespace {
+
+// Makes the plan stale once an earlier schema of the search path has an object that hides `found`.
+void require_unhidden_name(const BindContext& context, NameKind kind, QualifiedName found) {
+  for (const std::string& schema : context.get_search_path()) {
+    if (schema == found.schema) return;
+    if (!context.catalog.has_schema(schema)) continue;
+    const std::string name = context.catalog.resolve_name(kind, {schema, found.name});
+    if (kind == NameKind::routine) context.require_definition(make_routine_key(name), "");
+    if (kind == NameKind::type) context.require_definition(make_type_key(name), "");
+    if (kind != NameKind::relation) continue;
+    context.require_definition(make_table_name_key(name), "");
+    context.require_definition(make_view_key(name), "");
+  }
+}
+
+}  // namespace
+
 std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
   std::string stored_name = stored_bindings != nullptr
                                 ? catalog.resolve_bound_name(kind, name, *stored_bindings)
                                 : catalog.resolve_name(kind, name, get_search_path());
+  if (stored_bindings == nullptr && name.schema.empty() && catalog.has_object(kind, stored_name))
+    require_unhidden_name(*this, kind, catalog.split_name(stored_name));
   if (kind == NameKind::relation && recorded_bindings != nullptr &&
       catalog.has_object(kind, stored_name))
     recorded_bindings->relations[get_binding_key(name, get_search_path())].current_name =

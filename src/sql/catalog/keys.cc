@@ -82,6 +82,10 @@ std::string make_table_version_key(std::uint64_t table_id) {
   return make_catalog_key(CatalogRowKind::table_version, encode_table_id(table_id));
 }
 
+std::string make_table_name_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::table_name, name);
+}
+
 std::string make_routine_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::routine, name);
 }

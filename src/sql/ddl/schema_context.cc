@@ -78,6 +78,17 @@ std::shared_ptr<const Statement> prepare_text(std::string_view text,
   }
 }
 
+// Maintains the rows of make_table_name_key().
+void update_table_names(const Catalog& catalog, CatalogChange& change) {
+  const Catalog after = catalog.apply_change(change);
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (!after.find_table(name)) change.writes[make_table_name_key(name)] = std::nullopt;
+  }
+  for (const auto& [name, table] : after.get_tables()) {
+    if (!catalog.find_table(name)) change.writes[make_table_name_key(name)] = "1";
+  }
+}
+
 void check_privileges(const Catalog& catalog, const std::string& role,
                       const PlanPrivileges& privileges,
                       const std::vector<std::string>& exempt_tables) {
@@ -198,6 +209,7 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
                           get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   }
   update_access(*this, change);
+  if (session_.get_cluster_version() >= ClusterVersion::v4) update_table_names(*catalog_, change);
   catalog_->check_size(change);
   change.version = catalog_->make_next_version(draw_id());
   if (session_.get_cluster_version() < ClusterVersion::v3) {

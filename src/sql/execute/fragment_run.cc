@@ -115,10 +115,7 @@ class SiteCompiler final : public PlanCompiler {
     const bool may_have_limit = root_.get_if<logical::Group>() == nullptr;
     join.first_chunk_size = may_stop_early || may_have_limit ? 1 : 256;
     join.max_chunk_size = 1024;
-    const bool skips_rows = std::ranges::count(summarize_tree(fragment_.plan, root_).scans,
-                                               LockWait::skip, &logical::Scan::lock_wait) != 0;
-    // A scan would wait for the skipped rows.
-    join.first_scan_attempt = skips_rows ? SIZE_MAX : 4096;
+    join.first_scan_attempt = has_skipping_scan(fragment_.plan, root_) ? SIZE_MAX : 4096;
   }
   SubqueryPlan::FunctionCall compile_function(const SessionFunction&) const override {
     throw_malformed_encoding();

@@ -122,6 +122,11 @@ const logical::Scan* find_skipping_scan(const LogicalNode& node,
   return find_skipping_scan(node.inputs[1], is_claimed);
 }
 
+bool has_skipping_scan(const LogicalPlan& plan, const LogicalNode& root) {
+  return std::ranges::count(summarize_tree(plan, root).scans, LockWait::skip,
+                            &logical::Scan::lock_wait) != 0;
+}
+
 AccessRequest make_access_request(const logical::Scan& scan, Conditions conditions,
                                   const Demand& demand) {
   AccessRequest request{

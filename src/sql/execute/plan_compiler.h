@@ -111,6 +111,9 @@ void add_used_columns(const Expression& expression, ColumnSet& columns);
 // joins or sorts the rows, or null.
 const logical::Scan* find_skipping_scan(const LogicalNode& node,
                                         absl::FunctionRef<bool(const logical::Scan&)> is_claimed);
+// True if `root` has SKIP LOCKED. Its joins must then keep their lookups: a scan would wait for the
+// skipped rows, or claim rows that match nothing.
+bool has_skipping_scan(const LogicalPlan& plan, const LogicalNode& root);
 
 // Returns the request for `scan` with `conditions`, which are over the frame, and `demand`.
 AccessRequest make_access_request(const logical::Scan& scan, Conditions conditions,

@@ -373,13 +373,16 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
       make_sort(make_program_read(std::move(plan), std::move(definition)), std::move(sort_plan)));
 }
 
-// For SKIP LOCKED under a limit that cannot reach its site, which would otherwise lock every row.
+// For SKIP LOCKED under a limit, a join or a filter that cannot reach its site, which would otherwise
+// lock every row.
 OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Demand& demand) {
   const logical::Scan* scan = find_skipping_scan(node, [](const logical::Scan&) { return false; });
-  if (scan == nullptr || version_ < ClusterVersion::v3 ||
-      !(demand.may_stop_early || demand.row_bound)) {
+  const auto* join = node.get_if<logical::Join>();
+  const bool omits_rows = node.get_if<logical::Filter>() != nullptr ||
+                          (join != nullptr && join->kind != logical::JoinKind::left);
+  const bool is_limited = demand.may_stop_early || demand.row_bound;
+  if (scan == nullptr || version_ < ClusterVersion::v3 || !(is_limited || omits_rows))
     return nullptr;
-  }
   LogicalNode& input = peeking_nodes_.emplace_back(node);
   visit_tree(input, [&](LogicalNode& descendant) {
     auto* copy = descendant.get_if<logical::Scan>();
@@ -388,12 +391,12 @@ OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Dema
   });
   Demand input_demand = demand;
   input_demand.row_bound.reset();
-  input_demand.may_stop_early = true;
+  input_demand.may_stop_early = is_limited;
   for (ColumnId column = scan->first_column; scan->contains(column); ++column) {
     input_demand.columns.insert(column);
   }
   return make_remote_claim(compile(input, input_demand), *scan,
-                           select_output_columns(node, input_demand.columns), demand.row_bound);
+                           select_output_columns(node, input_demand.columns), demand.row_bound, is_limited);
 }
 
 // For a Filter above a Scan, with conditions that only the gateway can test.
@@ -539,7 +542,9 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
 
 void GatewayCompiler::configure_lookup(JoinPlan& join, bool may_stop_early) const {
   // Each chunk takes a round.
-  join.first_scan_attempt = join.max_chunk_size = 32'768;
+  join.max_chunk_size = 32'768;
+  join.first_scan_attempt =
+      has_skipping_scan(get_plan(), get_plan().root) ? SIZE_MAX : join.max_chunk_size;
   join.first_chunk_size = may_stop_early ? 128 : join.max_chunk_size;
 }
 

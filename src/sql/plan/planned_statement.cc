@@ -193,7 +193,9 @@ class PlannedStatement final : public Statement {
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
                        logical.result_columns});
     for (const auto& [key, row] : logical.definitions) {
-      plan->definition_checks.push_back(make_check_operation(key, row));
+      // An earlier site cannot check that a row is absent.
+      if (!row.empty() || version >= ClusterVersion::v4)
+        plan->definition_checks.push_back(make_check_operation(key, row));
     }
     plan->scope_changes = logical.scope_changes;
     plan->late_reads = predict_late_reads(logical);
@@ -208,7 +210,7 @@ class PlannedStatement final : public Statement {
     plan->has_write = summary.has_write;
     plan->pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
     plan->reads_clock = summary.reads_clock;
-    if (!plan->returns_rows && logical.definitions.empty() && !plan->reads_clock) {
+    if (!plan->returns_rows && plan->definition_checks.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
     }
     return plan;

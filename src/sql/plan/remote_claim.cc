@@ -14,7 +14,7 @@
 namespace interlock::sql {
 namespace {
 
-constexpr std::int64_t max_claim_count_per_round = 256;
+constexpr std::int64_t max_claim_count_per_round = 4096;
 
 Program make_claim_program(const logical::Scan& scan) {
   ProgramDefinition definition{.is_for_update = scan.is_for_update,
@@ -29,12 +29,12 @@ Program make_claim_program(const logical::Scan& scan) {
 class RemoteClaim final : public UnaryOperator {
  public:
   RemoteClaim(OperatorPointer input, const logical::Scan& scan, ColumnIds columns,
-              std::optional<ColumnId> row_bound)
+              std::optional<ColumnId> row_bound, bool is_limited)
       : UnaryOperator(std::move(input), Continuation::more_rounds),
         program_(make_claim_program(scan)),
         first_column_(scan.first_column),
         columns_(std::move(columns)),
-        row_bound_(row_bound) {}
+        row_bound_(row_bound), is_limited_(is_limited) {}
 
  private:
   struct Candidate {
@@ -45,7 +45,7 @@ class RemoteClaim final : public UnaryOperator {
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     Execution& execution = Execution::from(frame);
-    std::int64_t missing_count = 1;
+    std::int64_t missing_count = is_limited_ ? 1 : INT64_MAX;
     if (row_bound_) {
       const Value& bound = frame.values[*row_bound_];
       missing_count = bound.is_null() ? INT64_MAX : bound.get_integer();
@@ -99,13 +99,14 @@ class RemoteClaim final : public UnaryOperator {
   ColumnId first_column_;
   ColumnIds columns_;
   std::optional<ColumnId> row_bound_;
+  bool is_limited_;
 };
 
 }  // namespace
 
 OperatorPointer make_remote_claim(OperatorPointer input, const logical::Scan& scan,
-                                  ColumnIds columns, std::optional<ColumnId> row_bound) {
-  return std::make_unique<RemoteClaim>(std::move(input), scan, std::move(columns), row_bound);
+                                  ColumnIds columns, std::optional<ColumnId> row_bound, bool is_limited) {
+  return std::make_unique<RemoteClaim>(std::move(input), scan, std::move(columns), row_bound, is_limited);
 }
 
 }  // namespace interlock::sql

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
-#include <span>
 #include <string_view>
 #include <utility>
 
@@ -13,8 +12,10 @@
 namespace interlock::txn {
 namespace {
 
-// Bounds the time for which their release occupies the replica thread.
+// These bound the time for which their release occupies the replica thread. Beyond the second, a
+// range includes the rows between its keys.
 constexpr std::size_t max_ungrouped_lock_count = 100'000;
+constexpr std::size_t max_exact_lock_count = 250'000;
 
 std::string_view get_key_prefix(const proto::Lock& lock) {
   return std::string_view(lock.key()).substr(0, kv::key_space_size);
@@ -22,7 +23,8 @@ std::string_view get_key_prefix(const proto::Lock& lock) {
 
 }  // namespace
 
-LockGroups::LockGroups(std::vector<proto::Lock>& locks) {
+LockGroups::LockGroups(std::vector<proto::Lock>& locks, std::size_t held_lock_count,
+                       const kv::RowReader* store) {
   for (proto::Lock& lock : std::exchange(locks, {}))
     (lock.end_key().empty() ? locks_ : locks).push_back(std::move(lock));
   absl::btree_map<std::string_view, kv::Access> accesses;
@@ -31,18 +33,28 @@ LockGroups::LockGroups(std::vector<proto::Lock>& locks) {
   std::ranges::sort(locks_, {}, &proto::Lock::key);
   locks_.erase(std::ranges::unique(locks_, {}, &proto::Lock::key).begin(), locks_.end());
   next_group_size_ = locks_.size();
+  is_adjacent_.resize(locks_.size());
+  for (std::size_t index = 1; store != nullptr && index < locks_.size(); ++index) {
+    if (held_lock_count + index < max_ungrouped_lock_count) continue;
+    is_adjacent_[index] = true;
+    store->scan_rows({locks_[index - 1].key() + '\0', locks_[index].key()},
+                     kv::ScanOrder::ascending, [&](std::string_view, std::string_view) {
+                       is_adjacent_[index] = false;
+                       return false;
+                     });
+  }
 }
 
 proto::Lock LockGroups::start_next_group(std::size_t held_lock_count) {
   if (held_lock_count < max_ungrouped_lock_count) next_group_size_ = 1;
   begin_index_ = end_index_;
   proto::Lock lock = locks_[begin_index_];
-  const auto candidates = std::span(locks_).subspan(
-      begin_index_, std::min(next_group_size_, locks_.size() - begin_index_));
-  const std::size_t group_size =
-      std::ranges::upper_bound(candidates, get_key_prefix(lock), {}, get_key_prefix) -
-      candidates.begin();
-  end_index_ += group_size;
+  do {
+    ++end_index_;
+  } while (end_index_ < std::min(begin_index_ + next_group_size_, locks_.size()) &&
+           get_key_prefix(locks_[end_index_]) == get_key_prefix(lock) &&
+           (is_adjacent_[end_index_] || held_lock_count >= max_exact_lock_count));
+  const std::size_t group_size = end_index_ - begin_index_;
   next_group_size_ = 2 * group_size;
   if (group_size > 1) lock.set_end_key(locks_[end_index_ - 1].key() + '\0');
   return lock;

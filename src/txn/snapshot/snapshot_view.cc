@@ -175,8 +175,8 @@ class SnapshotView final : public kv::TransactionView {
   void check_versions(const proto::Operation& operation) {
     std::string version;
     for (const proto::VersionCheck& check : operation.version_checks()) {
-      if (!read_row(check.key(), kv::Access::shared, version) ||
-          version != check.expected_value()) {
+      if (!read_row(check.key(), kv::Access::shared, version)) version.clear();
+      if (version != check.expected_value()) {
         throw Error(error_code::stale_catalog, "a table changed after the statement was planned");
       }
     }

@@ -158,7 +158,7 @@ class LocalView final : public kv::TransactionView {
     Outcome outcome;
     try {
       for (const proto::VersionCheck& check : operation_.version_checks()) {
-        if (find_row(check.key(), kv::Access::shared) != check.expected_value()) {
+        if (find_row(check.key(), kv::Access::shared).value_or("") != check.expected_value()) {
           return {{}, std::string(error_code::stale_catalog)};
         }
       }
