@@ -94,6 +94,11 @@ void VersionStore::finish_entry(LogicalTime closed_timestamp,
     add_batch(entry_commits_.take_sealed_batch(entry_count_));
   }
   if (!has_started_) return;
+  // The entries that renew the holds may be among those that a paused node has yet to apply.
+  if (!epochs_.empty()) {
+    const Duration gap = now - epochs_.back().start_time - options_.hold_duration / 3;
+    for (auto& [timestamp, hold] : holds_) hold.expiry += std::max(gap, Duration{});
+  }
   if (epochs_.empty() || epochs_.back().byte_count >= large_batch_bytes ||
       now - epochs_.back().start_time >=
           options_.base_interval * (epochs_.back().byte_count == 0 ? idle_interval_factor : 1)) {

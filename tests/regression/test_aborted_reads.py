@@ -62,6 +62,24 @@ def test_long_read_ignores_a_later_write_of_a_silent_site(start_cluster):
     assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
 
 
+# Not strict: under machine load, the site may hear of the read before the partition.
+@pytest.mark.xfail(strict=False, raises=SerializationFailure,
+                   reason="BUG-196: a site that has not heard of a read keeps its rows for 10 s")
+def test_long_read_survives_partition_just_after_its_start(start_cluster):
+    cluster = start_cluster(2)
+    reader, writer = cluster.connect(), cluster.connect(2)
+    create_counters(writer, 2, 10)
+    reader.execute("BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM counters")
+    cluster.run_local("partition", "--site", 2)
+    for _ in range(12):
+        try_statement(writer, INCREMENT)
+        time.sleep(1)
+    cluster.run_local("heal")
+    other = cluster.connect()
+    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
+
+
 @pytest.mark.parametrize("change", [
     "DROP INDEX counters_amount", "ALTER TABLE counters ADD COLUMN position serial",
     "ALTER TABLE counters ADD COLUMN position integer", "TRUNCATE counters", "DROP TABLE counters",

@@ -1,4 +1,3 @@
-#include "sql/catalog/keys.h"
 #include "sql/bind/bind_context.h"
 
 #include <algorithm>
@@ -8,6 +7,7 @@
 #include "kv/query_meter.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/text_references.h"
+#include "sql/catalog/keys.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/types/utf8.h"

@@ -373,8 +373,8 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
       make_sort(make_program_read(std::move(plan), std::move(definition)), std::move(sort_plan)));
 }
 
-// For SKIP LOCKED under a limit, a join or a filter that cannot reach its site, which would otherwise
-// lock every row.
+// For SKIP LOCKED under a limit, a join or a filter that cannot reach its site, which would
+// otherwise lock every row.
 OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Demand& demand) {
   const logical::Scan* scan = find_skipping_scan(node, [](const logical::Scan&) { return false; });
   const auto* join = node.get_if<logical::Join>();
@@ -396,7 +396,8 @@ OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Dema
     input_demand.columns.insert(column);
   }
   return make_remote_claim(compile(input, input_demand), *scan,
-                           select_output_columns(node, input_demand.columns), demand.row_bound, is_limited);
+                           select_output_columns(node, input_demand.columns), demand.row_bound,
+                           is_limited);
 }
 
 // For a Filter above a Scan, with conditions that only the gateway can test.

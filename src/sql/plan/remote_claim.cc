@@ -34,7 +34,8 @@ class RemoteClaim final : public UnaryOperator {
         program_(make_claim_program(scan)),
         first_column_(scan.first_column),
         columns_(std::move(columns)),
-        row_bound_(row_bound), is_limited_(is_limited) {}
+        row_bound_(row_bound),
+        is_limited_(is_limited) {}
 
  private:
   struct Candidate {
@@ -105,8 +106,10 @@ class RemoteClaim final : public UnaryOperator {
 }  // namespace
 
 OperatorPointer make_remote_claim(OperatorPointer input, const logical::Scan& scan,
-                                  ColumnIds columns, std::optional<ColumnId> row_bound, bool is_limited) {
-  return std::make_unique<RemoteClaim>(std::move(input), scan, std::move(columns), row_bound, is_limited);
+                                  ColumnIds columns, std::optional<ColumnId> row_bound,
+                                  bool is_limited) {
+  return std::make_unique<RemoteClaim>(std::move(input), scan, std::move(columns), row_bound,
+                                       is_limited);
 }
 
 }  // namespace interlock::sql

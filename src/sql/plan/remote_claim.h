@@ -12,6 +12,7 @@ namespace interlock::sql {
 // which include all of the table's. Each round claims as many rows as `row_bound` still lacks.
 // Unless `is_limited`, its consumer takes every row.
 OperatorPointer make_remote_claim(OperatorPointer input, const logical::Scan& scan,
-                                  ColumnIds columns, std::optional<ColumnId> row_bound, bool is_limited);
+                                  ColumnIds columns, std::optional<ColumnId> row_bound,
+                                  bool is_limited);
 
 }  // namespace interlock::sql

@@ -53,7 +53,9 @@ class View final : public kv::TransactionView {
     if (!run_.missing_locks.empty() &&
         workspace_.locks.size() + run_.missing_locks.size() > max_row_lock_count) {
       if (has_claimed_rows()) {
-        run_.missing_lock_groups = std::make_unique<LockGroups>(run_.missing_locks, workspace_.locks.size(), inline_rows_ == nullptr ? &store_ : nullptr);
+        run_.missing_lock_groups =
+            std::make_unique<LockGroups>(run_.missing_locks, workspace_.locks.size(),
+                                         inline_rows_ == nullptr ? &store_ : nullptr);
       }
       escalate_locks(run_.missing_locks);  // Saves the replica thread this work.
     }

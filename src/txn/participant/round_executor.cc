@@ -539,7 +539,8 @@ bool RoundExecutor::has_current_versions(const Branch& branch,
   std::string version;
   return std::ranges::all_of(operation.version_checks(), [&](const proto::VersionCheck& check) {
     const auto written = written_rows.find(check.key());
-    if (written != written_rows.end()) return written->second.value_or("") == check.expected_value();
+    if (written != written_rows.end())
+      return written->second.value_or("") == check.expected_value();
     if (!rows_.read_row(check.key(), version)) version.clear();
     return version == check.expected_value();
   });

@@ -211,7 +211,9 @@ TEST_F(VersionStoreTest, OnlyAHeldTimestampOutlivesTheRetention) {
   finish_entry();
   EXPECT_EQ(read_rows(20), (Rows{{"a", "1"}, {"b", "2"}}));
   EXPECT_FALSE(versions.can_read(21));
-  finish_entry(16s);
+  finish_entry(60s);  // The node was paused, and a later entry may still renew the hold.
+  EXPECT_TRUE(versions.can_read(20));
+  for (int second = 0; second < 11; ++second) finish_entry(1s);
   EXPECT_FALSE(versions.can_read(20));
 }
 
