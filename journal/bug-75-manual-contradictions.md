@@ -28,7 +28,7 @@
 | C17: round trips | A small or cycling sequence, and an uncertain result, cost one | The tables on those pages |
 | C18: 0A000 or 42883 | 42883 for an unknown function or operator | A cluster |
 
-The promise that a retrying client commits no longer excepts clients that reconnect. Their starvation is an open bug, [BUG-62](bug-62-retry-starvation.md).
+The promise that a retrying client commits no longer excepts clients that reconnect. Their starvation was [BUG-62](bug-62-retry-starvation.md).
 
 The examples set `PGSSLMODE=verify-full` and `PGSSLROOTCERT`. With them, all four commands worked, and refused a server of another authority.
 The commands' default is still libpq's, and SCRAM has no channel binding.

@@ -15,7 +15,7 @@ Its SQL scripts and generators, and its tests of fixes, were run against the rel
 **The fault check** with changes of the topology failed on liveness. The step that activates a site locks every table through a barrier. That gives up after
 about 0.5 s and then backs off, and 14% of the clients' transactions took longer. So the step needed 74 s, where the check allows 60 s.
 **This cause does not exist in b6757cc,** which has neither that step nor that barrier. The same check without changes of the topology passed.
-Ordinary statements that lock a whole table [have priority](table_locks.md), and what remains of their starvation is BUG-62.
+Ordinary statements that lock a whole table [have priority](table_locks.md), and their retries are covered by the fix of BUG-62.
 
 ## Bugs of b6757cc whose fixes were ported
 

@@ -163,6 +163,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
     participant_.receive_timeout_notice(notice);
   }
+  for (const proto::RankNotice& notice : message.rank_notices()) {
+    if (is_from_home(notice)) participant_.receive_rank_notice(notice);
+  }
   snapshots_.receive_site_message(source, message);
   for (const proto::RemoteCall& call : message.calls()) receive_call(source, call);
   for (const proto::TunerMessage& tuner_message : message.tuner_messages()) {

@@ -43,6 +43,11 @@ inline constexpr Duration probe_delay = 1s;
 inline constexpr Duration probe_interval = 500ms;
 inline constexpr Duration progress_timeout = 4s;
 
+// A retry with the same keys is recognized this long after the abort, to outlast a client's own
+// backoff. Only that many of its rounds are compared.
+inline constexpr Duration retry_timeout = 10s;
+inline constexpr std::size_t max_compared_round_count = 32;
+
 // The longest that priority lets a transaction wait for a lock while it holds others.
 inline constexpr Duration max_priority_timeout_with_locks = 2s;
 

@@ -1,6 +1,7 @@
 #include "simulation/progress_clients.h"
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -40,12 +41,17 @@ std::vector<std::string> ProgressClients::get_setup_statements() const {
   return {
       "CREATE TABLE ledgers (site integer, id integer, amount bigint NOT NULL, PRIMARY KEY (site, "
       "id)) WITH (site_column = 'site')",
+      "CREATE TABLE receipts (site integer, id integer, PRIMARY KEY (site, id)) WITH (site_column "
+      "= 'site')",
       fmt::format("INSERT INTO ledgers SELECT n / {0} + 1, n % {0}, 0 FROM generate_series(0, {1}) "
                   "AS n",
                   rows_per_site, scenario_.node_counts.size() * rows_per_site - 1)};
 }
 
 std::vector<Task<>> ProgressClients::create_tasks(TimePoint end_time) {
+  reconnect_probability_ = context_.random.draw_chance(0.5) ? 0.3 : 1;
+  prefix_probability_ = context_.random.draw_chance(0.5) ? 0 : 0.5;
+  max_client_backoff_ = context_.random.draw_chance(0.5) ? 0ms : 100ms;
   std::vector<Task<>> tasks;
   for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
     for (std::size_t index = 0; index <= short_clients_per_site; ++index) {
@@ -65,11 +71,14 @@ Task<> ProgressClients::run_client(SiteId site, bool needs_all_rows, TimePoint e
     awaited_transfer_count_ += awaited_count;
     for (int attempt_count = 1;; ++attempt_count) {
       const bool is_committed = co_await run_attempt(client, transfer);
-      check_progress(site, first_start_time);
+      check_progress(client, first_start_time);
       if (is_committed) break;
       ++context_.statistics["transfers retried"];
       // SqlClient prepares a statement again after each failure, and a connection has a limit.
       if (transfer.retries_on_another_connection || attempt_count % 1000 == 0) client.disconnect();
+      if (max_client_backoff_ > 0ms) {
+        co_await context_.sleep_for(context_.draw_duration(1ms, max_client_backoff_));
+      }
     }
     ++context_.statistics["transfers committed"];
     awaited_transfer_count_ -= awaited_count;
@@ -81,7 +90,10 @@ ProgressClients::Transfer ProgressClients::draw_transfer(bool needs_all_rows) {
   Random& random = context_.random;
   Transfer transfer{.is_for_update = random.draw_chance(0.5),
                     .has_search = random.draw_chance(0.3),
-                    .retries_on_another_connection = random.draw_chance(0.3)};
+                    .retries_on_another_connection = random.draw_chance(reconnect_probability_)};
+  if (random.draw_chance(prefix_probability_)) {
+    transfer.prefix = static_cast<Prefix>(1 + random.draw_below(3));
+  }
   std::vector<std::string>& conditions = transfer.row_conditions;
   for (std::size_t index = 0; index < scenario_.node_counts.size() * rows_per_site; ++index) {
     conditions.insert(
@@ -92,6 +104,23 @@ ProgressClients::Transfer ProgressClients::draw_transfer(bool needs_all_rows) {
   return transfer;
 }
 
+std::vector<std::string> ProgressClients::draw_prefix_statements(Prefix prefix, SiteId site) {
+  std::vector<std::string> statements;
+  const auto is_drawn = [&] {
+    return prefix == Prefix::varying && context_.random.draw_chance(0.5);
+  };
+  if (prefix == Prefix::transaction_id) statements.emplace_back("SELECT pg_current_xact_id()");
+  if (is_drawn()) {
+    statements.push_back(
+        fmt::format("DELETE FROM receipts WHERE site = {} AND id = {}", site, next_receipt_id_++));
+  }
+  if (prefix != Prefix::none && !is_drawn()) {
+    statements.push_back(
+        fmt::format("INSERT INTO receipts VALUES ({}, {})", site, next_receipt_id_++));
+  }
+  return statements;
+}
+
 Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& transfer) {
   co_await client.connect();
   std::vector<std::string> statements;
@@ -100,6 +129,8 @@ Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& trans
         fmt::format("SELECT count(*) FROM ledgers WHERE site = {} AND id = -1", client.get_site()));
   }
   statements.emplace_back("BEGIN");
+  std::ranges::move(draw_prefix_statements(transfer.prefix, client.get_site()),
+                    std::back_inserter(statements));
   for (const std::string& statement : statements) {
     const auto result = co_await run_statement(client, statement);
     if (!result) co_return false;
@@ -137,12 +168,14 @@ Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& trans
 
 // At worst every other client has an older transfer, which needs a round for each row, and first
 // waits out a deadlock.
-void ProgressClients::check_progress(SiteId site, TimePoint first_start_time) const {
+void ProgressClients::check_progress(const SqlClient& client, TimePoint first_start_time) const {
   const Duration round_time = scenario_.max_round_trip + 2 * scenario_.max_disk_latency;
   const Duration transfer_time =
       round_time * static_cast<int>(scenario_.node_counts.size() * rows_per_site) +
       from_milliseconds(scenario_.tuner.initial_timeout_ms.value_or(400));
-  const Duration max_wait = 5s + transfer_time * static_cast<int>(clients_.size());
+  const Duration queue_time = 5s + transfer_time * static_cast<int>(clients_.size());
+  // Transfers that differ only in generated keys share an age, so one may wait for the queue again.
+  const Duration max_wait = prefix_probability_ > 0 ? 2 * queue_time : queue_time;
   const TimePoint start_time = context_.get_time() - max_wait;
   if (first_start_time > start_time) return;
   for (SiteId first = 1; first <= scenario_.get_site_count(); ++first) {
@@ -150,7 +183,7 @@ void ProgressClients::check_progress(SiteId site, TimePoint first_start_time) co
       if (!cluster_.is_undisturbed_since(first, second, start_time)) return;
     }
   }
-  throw Violation("starvation: a transfer of site {} was retried for {} ms without a fault", site,
+  throw Violation("starvation: {} retried a transfer for {} ms without a fault", client.get_name(),
                   to_milliseconds(max_wait));
 }
 

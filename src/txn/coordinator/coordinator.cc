@@ -80,7 +80,9 @@ void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   if (request.has_round())
     return receive_round(gateway, std::move(*request.mutable_round()), request.is_maintenance());
   if (request.has_status()) return receive_status_request(gateway, request.status());
-  if (request.has_abandoned_id()) return abandon_transaction(TransactionId{request.abandoned_id()});
+  if (request.has_abandoned_id()) {
+    return abandon_transaction(TransactionId{request.abandoned_id()}, request.expects_retry());
+  }
   if (!request.has_id_block() || stop_deadline_) return;
   if (const std::optional<TransactionId> first_id = ids_.issue_block(context_.now)) {
     proto::GatewayReply reply;
@@ -103,7 +105,7 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
       return;  // A duplicate.
     }
     transaction->request = std::move(request);
-    retries_.record_round(transaction->attempt, transaction->request);
+    retries_.record_round(transaction->attempt, transaction->request, context_.now);
     return start_round(*transaction);
   }
   if (!ids_.claim_id(id) || request.round_number() != 1) {
@@ -142,7 +144,7 @@ void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
     send_to_gateway_(gateway, std::move(reply));
   };
   if (request.abort()) {
-    abandon_transaction(id);
+    abandon_transaction(id, /*expects_retry=*/false);
     return resolve_status(id, send_status);
   }
   Transaction* transaction = find_transaction(id);
@@ -162,14 +164,14 @@ void Coordinator::interrupt_round(Transaction& transaction) {
   }
 }
 
-void Coordinator::abandon_transaction(TransactionId id) {
+void Coordinator::abandon_transaction(TransactionId id, bool expects_retry) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::committing) {
     // The gateway enforces the deadline too, and may do so first.
     const bool is_late = context_.now + sweep_interval >= transaction->deadline;
-    abort_transaction(*transaction, make_abandoned_error(),
-                      is_late ? AbortCause::failure : AbortCause::rollback);
+    const AbortCause cause = expects_retry ? AbortCause::failed_validation : AbortCause::rollback;
+    abort_transaction(*transaction, make_abandoned_error(), is_late ? AbortCause::failure : cause);
   }
 }
 
@@ -267,20 +269,25 @@ void Coordinator::start_round(Transaction& transaction) {
 }
 
 // The rank is set before the first lock. It rises later only if that round shows the transaction to
-// be a retry or a schema change. Sites that have not heard of that may extend a wait for it, which
-// max_priority_timeout_with_locks bounds.
+// be a retry, starving work or a schema change.
 void Coordinator::update_rank(Transaction& transaction) {
-  const Attempt& attempt = transaction.attempt;
+  Attempt& attempt = transaction.attempt;
+  LogicalTime serial_time = attempt.first_serial_time;
   RankClass rank_class = RankClass::ordinary;
   if (context_.contention.is_priority_enabled) {
-    if (attempt.retry_count > 0 &&
-        attempt.start_time - attempt.first_start_time >= context_.contention.priority_age) {
+    const std::optional<Duration> age = retries_.find_age(attempt);
+    if (age && *age >= context_.contention.priority_age) {
       rank_class = RankClass::old_retry;
+      const TimePoint start_time = attempt.start_time - *age;
+      transaction.priority_start_time = std::min(transaction.priority_start_time, start_time);
+      // Unless the age is a guess, this is 0, and every attempt has the same rank.
+      const Duration shift = start_time - attempt.first_start_time;
+      serial_time = std::max<std::int64_t>(
+          static_cast<std::int64_t>(serial_time.get_value()) + shift.count(), 0);
     }
     if (transaction.request.is_schema_change()) rank_class = RankClass::schema_change;
   }
-  transaction.rank =
-      std::min(transaction.rank, make_rank(rank_class, attempt.first_serial_time, context_.site));
+  transaction.rank = std::min(transaction.rank, make_rank(rank_class, serial_time, context_.site));
 }
 
 // Returns true if a lock needs a round of its own, while the transaction holds no other.
@@ -323,8 +330,22 @@ void Coordinator::send_requests(Transaction& transaction) {
     send_execute(transaction, *site, std::min(slack / 2, max_request_delay));
   }
   if (!remote_sites.empty()) ++transaction.remote_round_count;
+  send_rank_notices(transaction);
   schedule_home_part(transaction, longest_round_trip);
   try_finish_round(transaction);
+}
+
+// A site that knows only a lower rank would extend the waits for the transaction's locks, so no
+// member of a cycle might time out before it does.
+void Coordinator::send_rank_notices(Transaction& transaction) {
+  if (!has_priority(transaction.rank) || !context_.is_version_active(ClusterVersion::v4)) return;
+  for (SiteState& site : transaction.sites) {
+    if (site.round_number == 0 || site.rank == transaction.rank) continue;
+    site.rank = transaction.rank;
+    proto::RankNotice& notice = *context_.outbox.get_message(site.site).add_rank_notices();
+    notice.set_transaction_id(to_integer(transaction.id));
+    notice.set_rank(static_cast<std::uint64_t>(transaction.rank));
+  }
 }
 
 // Starts the home part when the remote parts arrive at their sites. Its locks are then held half as
@@ -392,6 +413,7 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
     ++statistics_.validated_count;
   }
   site.is_reply_pending = true;
+  site.rank = transaction.rank;
   site.request_arrival_time = context_.now + get_transfer_allowance(byte_count);
   site.next_probe_time = context_.now + probe_delay;
   site.progress_deadline = site.request_arrival_time + progress_timeout;
@@ -411,8 +433,9 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   if (has_priority(transaction.rank)) {
     // It grows with the age, so that a lock that is no longer needed at most doubles the latency. A
     // schema change blocks its whole table while it waits.
-    const Duration age =
-        round.is_schema_change() ? 0us : context_.now - transaction.attempt.first_start_time;
+    const TimePoint start_time =
+        std::min(transaction.priority_start_time, transaction.attempt.first_start_time);
+    const Duration age = round.is_schema_change() ? 0us : context_.now - start_time;
     execute.set_priority_timeout_us(std::max(age, max_priority_timeout_with_locks).count());
   }
   execute.set_other_lock_count(transaction.lock_count - site.lock_count);
@@ -618,9 +641,9 @@ void Coordinator::send_result(Transaction& transaction) {
 void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error,
                                     AbortCause cause, const proto::RoundReply& details) {
   send_abort_reply(transaction.gateway, transaction.id, error, details);
-  if (cause != AbortCause::rollback && kv::decode_error(error).is_retryable()) {
-    expect_retry(transaction, cause);
-  }
+  transaction.expects_retry =
+      cause != AbortCause::rollback && kv::decode_error(error).is_retryable();
+  if (transaction.expects_retry) expect_retry(transaction, cause);
   // No timeout can prevent a deadlock within a site, so the tuner must not try.
   end_transaction(transaction, cause == AbortCause::lock_timeout ? AttemptOutcome::lock_timeout
                                                                  : AttemptOutcome::other_abort);
@@ -696,7 +719,7 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   }
   tuner_.record_attempt_end(context_.now, outcome, transaction.remote_round_count,
                             transaction.lock_count);
-  retries_.record_completion(transaction.attempt);
+  if (!transaction.expects_retry) retries_.record_completion(transaction.attempt, context_.now);
   backoff_queue_.record_end(transaction.id);
   running_serials_.erase(transaction.serial);
   transactions_.erase(TransactionId{transaction.id});

@@ -99,6 +99,7 @@ class Coordinator {
     SiteId site = 0;
     Term term = 0;
     std::uint32_t round_number = 0;
+    Rank rank = lowest_rank;  // The last that it was sent.
     bool is_reply_pending = false;
     int part_index = -1;  // In the current round; -1 if it only prepares.
     LogicalTime lease = 0;
@@ -129,6 +130,8 @@ class Coordinator {
     Phase phase = Phase::queued;
     Attempt attempt;
     Rank rank = lowest_rank;
+    TimePoint priority_start_time = TimePoint::max();  // Of the attempt that gave it its priority.
+    bool expects_retry = false;
     // The running round is not `request`, but one that must precede it and has no results.
     bool is_preliminary_round = false;
     TimePoint deadline;
@@ -152,7 +155,7 @@ class Coordinator {
                      bool is_maintenance);
   void receive_status_request(const proto::GatewayAddress& gateway,
                               const proto::StatusRequest& request);
-  void abandon_transaction(TransactionId id);
+  void abandon_transaction(TransactionId id, bool expects_retry);
 
   bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
@@ -163,6 +166,7 @@ class Coordinator {
   void request_locks(Transaction& transaction, const proto::EncodedPart& locks);
   static bool needs_request(const Transaction& transaction, const SiteState& site);
   void send_requests(Transaction& transaction);
+  void send_rank_notices(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
   // The request may wait for `max_delay` to share a message with others.
   void send_execute(Transaction& transaction, SiteState& site, Duration max_delay = {});

@@ -3,19 +3,18 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "txn/protocol.h"
 
 namespace interlock::txn {
 namespace {
 
-// A retry with the same keys is recognized this long after the abort, to outlast a client's own
-// backoff. A weaker match has less time, because it may be another transaction.
-constexpr Duration retry_timeout = 10s;
+// A weaker match than by keys has less than retry_timeout, because it may be another transaction.
 constexpr Duration partial_match_timeout = 2s;
+// Its attempts may be aborted for this long in rounds that do not tell it from other transactions.
+constexpr Duration max_unidentified_time = 60s;
 // An attempt on another session starts no sooner after the abort, so that the aborted session's own
 // retry can take the transaction over first. Many clients may run identical transactions.
 constexpr Duration own_session_lead = 25ms;
-// A retry on another session is recognized within this many rounds.
-constexpr std::size_t max_indexed_round_count = 3;
 // The remembered locks are requested in the first round instead of the second from this retry on,
 // or if they are at few sites and several transactions are being retried.
 constexpr std::uint32_t min_urgent_retry_count = 3;
@@ -23,12 +22,9 @@ constexpr std::size_t max_urgent_site_count = 2;
 constexpr std::size_t min_urgent_transaction_count = 4;
 // After this many retries on its own session, no other session can take a transaction over.
 constexpr std::uint32_t min_own_retry_count = 2;
-constexpr std::uint32_t min_common_count = 3;
-constexpr std::uint32_t max_common_count = 64;
-constexpr std::size_t max_compared_round_count = 32;
 constexpr std::size_t max_transaction_count = 65536;
 // Bounds a lookup when very many transactions are identical.
-constexpr int max_candidate_count = 64;
+constexpr std::size_t max_candidate_count = 64;
 
 std::uint64_t get_session_program_hash(const AttemptSignature& signature) {
   return combine_hashes(signature.session_hash, signature.program_hash);
@@ -38,9 +34,10 @@ absl::InlinedVector<std::uint64_t, 8> list_index_hashes(const AttemptSignature& 
   absl::InlinedVector<std::uint64_t, 8> hashes = {
       get_session_program_hash(signature), signature.operation_hash,
       combine_hashes(signature.session_hash, signature.round_hashes.front())};
-  const std::size_t round_count = std::min(signature.round_hashes.size(), max_indexed_round_count);
-  hashes.insert(hashes.end(), signature.round_hashes.begin(),
-                signature.round_hashes.begin() + round_count);
+  if (signature.round_hashes.size() > 1) {
+    hashes.push_back(combine_hashes(signature.session_hash, signature.round_hashes[1]));
+  }
+  hashes.insert(hashes.end(), signature.round_hashes.begin(), signature.round_hashes.end());
   return hashes;
 }
 
@@ -52,20 +49,16 @@ Attempt RetryTracker::begin_attempt(const proto::GatewayAddress& gateway,
   last_serial_time_ = std::max<LogicalTime>(clock, last_serial_time_ + 1);
   Attempt attempt{now, last_serial_time_, now, last_serial_time_};
   attempt.has_client = round.session_id() != 0;
-  AttemptSignature& signature = attempt.signature;
-  signature.session_hash = combine_hashes(gateway.incarnation(), round.session_id());
-  signature.program_hash = round.program_hash();
-  signature.operation_hash = round.operation_hash();
-  signature.round_hashes = {round.key_hash()};
-  claim_by_first_round(attempt, now);
-  for (const std::uint64_t key_hash : round.later_key_hashes()) record_key_hash(attempt, key_hash);
+  attempt.signature.session_hash = combine_hashes(gateway.incarnation(), round.session_id());
+  attempt.signature.round_hashes = {0};
+  record_round(attempt, round, now);
   return attempt;
 }
 
 void RetryTracker::claim_by_first_round(Attempt& attempt, TimePoint now) {
   const AttemptSignature& signature = attempt.signature;
   const std::uint64_t key_hash = signature.round_hashes.front();
-  if (transactions_.empty() || key_hash == 0) return;  // A round without operations has no hashes.
+  if (transactions_.empty()) return;
 
   const std::uint64_t own_hash = combine_hashes(signature.session_hash, key_hash);
   if (claim_transaction(attempt, own_hash, Match::session_and_keys, {}) || claim_by_keys(attempt)) {
@@ -78,10 +71,22 @@ void RetryTracker::claim_by_first_round(Attempt& attempt, TimePoint now) {
       claim_transaction(attempt, signature.operation_hash, Match::partial, min_abort_time);
 }
 
-void RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& round) {
-  // The gateway's own rounds differ between attempts.
+void RetryTracker::record_round(Attempt& attempt, const proto::RoundRequest& round, TimePoint now) {
+  // The gateway's own rounds differ between attempts. Those before the first operation have no
+  // hashes.
   if (round.program_hash() == 0) return;
-  record_key_hash(attempt, round.key_hash());
+  OperationHashes& operations = attempt.operation_hashes;
+  operations.insert(operations.end(), round.operation_hashes().begin(),
+                    round.operation_hashes().end());
+  AttemptSignature& signature = attempt.signature;
+  if (signature.program_hash == 0) {
+    signature.program_hash = round.program_hash();
+    signature.operation_hash = round.operation_hash();
+    signature.round_hashes = {round.key_hash()};
+    claim_by_first_round(attempt, now);
+  } else {
+    record_key_hash(attempt, round.key_hash());
+  }
   for (const std::uint64_t key_hash : round.later_key_hashes()) record_key_hash(attempt, key_hash);
 }
 
@@ -89,6 +94,19 @@ void RetryTracker::record_key_hash(Attempt& attempt, std::uint64_t key_hash) {
   auto& hashes = attempt.signature.round_hashes;
   if (hashes.size() == max_compared_round_count) return;
   hashes.push_back(combine_hashes(hashes.back(), key_hash));
+  if (hashes.size() > 2) return revise_claim(attempt);
+  // If the first round was ambiguous, the session's own transaction precedes older ones.
+  claim_transaction(attempt, combine_hashes(attempt.signature.session_hash, hashes.back()),
+                    Match::session_and_keys, {}, attempt.first_serial_time);
+  revise_claim(attempt);
+  const Transaction* transaction = find_claimed_transaction(attempt);
+  if (transaction == nullptr || transaction->signature.round_hashes.size() == 1) return;
+  const bool is_own = transaction->has_session_of(attempt);
+  if (is_own || !attempt.has_diverged) first_rounds_.record_retry(hashes.front(), is_own);
+}
+
+void RetryTracker::revise_claim(Attempt& attempt) {
+  const auto& hashes = attempt.signature.round_hashes;
   if (Transaction* transaction = find_claimed_transaction(attempt)) {
     const auto& expected_hashes = transaction->signature.round_hashes;
     const bool is_expected = hashes.size() > expected_hashes.size() ||
@@ -96,20 +114,15 @@ void RetryTracker::record_key_hash(Attempt& attempt, std::uint64_t key_hash) {
     if (is_expected && !attempt.has_diverged) {
       // A retry with a common first round may have been aborted in it, and recorded a second time.
       // The next round identifies the earlier record, which has its real age.
-      if (transaction->match == Match::keys && hashes.size() > expected_hashes.size() &&
-          hashes.size() <= max_indexed_round_count) {
-        const auto oldest = index_.lower_bound({hashes.back(), LogicalTime{}});
-        if (oldest != index_.end() &&
-            *oldest < std::pair(hashes.back(), attempt.first_serial_time)) {
-          claim_by_keys(attempt);
-        }
+      if (transaction->match == Match::keys) {
+        claim_transaction(attempt, hashes.back(), Match::keys, {}, attempt.first_serial_time);
       }
       return;
     }
     if (!std::exchange(attempt.has_diverged, true)) transaction->min_round_count = hashes.size();
     transaction->match = Match::partial;
   }
-  if (hashes.size() <= max_indexed_round_count) claim_by_keys(attempt);
+  claim_by_keys(attempt);
 }
 
 void RetryTracker::verify_claim(Attempt& attempt) {
@@ -117,13 +130,18 @@ void RetryTracker::verify_claim(Attempt& attempt) {
   attempt.first_start_time = attempt.start_time;
   attempt.first_serial_time = attempt.serial_time;
   attempt.retry_count = 0;
+  attempt.idle_time = {};
   attempt.has_diverged = false;
 }
 
-bool RetryTracker::has_common_first_round(const Attempt& attempt) const {
-  const std::uint64_t hash = attempt.signature.round_hashes.front();
-  const HashCount& entry = first_round_counts_[hash % first_round_counts_.size()];
-  return entry.hash == hash && entry.count >= min_common_count;
+absl::InlinedVector<LogicalTime, 8> RetryTracker::list_candidates(std::uint64_t hash) const {
+  absl::InlinedVector<LogicalTime, 8> candidates;
+  for (auto entry = index_.lower_bound({hash, LogicalTime{}});
+       entry != index_.end() && entry->first == hash && candidates.size() < max_candidate_count;
+       ++entry) {
+    candidates.push_back(entry->second);
+  }
+  return candidates;
 }
 
 bool RetryTracker::claim_by_keys(Attempt& attempt) {
@@ -131,19 +149,20 @@ bool RetryTracker::claim_by_keys(Attempt& attempt) {
 }
 
 bool RetryTracker::claim_transaction(Attempt& attempt, std::uint64_t hash, Match match,
-                                     TimePoint min_abort_time) {
-  auto entry = index_.lower_bound({hash, LogicalTime{}});
-  for (int count = 0; count < max_candidate_count && entry != index_.end() && entry->first == hash;
-       ++count, ++entry) {
-    Transaction& transaction = transactions_.at(entry->second);
+                                     TimePoint min_abort_time, LogicalTime end_serial_time) {
+  for (const LogicalTime first_serial_time : list_candidates(hash)) {
+    if (first_serial_time >= end_serial_time) break;
+    Transaction& transaction = transactions_.at(first_serial_time);
     if (transaction.match >= match || transaction.abort_time < min_abort_time) continue;
-    const bool is_own = transaction.signature.session_hash == attempt.signature.session_hash;
+    const bool is_own = transaction.has_session_of(attempt);
     const std::size_t round_count = attempt.signature.round_hashes.size();
     // A first statement that many transactions share, such as the read of a tariff, identifies
     // none.
-    const bool is_ambiguous = round_count == 1 && transaction.signature.round_hashes.size() > 1 &&
-                              has_common_first_round(attempt);
-    if (!is_own && (is_ambiguous || transaction.own_retry_count >= min_own_retry_count)) continue;
+    if (round_count == 1 && transaction.signature.round_hashes.size() > 1 &&
+        first_rounds_.is_ambiguous(attempt.signature.round_hashes.front(), is_own)) {
+      continue;
+    }
+    if (!is_own && transaction.own_retry_count >= min_own_retry_count) continue;
     if (round_count < transaction.min_round_count) continue;
     if (Transaction* mistaken = find_claimed_transaction(attempt)) {
       mistaken->match = Match::none;
@@ -152,9 +171,14 @@ bool RetryTracker::claim_transaction(Attempt& attempt, std::uint64_t hash, Match
     transaction.match = match;
     transaction.running_attempt = attempt.serial_time;
     attempt.first_start_time = transaction.first_start_time;
-    attempt.first_serial_time = entry->second;
+    attempt.first_serial_time = first_serial_time;
     attempt.retry_count = transaction.abort_count;
     attempt.previous_end_time = transaction.abort_time;
+    attempt.idle_time = transaction.idle_time;
+    if (!is_own) {
+      attempt.idle_time +=
+          std::max(attempt.start_time - transaction.abort_time - max_counted_backoff, Duration{});
+    }
     attempt.has_diverged = false;
     return true;
   }
@@ -167,6 +191,27 @@ RetryTracker::Transaction* RetryTracker::find_claimed_transaction(const Attempt&
   const bool is_claimed =
       found != transactions_.end() && found->second.running_attempt == attempt.serial_time;
   return is_claimed ? &found->second : nullptr;
+}
+
+bool RetryTracker::is_own_retry(const Attempt& attempt) {
+  const Transaction* transaction = find_claimed_transaction(attempt);
+  return transaction != nullptr &&
+         (transaction->match == Match::session_and_keys ||
+          (transaction->has_session_of(attempt) && transaction->own_retry_count > 0));
+}
+
+std::optional<Duration> RetryTracker::find_age(Attempt& attempt) {
+  std::optional<Duration> age;
+  if (is_own_retry(attempt)) {
+    // Otherwise every new transaction with the same statements would share its age.
+    starvation_.remove_transaction(attempt.operation_hashes, attempt.first_serial_time);
+  } else {
+    const std::size_t first_index =
+        std::exchange(attempt.checked_operation_count, attempt.operation_hashes.size());
+    age = starvation_.find_age(attempt.operation_hashes, first_index, attempt.start_time);
+  }
+  if (attempt.retry_count == 0) return age;
+  return std::max(age.value_or(0us), attempt.get_retry_age());
 }
 
 RememberedLocks* RetryTracker::find_remembered_locks(const Attempt& attempt) {
@@ -191,16 +236,38 @@ const RememberedLocks* RetryTracker::take_remembered_locks(Attempt& attempt) {
 Backoff RetryTracker::get_backoff(const Attempt& attempt) const {
   if (attempt.retry_count == 0) return {};
   const Transaction& transaction = transactions_.at(attempt.first_serial_time);
-  const bool is_own_session = transaction.signature.session_hash == attempt.signature.session_hash;
+  const bool is_own_session = transaction.has_session_of(attempt);
   const Duration delay =
       std::max(transaction.backoff.delay, is_own_session ? 0us : own_session_lead);
   return {std::max(transaction.abort_time + delay - attempt.start_time, Duration{}),
           transaction.backoff.is_serial};
 }
 
+void RetryTracker::Transaction::await_retry(TimePoint now, Backoff retry_backoff) {
+  abort_time = now;
+  expiry_time = now + retry_timeout;
+  backoff = retry_backoff;
+  ++abort_count;
+  min_round_count = 1;
+  match = Match::none;
+  running_attempt = {};
+}
+
 RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint now,
                                             Backoff backoff) {
+  record_first_attempt(attempt);
+  if (!is_own_retry(attempt)) {
+    const Duration age = attempt.has_diverged ? 0us : attempt.get_retry_age();
+    starvation_.record_abort(attempt.operation_hashes, attempt.first_serial_time,
+                             attempt.start_time - age, now);
+  }
+  postpone_expiries(attempt, now);
   Transaction* transaction = find_claimed_transaction(attempt);
+  if (transaction != nullptr && attempt.has_diverged && !transaction->follows_session(attempt)) {
+    // Either the real retry is still to come, or this is a retry whose later keys vary. Both find
+    // the age under the old keys.
+    std::exchange(transaction, nullptr)->await_retry(now, backoff);
+  }
   if (transaction == nullptr) {
     if (transactions_.size() == max_transaction_count) return nullptr;
     transaction = &transactions_[attempt.serial_time];
@@ -208,8 +275,10 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
     transaction->signature = attempt.signature;
     add_to_index(attempt.serial_time, attempt.signature);
   } else {
-    const bool is_own = transaction->signature.session_hash == attempt.signature.session_hash;
+    const bool is_own = transaction->has_session_of(attempt);
     transaction->own_retry_count = is_own ? transaction->own_retry_count + 1 : 0;
+    transaction->has_changed_session = !is_own;
+    transaction->idle_time = attempt.idle_time;
     remove_from_index(attempt.first_serial_time, transaction->signature);
     auto earlier_hashes = std::exchange(transaction->signature, attempt.signature).round_hashes;
     // The remembered locks are those of the attempt that got furthest.
@@ -220,25 +289,33 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
     if (attempt.has_diverged) transaction->locks = {};
     transaction->is_unpredictable |= attempt.has_diverged && attempt.has_requested_locks;
   }
-  transaction->abort_time = now;
-  transaction->backoff = backoff;
-  ++transaction->abort_count;
-  transaction->min_round_count = 1;
-  transaction->match = Match::none;
-  transaction->running_attempt = {};
+  transaction->await_retry(now, backoff);
   if (!transaction->is_unpredictable) return &transaction->locks;
   transaction->locks = {};
   return nullptr;
 }
 
-// After an uncertain match the transaction stays for a while, in case its real retry follows.
-void RetryTracker::record_completion(const Attempt& attempt) {
+// `attempt` may be the retry of any transaction that begins with its keys and still waits for one.
+void RetryTracker::postpone_expiries(const Attempt& attempt, TimePoint now) {
+  for (const LogicalTime candidate : list_candidates(attempt.signature.round_hashes.back())) {
+    Transaction& transaction = transactions_.at(candidate);
+    if (transaction.match >= Match::keys) continue;
+    transaction.expiry_time =
+        std::min(now + retry_timeout, transaction.abort_time + max_unidentified_time);
+  }
+}
+
+void RetryTracker::record_first_attempt(const Attempt& attempt) {
   if (attempt.retry_count == 0 && attempt.signature.round_hashes.size() > 1) {
-    const std::uint64_t hash = attempt.signature.round_hashes.front();
-    HashCount& entry = first_round_counts_[hash % first_round_counts_.size()];
-    if (entry.count == 0) entry.hash = hash;
-    entry.count =
-        entry.hash == hash ? std::min(entry.count + 1, max_common_count) : entry.count - 1;
+    first_rounds_.record_first_attempt(attempt.signature.round_hashes.front());
+  }
+}
+
+// After an uncertain match the transaction stays for a while, in case its real retry follows.
+void RetryTracker::record_completion(const Attempt& attempt, TimePoint now) {
+  record_first_attempt(attempt);
+  if (!is_own_retry(attempt)) {
+    starvation_.record_completion(attempt.operation_hashes, now);
   }
   Transaction* transaction = find_claimed_transaction(attempt);
   if (transaction == nullptr) return;
@@ -264,11 +341,10 @@ void RetryTracker::remove_from_index(LogicalTime first_serial_time,
 void RetryTracker::remove_expired_transactions(TimePoint now) {
   absl::erase_if(transactions_, [&](const auto& entry) {
     const auto& [first_serial_time, transaction] = entry;
-    const Duration timeout =
-        transaction.match == Match::none ? retry_timeout : partial_match_timeout;
-    if (transaction.running_attempt != LogicalTime{} || now < transaction.abort_time + timeout) {
-      return false;
-    }
+    const TimePoint expiry_time = transaction.match == Match::keys
+                                      ? transaction.abort_time + partial_match_timeout
+                                      : transaction.expiry_time;
+    if (transaction.running_attempt != LogicalTime{} || now < expiry_time) return false;
     remove_from_index(first_serial_time, transaction.signature);
     return true;
   });

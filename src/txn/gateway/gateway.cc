@@ -141,6 +141,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
       is_interrupted = true;
       if (phase == Phase::sent) gateway.send_probe(*this);
     }
+    void expect_retry() override { expects_retry = true; }
     TransactionId get_id() const override { return id.value_or(TransactionId{}); }
 
     GatewayImpl& gateway;
@@ -151,6 +152,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     Phase phase = Phase::idle;
     std::uint32_t round_number = 0;
     bool is_commit_sent = false;
+    bool expects_retry = false;
     bool needs_results = false;   // Of the outstanding round.
     bool is_interrupted = false;  // The outstanding round was canceled.
     proto::RoundRequest round;    // Until it is sent.
@@ -239,6 +241,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     body.set_remaining_us(
         std::max(attempt.start_time + kv::transaction_timeout - now, Duration{}).count());
     body.set_session_id(attempt.session_id);
+    if (cluster_version_ < ClusterVersion::v4) body.clear_operation_hashes();
     environment_.send_request(std::move(request));
   }
 
@@ -246,6 +249,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     if (!attempt.id) return;
     proto::GatewayRequest request = make_request();
     request.set_abandoned_id(to_integer(*attempt.id));
+    request.set_expects_retry(attempt.expects_retry && cluster_version_ >= ClusterVersion::v4);
     environment_.send_request(std::move(request));
     abandon_times_.emplace(*attempt.id, environment_.get_time());
   }

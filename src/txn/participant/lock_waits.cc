@@ -140,6 +140,12 @@ void LockWaits::receive_timeout_notice(const proto::TimeoutNotice& notice) {
   }
 }
 
+void LockWaits::receive_rank_notice(const proto::RankNotice& notice) {
+  if (Branch* branch = find_branch(branches_, TransactionId{notice.transaction_id()})) {
+    branch->rank = std::min(branch->rank, decode_rank(notice.rank()));
+  }
+}
+
 // Every cycle has a member that does not outrank its blockers. That one is never extended, so
 // timeouts still break every cycle.
 TimePoint LockWaits::extend_wait(Branch& branch) {

@@ -38,6 +38,7 @@ class LockWaits {
   void end_wait(Branch& branch);
 
   void receive_timeout_notice(const proto::TimeoutNotice& notice);
+  void receive_rank_notice(const proto::RankNotice& notice);
 
   TimePoint get_next_deadline() const {
     return timers_.empty() ? TimePoint::max() : timers_.begin()->first;

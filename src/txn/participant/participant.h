@@ -38,6 +38,9 @@ class Participant final : private RoundExecutor::Listener {
   void receive_timeout_notice(const proto::TimeoutNotice& notice) {
     rounds_.get_waits().receive_timeout_notice(notice);
   }
+  void receive_rank_notice(const proto::RankNotice& notice) {
+    rounds_.get_waits().receive_rank_notice(notice);
+  }
   void receive_decision(const proto::Decision& decision);
   // Aborts the undecided transactions of `home_site` from before `term`, right after a message with
   // all of their commits. That saves the round trip of an inquiry after a failover.

@@ -341,7 +341,8 @@ Task<> CurrentRounds::prove_earlier_results(const proto::Round& round,
 void CurrentRounds::record_failed_validation(SiteId site, const proto::Operation& operation) {
   has_failed_validation_ = true;
   failures_.add_failure({site, operation});
-  router_.history.record_failed_validation({site, operation}, router_.environment.get_time());
+  router_.history.record_failed_validation({site, operation}, has_used_snapshot_, start_time_,
+                                           router_.environment.get_time());
 }
 
 Task<> CurrentRounds::lock_all_results() { return validate_sites(~SiteMask{0}, Cause::read); }
@@ -359,13 +360,13 @@ Task<> CurrentRounds::release_locks(LogicalTime timestamp) {
     throw Error(error_code::serialization_failure, "the transaction could not release its locks");
   }
   attempt_.reset();
-  has_snapshot_reads_ = true;
+  has_snapshot_reads_ = has_used_snapshot_ = true;
   get_speculation().release_locks(timestamp);
 }
 
 void CurrentRounds::record_snapshot_reads(proto::Round& round, const proto::RoundResult& result,
                                           LogicalTime timestamp) {
-  has_snapshot_reads_ = true;
+  has_snapshot_reads_ = has_used_snapshot_ = true;
   read_byte_count_ += result.ByteSizeLong();
   // No site would repeat more in one round.
   if (has_discarded_reads_ || read_byte_count_ > kv::max_transaction_bytes ||
@@ -405,7 +406,8 @@ void CurrentRounds::interrupt_round() {
   if (is_round_outstanding_ && is_interruptible_) attempt_->interrupt();
 }
 
-void CurrentRounds::abort_attempt() {
+void CurrentRounds::abort_attempt(bool expects_retry) {
+  if (attempt_ && expects_retry) attempt_->expect_retry();
   attempt_.reset();
   lockers_.clear();
   speculation_.reset();

@@ -48,6 +48,8 @@ class CurrentRounds {
                                                          std::span<const Fingerprint> fingerprints,
                                                          bool may_lock);
   void inherit_failures(const ValidationFailures& failures) { failures_ = failures; }
+  void forbid_speculation() { failures_.forbid_speculation(); }
+  const OperationHashes& get_operation_hashes() const { return signature_.get_operation_hashes(); }
   const ValidationFailures& get_failures() const { return failures_; }
 
   // These serve a transaction that has only read, and moves to a snapshot. Its reads stay listed,
@@ -64,6 +66,7 @@ class CurrentRounds {
   bool has_unlocked_results() const {
     return find_sites(&OperationList::has_unlocked_results) != 0;
   }
+  bool has_used_snapshot() const { return has_used_snapshot_; }
   bool has_failed_validation() const { return has_failed_validation_; }
   TransactionId get_id() const { return attempt_ ? attempt_->get_id() : TransactionId{}; }
 
@@ -74,7 +77,7 @@ class CurrentRounds {
   // Makes the parts of the client's round fail with 57014, unless they succeed first.
   void interrupt_round();
   bool take_interruption() { return std::exchange(is_interrupted_, false); }
-  void abort_attempt();
+  void abort_attempt(bool expects_retry);
 
  private:
   Speculation& get_speculation();
@@ -108,6 +111,7 @@ class CurrentRounds {
   LocalCopies::Position first_position_;      // Null until a round tries to speculate.
   bool has_changed_schema_ = false;
   bool has_snapshot_reads_ = false;  // They are listed, and have not been sent since.
+  bool has_used_snapshot_ = false;
   bool has_discarded_reads_ = false;
   std::size_t read_byte_count_ = 0;
   ValidationFailures failures_;  // With those of the attempts that it repeats.

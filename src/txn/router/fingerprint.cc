@@ -1,14 +1,10 @@
 #include "txn/router/fingerprint.h"
 
-#include <cstddef>
-
 #include "base/hash.h"
+#include "txn/protocol.h"
 
 namespace interlock::txn {
 namespace {
-
-// The coordinator compares no more.
-constexpr std::size_t max_hashed_round_count = 32;
 
 // A retry often has other arguments, such as the time, so they count only if they must stand for
 // the keys.
@@ -39,7 +35,13 @@ Fingerprints list_fingerprints(const proto::Round& round) {
 }
 
 void RetrySignature::add_round(const Fingerprints& fingerprints, bool is_commit) {
-  if (key_hashes_.size() == max_hashed_round_count) return;
+  for (const Fingerprint& fingerprint : fingerprints) {
+    if (operation_hashes_.size() == max_hashed_operation_count) break;
+    operation_hashes_.push_back(
+        make_operation_hash(fingerprint.program_hash, fingerprint.row_hash));
+  }
+  // A signature begins with the first operation, not with a call of pg_current_xact_id().
+  if (operation_hashes_.empty() || key_hashes_.size() == max_compared_round_count) return;
   std::uint64_t& key_hash = key_hashes_.emplace_back();
   if (fingerprints.empty()) return;
   key_hash = combine_hashes(fingerprints.front().program_hash, is_commit ? 1 : 0);
@@ -59,6 +61,9 @@ void RetrySignature::fill_request(proto::RoundRequest& request) {
   request.set_key_hash(key_hashes_.front());
   request.mutable_later_key_hashes()->Add(key_hashes_.begin() + 1, key_hashes_.end());
   key_hashes_.clear();
+  request.mutable_operation_hashes()->Add(operation_hashes_.begin() + sent_operation_count_,
+                                          operation_hashes_.end());
+  sent_operation_count_ = operation_hashes_.size();
 }
 
 }  // namespace interlock::txn

@@ -2,11 +2,13 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/ids.h"
 #include "proto/gateway.pb.h"
 #include "proto/operation.pb.h"
+#include "txn/starvation_tracker.h"
 
 namespace interlock::txn {
 
@@ -28,8 +30,11 @@ class RetrySignature {
   void add_round(const Fingerprints& fingerprints, bool is_commit);
   // Moves the rounds since the last request to `request`.
   void fill_request(proto::RoundRequest& request);
+  const OperationHashes& get_operation_hashes() const { return operation_hashes_; }
 
  private:
+  OperationHashes operation_hashes_;
+  std::size_t sent_operation_count_ = 0;
   absl::InlinedVector<std::uint64_t, 12> key_hashes_;
   // Of the first operation.
   std::uint64_t program_hash_ = 0;

@@ -59,6 +59,8 @@ RoutedTransaction::RoutedTransaction(Router& router, std::uint32_t session_id)
 RoutedTransaction::~RoutedTransaction() {
   if (mode_ == Mode::reading || mode_ == Mode::snapshot)
     router_.history.record_read_only_end(reads_);
+  if (first_operation_ && !(error_ && error_->is_retryable()))
+    router_.history.record_completion(current_.get_operation_hashes(), get_time());
 }
 
 void RoutedTransaction::run_round(proto::Round round, Callback on_result) {
@@ -187,6 +189,7 @@ Task<proto::RoundResult> RoutedTransaction::lock_definitions_and_read(proto::Rou
 
 void RoutedTransaction::record_fingerprints() {
   fingerprints_ = list_fingerprints(round_);
+  const std::size_t first_index = current_.get_operation_hashes().size();
   current_.record_client_round(fingerprints_, round_.commit());
   if (!first_operation_ && !fingerprints_.empty()) {
     first_operation_ = fingerprints_.front();
@@ -198,6 +201,7 @@ void RoutedTransaction::record_fingerprints() {
     if (failures && mode_ == Mode::starting) mode_ = Mode::writing;
     if (failures) current_.inherit_failures(*failures);
   }
+  if (!fingerprints_.empty() && may_write_later()) prevent_starvation(first_index);
   if (!round_.has_read_options() || round_.read_options().is_whole_transaction() ||
       round_.read_options().is_read_only()) {
     return;
@@ -207,6 +211,18 @@ void RoutedTransaction::record_fingerprints() {
         std::ranges::count(reads_, read.program_hash, &Fingerprint::program_hash) == 0) {
       reads_.push_back(read);
     }
+  }
+}
+
+// Priority does nothing for results that are not locked, so work that keeps failing must lock them.
+void RoutedTransaction::prevent_starvation(std::size_t first_index) {
+  const StatementHistory& history = router_.history;
+  const bool is_starving =
+      history.is_starving(current_.get_operation_hashes(), first_index, get_time());
+  if (is_starving) current_.forbid_speculation();
+  if ((mode_ == Mode::starting || mode_ == Mode::reading) && round_.has_read_options() &&
+      (is_starving || history.predict_snapshot_failure(fingerprints_, get_time()))) {
+    mode_ = Mode::writing;
   }
 }
 
@@ -300,7 +316,7 @@ Task<> RoutedTransaction::switch_to_snapshot() {
   if (has_read_) {
     co_await current_.lock_all_results();
   } else {
-    current_.abort_attempt();
+    current_.abort_attempt(/*expects_retry=*/false);
   }
   reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
   if (is_idle && on_result_ && !round_.has_read_options()) {
@@ -367,13 +383,17 @@ void RoutedTransaction::end_transaction(Error error) {
   if (mode_ != Mode::ended && error.is_retryable() && first_operation_ &&
       (failures.get_count() > 0 || (mode_ == Mode::writing && !reads_.empty()))) {
     router_.history.expect_retry(session_id_, *first_operation_, failures, get_time());
+    if (failures.get_count() > 0 || current_.has_used_snapshot()) {
+      router_.history.record_unlocked_abort(current_.get_operation_hashes(), start_time_,
+                                            get_time());
+    }
   }
   error_ = std::move(error);
   mode_ = Mode::ended;
   idle_deadline_ = TimePoint::max();
   reader_.reset();
   definition_locker_.reset();
-  current_.abort_attempt();
+  current_.abort_attempt(error_->is_retryable());
 }
 
 // For a cancel or the deadline, which arrive while the coroutines are suspended.

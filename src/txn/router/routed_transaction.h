@@ -68,6 +68,8 @@ class RoutedTransaction final : public kv::Transaction {
   Task<> switch_to_snapshot();
   Task<> switch_idle_reader();
   void record_fingerprints();
+  // `first_index` is that of the round's first operation among those of the transaction.
+  void prevent_starvation(std::size_t first_index);
   void begin_writing();
 
   void handle_timer();

@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "base/hash.h"
+#include "txn/protocol.h"
 
 namespace interlock::txn {
 namespace {
@@ -15,7 +16,10 @@ constexpr Duration max_suspension = 16s;
 // A failure within this time after a suspension doubles the next one.
 constexpr Duration suspension_memory = 2s;
 constexpr Duration failure_memory = 60s;
-constexpr Duration retry_timeout = 10s;
+// A client's attempts may take turns on several nodes. So a suspension can last, and is remembered
+// for, this many times the duration of the failed attempt.
+constexpr int attempts_per_suspension = 8;
+constexpr int max_snapshot_failure_count = 3;
 
 // Forgetting everything now and then costs a few wrong predictions, and needs no timer.
 void limit_size(auto& entries) {
@@ -68,17 +72,52 @@ std::shared_ptr<void> StatementHistory::record_locker(const Fingerprint& operati
           }};
 }
 
-void StatementHistory::record_failed_validation(const Fingerprint& operation, TimePoint now) {
+void StatementHistory::record_failed_validation(const Fingerprint& operation,
+                                                bool has_used_snapshot, TimePoint start_time,
+                                                TimePoint now) {
   const std::lock_guard lock(mutex_);
   limit_size(failure_times_);
   failure_times_[operation.program_hash] = now;
   limit_size(suspensions_);
-  auto& [expiry, duration] = suspensions_[operation.row_hash];
+  auto& [expiry, duration, snapshot_failure_count] = suspensions_[operation.row_hash];
   if (now < expiry) return;  // The operation speculated before this suspension.
-  duration = now < expiry + suspension_memory
-                 ? std::clamp(2 * duration, min_suspension, max_suspension)
-                 : min_suspension;
+  const Duration retry_period = attempts_per_suspension * (now - start_time);
+  const Duration memory =
+      std::max(has_used_snapshot ? retry_timeout : suspension_memory, retry_period);
+  if (now >= expiry + memory) {
+    duration = {};
+    snapshot_failure_count = 0;
+  }
+  duration = std::clamp(2 * duration, min_suspension, std::max(max_suspension, retry_period));
+  snapshot_failure_count += has_used_snapshot ? 1 : 0;
   expiry = now + duration;
+}
+
+bool StatementHistory::predict_snapshot_failure(std::span<const Fingerprint> reads,
+                                                TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(reads, [&](const Fingerprint& read) {
+    const auto found = suspensions_.find(read.row_hash);
+    return found != suspensions_.end() && now < found->second.expiry &&
+           found->second.snapshot_failure_count >= max_snapshot_failure_count;
+  });
+}
+
+void StatementHistory::record_unlocked_abort(const OperationHashes& operations,
+                                             TimePoint start_time, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  starvation_.record_abort(operations, /*transaction=*/0, start_time, now);
+}
+
+void StatementHistory::record_completion(const OperationHashes& operations, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  starvation_.record_completion(operations, now);
+}
+
+bool StatementHistory::is_starving(const OperationHashes& operations, std::size_t first_index,
+                                   TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return starvation_.find_age(operations, first_index, now).has_value();
 }
 
 void StatementHistory::expect_retry(std::uint32_t session_id, const Fingerprint& first,

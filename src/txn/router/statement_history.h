@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -11,6 +12,7 @@
 #include "base/time.h"
 #include "kv/round_trips.h"
 #include "txn/router/fingerprint.h"
+#include "txn/starvation_tracker.h"
 
 namespace interlock::txn {
 
@@ -20,19 +22,20 @@ namespace interlock::txn {
 // transaction would then hold its popular rows for dozens of round trips.
 class ValidationFailures {
  public:
+  static constexpr int max_count = 4;
+
   void add_failure(const Fingerprint& operation) {
     ++count_;
     twice_failed_programs_ |= failed_programs_ & get_program_bit(operation);
     failed_programs_ |= get_program_bit(operation);
   }
+  void forbid_speculation() { count_ = max_count; }
   int get_count() const { return count_; }
   bool forbids_speculation(const Fingerprint& operation) const {
     return count_ >= max_count || (twice_failed_programs_ & get_program_bit(operation)) != 0;
   }
 
  private:
-  static constexpr int max_count = 4;
-
   static std::uint64_t get_program_bit(const Fingerprint& operation) {
     return std::uint64_t{1} << operation.program_hash % 64;
   }
@@ -62,7 +65,18 @@ class StatementHistory {
   // lately been changing, that counts as a pending change for as long as the result, which may be
   // null, exists.
   std::shared_ptr<void> record_locker(const Fingerprint& operation, TimePoint now);
-  void record_failed_validation(const Fingerprint& operation, TimePoint now);
+  // The attempt began at `start_time`. `has_used_snapshot` is true if it gave up its read locks.
+  void record_failed_validation(const Fingerprint& operation, bool has_used_snapshot,
+                                TimePoint start_time, TimePoint now);
+  // True if one of `reads` keeps failing its validation after its transaction moved to a snapshot.
+  bool predict_snapshot_failure(std::span<const Fingerprint> reads, TimePoint now) const;
+
+  // As in StarvationTracker, for the aborts that only locks can prevent. They serve the retries
+  // that take_expected_retry() misses.
+  void record_unlocked_abort(const OperationHashes& operations, TimePoint start_time,
+                             TimePoint now);
+  void record_completion(const OperationHashes& operations, TimePoint now);
+  bool is_starving(const OperationHashes& operations, std::size_t first_index, TimePoint now) const;
 
   // Notes that a writing transaction which began with `first` was aborted.
   void expect_retry(std::uint32_t session_id, const Fingerprint& first,
@@ -77,6 +91,7 @@ class StatementHistory {
   struct Suspension {
     TimePoint expiry;
     Duration duration{};
+    int snapshot_failure_count = 0;  // Among the suspensions that have led to `duration`.
   };
   struct Retry {
     TimePoint expiry;
@@ -90,6 +105,7 @@ class StatementHistory {
   absl::flat_hash_map<std::uint64_t, TimePoint> failure_times_;  // By program.
   absl::flat_hash_map<std::uint64_t, int> locker_counts_;        // By Fingerprint::row_hash.
   absl::flat_hash_map<std::uint64_t, Retry> retries_;
+  StarvationTracker starvation_{ValidationFailures::max_count};
 };
 
 }  // namespace interlock::txn

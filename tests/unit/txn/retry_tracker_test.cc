@@ -29,12 +29,22 @@ class RetryTrackerTest : public testing::Test {
   }
 
   void add_round(Attempt& attempt, std::uint64_t key) {
-    tracker.record_round(attempt, make_round(0, booking, key));
+    tracker.record_round(attempt, make_round(0, booking, key), now);
   }
 
-  void abort_attempt(const Attempt& attempt) {
-    tracker.record_abort(attempt, now, {});
-    tracker.record_completion(attempt);
+  void complete_attempt(const Attempt& attempt) { tracker.record_completion(attempt, now); }
+
+  void abort_attempt(const Attempt& attempt) { tracker.record_abort(attempt, now, {}); }
+
+  // Its first round always has the key 7, and each of `keys` has a further round.
+  Attempt run_rounds(std::uint64_t session_id, std::initializer_list<std::uint64_t> keys) {
+    Attempt attempt = begin_attempt(session_id, booking, 7);
+    for (const std::uint64_t key : keys) add_round(attempt, key);
+    return attempt;
+  }
+
+  void make_first_round_common() {
+    for (std::uint64_t key = 90; key < 93; ++key) complete_attempt(run_rounds(key, {key}));
   }
 
   TimePoint now{1h};
@@ -46,14 +56,14 @@ TEST_F(RetryTrackerTest, RetryKeepsItsFirstStartTimeAcrossASearchUntilItCommits)
   abort_attempt(first);
   const Attempt interleaved = begin_attempt(1, search, 7);
   EXPECT_EQ(interleaved.retry_count, 0);
-  tracker.record_completion(interleaved);
+  complete_attempt(interleaved);
   abort_attempt(begin_attempt(1, booking, 7));
 
   const Attempt third = begin_attempt(1, booking, 7);
   EXPECT_EQ(third.retry_count, 2);
   EXPECT_EQ(third.first_start_time, first.start_time);
   EXPECT_EQ(tracker.get_summary(now).oldest_age, 300ms);
-  tracker.record_completion(third);
+  complete_attempt(third);
   EXPECT_EQ(tracker.get_summary(now).retrying_count, 0);
   EXPECT_EQ(begin_attempt(1, booking, 7).retry_count, 0);
 }
@@ -63,7 +73,7 @@ TEST_F(RetryTrackerTest, RetryWithOtherKeysKeepsItsAgeButNotItsLocks) {
   const Attempt retry = begin_attempt(1, booking, 8);
   EXPECT_EQ(retry.retry_count, 1);
   EXPECT_EQ(tracker.find_remembered_locks(retry), nullptr);
-  tracker.record_completion(retry);
+  complete_attempt(retry);
   EXPECT_EQ(begin_attempt(1, booking, 9).retry_count, 0);
 }
 
@@ -94,7 +104,7 @@ TEST_F(RetryTrackerTest, FirstStatementThatIsKnownToBeCommonClaimsNothing) {
   for (std::uint64_t key = 20; key < 24; ++key) {
     Attempt attempt = begin_attempt(key, booking, 7);
     add_round(attempt, key);
-    key < 23 ? tracker.record_completion(attempt) : abort_attempt(attempt);
+    key < 23 ? complete_attempt(attempt) : abort_attempt(attempt);
   }
   Attempt retry = begin_attempt(1, booking, 7);
   EXPECT_EQ(retry.retry_count, 0);
@@ -106,7 +116,7 @@ TEST_F(RetryTrackerTest, AbortInACommonFirstRoundDoesNotResetTheAge) {
   for (std::uint64_t key = 20; key < 23; ++key) {
     Attempt attempt = begin_attempt(key, booking, 7);
     add_round(attempt, key);
-    tracker.record_completion(attempt);
+    complete_attempt(attempt);
   }
   Attempt first = begin_attempt(1, booking, 7);
   add_round(first, 23);
@@ -124,8 +134,79 @@ TEST_F(RetryTrackerTest, RankIsNotPassedOnAmongTransactionsThatOnlyResembleTheRe
   abort_attempt(first);
   Attempt unrelated = begin_attempt(2, booking, 7);
   add_round(unrelated, 21);
-  tracker.record_completion(unrelated);
+  complete_attempt(unrelated);
   EXPECT_EQ(begin_attempt(3, booking, 7).retry_count, 0);
+}
+
+TEST_F(RetryTrackerTest, CommonFirstRoundClaimsNothingOnTheAbortedSessionOfAPool) {
+  make_first_round_common();
+  const Attempt first = run_rounds(1, {20});
+  abort_attempt(first);
+  for (std::uint64_t session_id = 2; session_id <= 9; ++session_id) {
+    abort_attempt(run_rounds(session_id, {20}));
+  }
+  const Attempt unrelated = run_rounds(9, {});
+  EXPECT_EQ(unrelated.retry_count, 0);
+  EXPECT_EQ(tracker.find_remembered_locks(unrelated), nullptr);
+  EXPECT_EQ(run_rounds(10, {20}).first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, ClientBesideAPoolFindsItsOwnAgeInItsSecondRound) {
+  make_first_round_common();
+  Attempt pooled = run_rounds(1, {20});
+  abort_attempt(pooled);
+  for (std::uint64_t session_id = 2; session_id <= 12; ++session_id) {
+    pooled = run_rounds(session_id, {20});
+    if (session_id < 12) abort_attempt(pooled);
+  }
+  const Attempt first = run_rounds(50, {20});
+  abort_attempt(first);
+  abort_attempt(pooled);
+  EXPECT_EQ(run_rounds(50, {20}).first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, CommonFirstRoundIdentifiesAClientThatRetriesOnItsOwnSession) {
+  make_first_round_common();
+  const Attempt first = run_rounds(1, {20});
+  abort_attempt(first);
+  for (int count = 0; count < 3; ++count) abort_attempt(run_rounds(1, {20}));
+  EXPECT_EQ(run_rounds(1, {}).first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, AbortOfASimilarTransactionLeavesTheAgeToTheRealRetry) {
+  const Attempt first = run_rounds(1, {20, 21, 22, 23});
+  abort_attempt(first);
+  abort_attempt(run_rounds(2, {20, 21, 22, 30}));
+  EXPECT_EQ(run_rounds(3, {20, 21, 22, 23}).first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, CommitOfASimilarTransactionLeavesTheAgeToASlowRetry) {
+  const Attempt first = run_rounds(1, {20, 21, 22, 23});
+  abort_attempt(first);
+  complete_attempt(run_rounds(2, {20, 21, 22, 30}));
+  now += 5s;
+  EXPECT_EQ(run_rounds(3, {20, 21, 22, 23}).first_start_time, first.start_time);
+}
+
+TEST_F(RetryTrackerTest, RetryOnNewSessionsWhoseLaterKeysVaryKeepsItsAge) {
+  const Attempt first = run_rounds(1, {20});
+  abort_attempt(first);
+  for (std::uint64_t session_id = 2; session_id < 6; ++session_id) {
+    const Attempt retry = run_rounds(session_id, {20 + session_id});
+    EXPECT_EQ(retry.first_start_time, first.start_time);
+    abort_attempt(retry);
+  }
+}
+
+TEST_F(RetryTrackerTest, AgeOutlastsManyAbortsInACommonFirstRound) {
+  make_first_round_common();
+  const Attempt first = run_rounds(1, {20});
+  abort_attempt(first);
+  for (std::uint64_t session_id = 2; session_id < 30; ++session_id) {
+    now += 1s;
+    abort_attempt(run_rounds(session_id, {}));
+  }
+  EXPECT_EQ(run_rounds(30, {20}).first_start_time, first.start_time);
 }
 
 TEST_F(RetryTrackerTest, OwnSessionWinsAmongIdenticalTransactions) {
@@ -151,6 +232,17 @@ TEST_F(RetryTrackerTest, ClientThatRetriesOnItsOwnSessionKeepsItsAgeHoweverSlowI
 TEST_F(RetryTrackerTest, LocksAreRememberedAgainAfterARetryMovesToOtherKeys) {
   abort_attempt(begin_attempt(1, booking, 7));
   EXPECT_NE(tracker.record_abort(begin_attempt(1, booking, 8), now, {}), nullptr);
+}
+
+TEST_F(RetryTrackerTest, LongBackoffCountsFullyOnlyOnTheSameSession) {
+  abort_attempt(begin_attempt(1, booking, 7));
+  now += 1400ms;
+  Attempt retry = begin_attempt(1, booking, 8);
+  EXPECT_EQ(tracker.find_age(retry), 1500ms);
+  abort_attempt(retry);
+  now += 1400ms;
+  retry = begin_attempt(2, booking, 8);
+  EXPECT_EQ(tracker.find_age(retry), 1500ms + max_counted_backoff);
 }
 
 TEST_F(RetryTrackerTest, AbandonedTransactionIsForgotten) {
