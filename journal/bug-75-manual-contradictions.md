@@ -19,7 +19,7 @@
 | C8: the administrator's login | An isolated node refuses everybody, so that clients use another | `docs/partial_failures.md` |
 | C9: the size of results | Streamed results have no limit; a row and a write's round do | `docs/clients.md` |
 | C10: 57P01 | It concerns unanswered work. A COMMIT gets its own answer first | The tests of [BUG-81](bug-81-stop-within-batch.md) |
-| C11: HTTP passwords on a recovering node | A bug, which stays open | A cluster |
+| C11: HTTP passwords on a recovering node | A bug, fixed below | A cluster |
 | C12: a table must beat the default | In a trial of at most 20 s | `compute_tolerated_loss()` |
 | C13: online unique indexes | Global keys and replicated tables are the exceptions | `src/sql/ddl` |
 | C14: fixed node counts | A site of one node can grow | Its test in `test_operator_mistakes.py` |
@@ -33,7 +33,10 @@ The promise that a retrying client commits no longer excepts clients that reconn
 The examples set `PGSSLMODE=verify-full` and `PGSSLROOTCERT`. With them, all four commands worked, and refused a server of another authority.
 The commands' default is still libpq's, and SCRAM has no channel binding.
 
-**Open.** A recovering node should answer nothing from its own disk, but `Authenticator` reads its local rows. So it serves the web page and metrics
-to a user who was dropped while it was down. No fix was attempted yet. Accepting only the configured administrator while recovering would do.
+With `--data-dir` they verify the local cluster: any local user could listen on a stopped node's port, and libpq 15 gives it the password in clear on request.
 
-**Tests.** `tests/regression/test_http_users.py` shows the open part, and is expected to fail. The wording has no test.
+**C11.** `Authenticator` read the node's own rows, so a recovering node served the web page and metrics to a user who was dropped while it was down.
+It now accepts only the configured administrator until the node has caught up and applied that log, and while it is isolated or its site is refused.
+The cost: a `pg_monitor` user gets no metrics from such a node. `/health` still answers.
+
+**Tests.** `tests/regression/test_http_users.py` and `test_server_verification.py`. The wording has no test.

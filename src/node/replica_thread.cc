@@ -156,6 +156,17 @@ void ReplicaThread::read_local_rows(std::function<void(const kv::RowReader&)> re
   loop_.post([this, read = std::move(read)] { read(*row_store_); });
 }
 
+void ReplicaThread::read_recent_rows(std::function<void(const kv::RowReader*)> read) {
+  loop_.post([this, read = std::move(read)] {
+    const site::ReplicaStatus status = replica_->get_status();
+    const bool is_recent =
+        !status.raft.is_recovering && recovered_index_ &&
+        status.raft.applied_index >= std::min(*recovered_index_, status.raft.last_index) &&
+        !status.is_isolated && status.problem.empty();
+    read(is_recent ? row_store_.get() : nullptr);
+  });
+}
+
 ReplicaReport ReplicaThread::get_report() const {
   const std::lock_guard lock(report_mutex_);
   ReplicaReport report = report_;
@@ -264,6 +275,11 @@ TimePoint ReplicaThread::finish_turn() {
   {
     const std::lock_guard lock(report_mutex_);
     report_ = {replica_->get_status(), network_.get_counters()};
+    if (report_.status.raft.is_recovering) {
+      recovered_index_.reset();
+    } else if (!recovered_index_) {
+      recovered_index_ = report_.status.raft.last_index;
+    }
   }
   return std::min(replica_->get_next_deadline(), network_deadline);
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "net/peer_network.h"
@@ -54,6 +55,9 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
   // Thread-safe. Runs `read` on the replica thread, with rows that may be stale.
   void read_local_rows(std::function<void(const kv::RowReader&)> read);
+  // As read_local_rows(), but passes null while the rows may be of any age: while the node is
+  // recovering or isolated, or its site is refused.
+  void read_recent_rows(std::function<void(const kv::RowReader*)> read);
   // These three are thread-safe.
   const mirror::MirrorSet& get_views() const { return views_; }
   std::shared_ptr<txn::StatementHistory> get_statement_history() const {
@@ -112,6 +116,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   WorkerPool snapshot_workers_;
   WorkerPool prefetch_workers_;
   WorkerPool serialization_workers_;
+  // The end of the log when the node had caught up. The rows are old until it has applied that.
+  std::optional<LogIndex> recovered_index_;
   std::jthread thread_;
 
   mutable std::mutex report_mutex_;

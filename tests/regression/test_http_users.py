@@ -4,16 +4,14 @@ import base64
 import urllib.error
 import urllib.request
 
-import pytest
-
 from support import wait_until
 
 
-def fetch_metrics_status(http_port):
-    """Returns the HTTP status for the user `monitor`, or None if the node does not listen."""
+def fetch_metrics_status(http_port, credentials="monitor:secret"):
+    """Returns the HTTP status, or None if the node does not listen."""
     request = urllib.request.Request(
         f"http://127.0.0.1:{http_port}/metrics",
-        headers={"Authorization": b"Basic " + base64.b64encode(b"monitor:secret")})
+        headers={"Authorization": b"Basic " + base64.b64encode(credentials.encode())})
     try:
         with urllib.request.urlopen(request, timeout=30) as response:
             return response.status
@@ -23,8 +21,6 @@ def fetch_metrics_status(http_port):
         return None
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-75: a recovering node checks HTTP passwords against its own disk")
 def test_recovering_node_refuses_a_dropped_user(start_cluster):
     cluster = start_cluster(1, 3, settings=["raft.checkpoint_entries=100"])
     leader, follower = cluster.find_node("leader"), cluster.find_node("follower")
@@ -42,7 +38,24 @@ def test_recovering_node_refuses_a_dropped_user(start_cluster):
     connection.execute("DROP USER monitor")
     cluster.run_local("kill", "--site", 1)
     cluster.run_local("restart", "--site", 1, "--node", follower)
-    status = wait_until(lambda: fetch_metrics_status(http_port), 60)
-    assert status
-    if status == 200:
-        pytest.fail("the node accepts the dropped user")
+    assert wait_until(lambda: fetch_metrics_status(http_port), 60) == 401
+    password = (cluster.directory / "password").read_text().strip()
+    assert fetch_metrics_status(http_port, f"admin:{password}") == 200
+
+
+def test_recovered_node_accepts_only_the_new_password(start_cluster):
+    cluster = start_cluster(1, 3)
+    leader, follower = cluster.find_node("leader"), cluster.find_node("follower")
+    http_port, = (node["http_port"] for node in cluster.list_nodes() if node["node"] == follower)
+    connection = cluster.connect(1, leader)
+    connection.execute("CREATE USER monitor PASSWORD 'secret' IN ROLE pg_monitor")
+    assert wait_until(lambda: fetch_metrics_status(http_port) == 200, 60)
+    cluster.run_local("kill", "--site", 1, "--node", follower)
+    connection.execute("ALTER USER monitor PASSWORD 'other'")
+    cluster.run_local("restart", "--site", 1, "--node", follower)
+
+    def accepts_new_password():
+        assert fetch_metrics_status(http_port) != 200
+        return fetch_metrics_status(http_port, "monitor:other") == 200
+
+    assert wait_until(accepts_new_password, 60)

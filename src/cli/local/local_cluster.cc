@@ -1,5 +1,6 @@
 #include "cli/local/local_cluster.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -224,7 +225,13 @@ std::vector<std::string> LocalCluster::list_connection_strings() const {
   for (const NodeHealth& node : get_status()) sites[node.address.site - 1].push_back(node.address);
   std::vector<std::string> connection_strings;
   connection_strings.reserve(sites.size());
-  for (const auto& nodes : sites) connection_strings.push_back(get_connection_string(nodes));
+  // Any local user can listen on the port of a stopped node, and ask for the password in clear.
+  const std::string authority_path = absl::StrReplaceAll(
+      (config_.certificate_directory / "ca.crt").string(), {{"\\", "\\\\"}, {"'", "\\'"}});
+  for (const auto& nodes : sites) {
+    connection_strings.push_back(fmt::format("{} sslmode=verify-full sslrootcert='{}'",
+                                             get_connection_string(nodes), authority_path));
+  }
   return connection_strings;
 }
 

@@ -69,9 +69,9 @@ void Authenticator::authenticate(const std::string& authorization,
   const std::string password = credentials.substr(name.size() + 1);
   if (name == administrator_name_)
     return on_result(pgwire::verify_password(password, administrator_verifier_));
-  replica_.read_local_rows([this, name, password,
-                            on_result = std::move(on_result)](const kv::RowReader& store) {
-    loop_.post([this, password, on_result, verifier = find_verifier(store, name)] {
+  replica_.read_recent_rows([this, name, password,
+                             on_result = std::move(on_result)](const kv::RowReader* store) {
+    loop_.post([this, password, on_result, verifier = store ? find_verifier(*store, name) : ""] {
       // A refused name takes as long as a wrong password.
       const bool is_valid =
           pgwire::verify_password(password, verifier.empty() ? administrator_verifier_ : verifier);

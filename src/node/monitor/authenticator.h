@@ -9,8 +9,8 @@
 namespace interlock::node {
 
 // Admits administrators and the members of pg_monitor to the HTTP port. It reads this node's own
-// copy of the catalog, so monitoring continues while the site has no leader. Belongs to the thread
-// of `loop`.
+// copy of the catalog, so monitoring continues while the site has no leader. While that copy may
+// be old, it admits only the configured administrator. Belongs to the thread of `loop`.
 class Authenticator {
  public:
   // `replica` must stop before this object is destroyed.

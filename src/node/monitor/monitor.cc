@@ -101,7 +101,8 @@ void Monitor::handle_request(const net::HttpRequest& request, Responder respond)
     respond(
         {.status = 401,
          .body =
-             "the name and password of an administrator or a member of pg_monitor are required\n",
+             "the name and password of an administrator or a member of pg_monitor are required; a "
+             "recovering or isolated node accepts only the administrator of its cluster file\n",
          .headers = {{"WWW-Authenticate", R"(Basic realm="Interlock", charset="UTF-8")"}}});
   });
 }

@@ -1,0 +1,22 @@
+"""The commands send neither a password nor a request to a server that they cannot verify."""
+
+import shutil
+
+from support import run_interlock
+
+
+def test_commands_refuse_a_server_of_another_authority(start_cluster, tmp_path):
+    cluster, other = start_cluster(), start_cluster()
+    cluster.connect().execute("CREATE TABLE slots (id integer PRIMARY KEY)")
+    (tmp_path / "slots.csv").write_text("id\n1\n")
+    authority_path = cluster.directory / "certificates" / "ca.crt"
+    url = f"{cluster.get_url()} sslmode=verify-full sslrootcert={authority_path}"
+    targets = [("--url", url), ("--data-dir", cluster.directory)]
+    for index, target in enumerate(targets):
+        run_interlock("backup", *target, "--output-dir", tmp_path / f"verified{index}")
+    shutil.copy(other.directory / "certificates" / "ca.crt", authority_path)
+    for index, target in enumerate(targets):
+        for command in [("backup", "--output-dir", tmp_path / f"refused{index}"),
+                        ("import", "--table", "slots", tmp_path / "slots.csv")]:
+            result = run_interlock(*command, *target, check=False)
+            assert result.returncode and "certificate verify failed" in result.stderr, command
