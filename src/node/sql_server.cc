@@ -8,11 +8,11 @@
 namespace interlock::node {
 namespace {
 
-// Sockets beyond the connection limit that wait for their error message, or to be closed. Further
-// ones are closed without a message.
+// Sockets beyond the connection limit that authenticate, or wait to be closed. A further one
+// replaces one of those, or is closed without a message.
 constexpr std::size_t max_excess_socket_count = 1024;
-// A client sends its first bytes as soon as it has connected.
-constexpr Duration silence_timeout = 1s;
+// A socket has this long to authenticate before another may replace it.
+constexpr Duration replacement_timeout = 1s;
 
 // Clients must never take the descriptors that the stores and the peers need: a node that cannot
 // open its next log segment stops.
@@ -49,7 +49,7 @@ SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOpt
     : loop_(loop),
       max_socket_count_(get_max_socket_count(options, settings)),
       // Some sockets remain to tell further clients why they are refused.
-      max_connection_count_(std::min(settings.max_connection_count, max_socket_count_ * 7 / 8)),
+      connection_limiter_(std::min(settings.max_connection_count, max_socket_count_ * 7 / 8)),
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
       session_directory_(loop, replica, options,
                          std::bind_front(&SqlServer::serve_session_request, this)) {
@@ -67,7 +67,7 @@ SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOpt
   };
   threads_.resize(settings.sql_thread_count);
   const SqlThread::NodeServices services{static_cast<std::uint32_t>(threads_.size()),
-                                         broadcast_cancel, survey_sessions};
+                                         &connection_limiter_, broadcast_cancel, survey_sessions};
   for (auto& thread : threads_) {
     thread = std::make_unique<SqlThread>(replica, options, settings, tls, services);
   }
@@ -93,9 +93,8 @@ void SqlServer::stop() {
 }
 
 SqlCounters SqlServer::get_counters() const {
-  SqlCounters counters{threads_.size(), 0, accepted_count_, refused_count_};
-  for (const auto& thread : threads_) counters.open_connections += thread->get_connection_count();
-  return counters;
+  const ConnectionCounters counters = connection_limiter_.get_counters();
+  return {threads_.size(), counters.open_count, counters.accepted_count, counters.refused_count};
 }
 
 void SqlServer::serve_session_request(const proto::SessionRequest& request,
@@ -119,22 +118,18 @@ void SqlServer::serve_session_request(const proto::SessionRequest& request,
 void SqlServer::accept_client(const net::AcceptedSocket& socket) {
   std::size_t socket_count = 0;
   for (const auto& thread : threads_) socket_count += thread->get_socket_count();
-  const bool is_over_limit = get_counters().open_connections >= max_connection_count_;
-  // Sockets that never send anything must not lock out clients that do.
-  const auto& idle_thread =
-      *std::ranges::min_element(threads_, {}, &SqlThread::get_oldest_silent_time);
-  const bool is_replacement =
-      is_over_limit && idle_thread->evict_silent_client(net::read_clock() - silence_timeout);
-  if (socket_count >= max_socket_count_ && !is_replacement) {
-    ++refused_count_;
+  // Sockets that never authenticate must not lock out clients that do.
+  if (socket_count >= max_socket_count_ &&
+      !(*std::ranges::min_element(threads_, {}, &SqlThread::get_oldest_unauthenticated_time))
+           ->evict_unauthenticated_client(net::read_clock() - replacement_timeout)) {
+    connection_limiter_.record_refusal();
     return net::close_socket(socket);
   }
-  ++(is_over_limit && !is_replacement ? refused_count_ : accepted_count_);
   const auto& thread = *std::ranges::min_element(threads_, {}, &SqlThread::get_socket_count);
   thread->add_client({socket,
                       {.is_tls_available = true,
                        .is_tls_required = !socket.is_loopback || is_tls_required_on_loopback_,
-                       .is_over_connection_limit = is_over_limit && !is_replacement,
+                       .is_over_connection_limit = connection_limiter_.refuse_if_full(),
                        .client_host = socket.remote_host,
                        .client_port = socket.remote_port}});
 }

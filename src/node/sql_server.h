@@ -45,13 +45,11 @@ class SqlServer {
 
   net::EventLoop& loop_;
   const std::size_t max_socket_count_;
-  const std::size_t max_connection_count_;
+  ConnectionLimiter connection_limiter_;
   const bool is_tls_required_on_loopback_;
   SessionDirectory session_directory_;
   std::vector<std::unique_ptr<SqlThread>> threads_;
   std::optional<net::Listener> listener_;
-  std::uint64_t accepted_count_ = 0;
-  std::uint64_t refused_count_ = 0;
 };
 
 }  // namespace interlock::node

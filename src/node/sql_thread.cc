@@ -24,12 +24,11 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
   Client(SqlThread& owner, std::uint64_t id, const AdmittedClient& client)
       : owner_(owner),
         id_(id),
-        is_counted_(!client.options.is_over_connection_limit),
         stream_(owner.loop_, client.socket, {}, *this),
         connection_(owner.server_->accept_connection(*this, client.options)) {}
 
   ~Client() override {
-    owner_.forget_silent_client(id_);
+    owner_.forget_unauthenticated_client(id_);
     end_connection();
     --owner_.socket_count_;
   }
@@ -41,12 +40,19 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
  private:
   void end_connection() {
     connection_.reset();
-    if (std::exchange(is_counted_, false)) --owner_.connection_count_;
+    if (std::exchange(is_admitted_, false))
+      owner_.services_.connection_limiter->release_connection(is_administrator_);
+  }
+
+  bool try_admit_client(bool is_administrator) override {
+    is_administrator_ = is_administrator;
+    is_admitted_ = owner_.services_.connection_limiter->try_admit_connection(is_administrator);
+    if (is_admitted_) owner_.forget_unauthenticated_client(id_);
+    return is_admitted_;
   }
 
   void receive_bytes(std::string_view bytes) override {
     const TimePoint now = net::read_clock();
-    if (last_read_time_ == TimePoint()) owner_.forget_silent_client(id_);
     owner_.pacer_.record_event(now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap);
     connection_->receive_bytes(bytes);
   }
@@ -79,7 +85,8 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
 
   SqlThread& owner_;
   const std::uint64_t id_;
-  bool is_counted_;
+  bool is_admitted_ = false;
+  bool is_administrator_ = false;
   TimePoint last_read_time_;
   net::Stream stream_;
   std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
@@ -119,31 +126,32 @@ void SqlThread::stop() {
 void SqlThread::add_client(const AdmittedClient& client) {
   ++socket_count_;
   const std::uint64_t id = next_client_id_++;
-  if (!client.options.is_over_connection_limit) {
-    ++connection_count_;
-    const std::lock_guard lock(silent_mutex_);
-    silent_clients_.emplace(id, net::read_clock());
+  {
+    const std::lock_guard lock(unauthenticated_mutex_);
+    unauthenticated_clients_.emplace(id, net::read_clock());
   }
   loop_.post(
       [this, id, client] { clients_.emplace(id, std::make_unique<Client>(*this, id, client)); });
 }
 
-TimePoint SqlThread::get_oldest_silent_time() const {
-  const std::lock_guard lock(silent_mutex_);
-  return silent_clients_.empty() ? TimePoint::max() : silent_clients_.begin()->second;
+TimePoint SqlThread::get_oldest_unauthenticated_time() const {
+  const std::lock_guard lock(unauthenticated_mutex_);
+  return unauthenticated_clients_.empty() ? TimePoint::max()
+                                          : unauthenticated_clients_.begin()->second;
 }
 
-bool SqlThread::evict_silent_client(TimePoint time) {
-  const std::lock_guard lock(silent_mutex_);
-  if (silent_clients_.empty() || silent_clients_.begin()->second >= time) return false;
-  loop_.post([this, id = silent_clients_.begin()->first] { clients_.erase(id); });
-  silent_clients_.erase(silent_clients_.begin());
+bool SqlThread::evict_unauthenticated_client(TimePoint time) {
+  const std::lock_guard lock(unauthenticated_mutex_);
+  if (unauthenticated_clients_.empty() || unauthenticated_clients_.begin()->second >= time)
+    return false;
+  loop_.post([this, id = unauthenticated_clients_.begin()->first] { clients_.erase(id); });
+  unauthenticated_clients_.erase(unauthenticated_clients_.begin());
   return true;
 }
 
-void SqlThread::forget_silent_client(std::uint64_t id) {
-  const std::lock_guard lock(silent_mutex_);
-  silent_clients_.erase(id);
+void SqlThread::forget_unauthenticated_client(std::uint64_t id) {
+  const std::lock_guard lock(unauthenticated_mutex_);
+  unauthenticated_clients_.erase(id);
 }
 
 void SqlThread::cancel_request(pgwire::CancelKey key) {

@@ -11,6 +11,7 @@
 
 #include "net/listener.h"
 #include "net/tls.h"
+#include "node/connection_limiter.h"
 #include "node/local_gateway.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
@@ -32,6 +33,7 @@ class SqlThread final : private pgwire::ServerEnvironment {
   // What the thread needs from the node. The functions run on this thread.
   struct NodeServices {
     std::uint32_t thread_count = 0;
+    ConnectionLimiter* connection_limiter = nullptr;  // Outlives the thread.
     // Must call cancel_request() on every SQL thread.
     std::function<void(pgwire::CancelKey)> broadcast_cancel;
     // Its callback may run on any thread.
@@ -56,15 +58,13 @@ class SqlThread final : private pgwire::ServerEnvironment {
   // Closes each connection as soon as it is outside a transaction.
   void shut_down_clients();
 
-  // Returns when the oldest connection that has sent nothing was admitted, or TimePoint::max().
-  TimePoint get_oldest_silent_time() const;
-  // Closes that connection, if it was admitted before `time`. Returns whether it did.
-  bool evict_silent_client(TimePoint time);
+  // Returns when the oldest socket that has not authenticated was accepted, or TimePoint::max().
+  TimePoint get_oldest_unauthenticated_time() const;
+  // Closes that socket, if it was accepted before `time`. Returns whether it did.
+  bool evict_unauthenticated_client(TimePoint time);
 
   // Counts sockets, also those that are being refused or closed.
   std::size_t get_socket_count() const { return socket_count_; }
-  // Counts the connections that were admitted within the limit and have not ended.
-  std::size_t get_connection_count() const { return connection_count_; }
 
  private:
   class Client;
@@ -77,7 +77,7 @@ class SqlThread final : private pgwire::ServerEnvironment {
                        kv::SessionSurvey::Callback on_survey) override;
   void log_event(std::string_view message) override;
 
-  void forget_silent_client(std::uint64_t id);
+  void forget_unauthenticated_client(std::uint64_t id);
   kv::QueryResources& get_query_resources() override { return query_resources_; }
   void run_on_worker(std::function<void()> work, std::function<void()> on_done) override;
 
@@ -89,15 +89,15 @@ class SqlThread final : private pgwire::ServerEnvironment {
   kv::QueryResources& query_resources_;
   TurnPacer pacer_;
   std::atomic<std::size_t> socket_count_ = 0;
-  std::atomic<std::size_t> connection_count_ = 0;
   LocalGateway gateway_;
   std::unique_ptr<pgwire::Server> server_;
   std::uint64_t next_survey_id_ = 0;
   absl::flat_hash_map<std::uint64_t, kv::SessionSurvey::Callback> survey_callbacks_;
   std::uint64_t next_client_id_ = 0;  // Of the main thread.
-  mutable std::mutex silent_mutex_;
-  // The admission times of counted clients that have sent nothing, by id. Guarded by silent_mutex_.
-  absl::btree_map<std::uint64_t, TimePoint> silent_clients_;
+  mutable std::mutex unauthenticated_mutex_;
+  // When each socket that has not authenticated was accepted, by id. Guarded by
+  // unauthenticated_mutex_.
+  absl::btree_map<std::uint64_t, TimePoint> unauthenticated_clients_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Client>> clients_;
   WorkerPool workers_;  // Destroyed before the loop, to which its work posts.
   std::jthread thread_;

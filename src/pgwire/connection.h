@@ -75,6 +75,8 @@ class Transport {
   // Writes the pending bytes in plain text, then performs the server side of a TLS handshake. All
   // later bytes in both directions are encrypted.
   virtual void start_tls() = 0;
+  // Called once the client has authenticated. Returns false if the node has too many connections.
+  virtual bool try_admit_client(bool /*is_administrator*/) { return true; }
   // Writes the pending bytes, closes the stream, and then destroys the Connection.
   virtual void close() = 0;
 };
@@ -82,7 +84,7 @@ class Transport {
 struct ConnectionOptions {
   bool is_tls_available = false;
   bool is_tls_required = false;  // Set it for peers that are not on loopback.
-  // Refuses the start-up with 53300. A CancelRequest is still served.
+  // Refuses the start-up with 53300, before authentication. A CancelRequest is still served.
   bool is_over_connection_limit = false;
   bool is_node_isolated = false;  // The server sets it; see Server::set_isolated().
   std::string client_host;

@@ -241,6 +241,10 @@ Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
   co_return user;
 }
 
+[[noreturn]] void throw_too_many_connections() {
+  throw Error(error_code::too_many_connections, "sorry, too many clients already");
+}
+
 }  // namespace
 
 Error make_isolation_error(std::string_view code) {
@@ -252,9 +256,7 @@ Error make_isolation_error(std::string_view code) {
 Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   const std::string_view packet = co_await negotiate_encryption(stream, context);
   StartupMessage message = parse_startup_message(packet, stream.get_output());
-  if (context.connection_options.is_over_connection_limit) {
-    throw Error(error_code::too_many_connections, "sorry, too many clients already");
-  }
+  if (context.connection_options.is_over_connection_limit) throw_too_many_connections();
   if (context.connection_options.is_node_isolated)
     throw make_isolation_error(error_code::cannot_connect_now);
   const ServerOptions& options = context.server_options;
@@ -264,6 +266,7 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   } else {
     message.user_name = options.administrator_name;
   }
+  if (!stream.get_transport().try_admit_client(user.is_administrator)) throw_too_many_connections();
   MessageWriter(stream.get_output(), Backend::authentication).write_int32(authenticated);
 
   if (options.is_authentication_enabled && message.database_name != options.database_name) {
