@@ -32,16 +32,26 @@ SELECT nextval(oid::regclass) FROM pg_class WHERE relname = 'secrets'
 """)
 
 
-@pytest.mark.xfail(strict=True, reason="BUG-173: a cast to regclass checks no USAGE")
 def test_cast_to_regclass_needs_schema_usage(start_cluster):
     assert_script_results(start_cluster().connect(), """
 CREATE ROLE clerk; CREATE SCHEMA private; CREATE SEQUENCE private.numbers; SET ROLE clerk
 SELECT 'private.numbers'::text::regclass
 -- expected: ERROR 42501
+SELECT to_regclass('private.missing')
+-- expected: ERROR 42501
+SELECT '{private.numbers}'::regclass[]
+-- expected: ERROR 42501
+SELECT 'private.missing(integer)'::regprocedure
+-- expected: ERROR 42501
+SELECT oid::regclass FROM pg_class WHERE relname = 'numbers'
+-- expected: private.numbers
+RESET ROLE; CREATE VIEW named AS SELECT 'private.numbers'::regclass::text AS name
+GRANT SELECT ON named TO clerk; SET ROLE clerk
+TABLE named
+-- expected: private.numbers
 """)
 
 
-@pytest.mark.xfail(strict=True, reason="BUG-170: a routine's path has a schema without USAGE")
 def test_routine_path_skips_unusable_schema(start_cluster):
     assert_script_results(start_cluster().connect(), """
 CREATE ROLE clerk; CREATE SCHEMA private; CREATE TABLE private.rates (id int)
@@ -51,4 +61,25 @@ CREATE FUNCTION count_rates() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FR
 SET ROLE clerk; SET search_path = private, public
 SELECT count_rates()
 -- expected: 1
+RESET search_path
+SELECT count_rates()
+-- expected: 1
+RESET ROLE
+SELECT count_rates()
+-- expected: 0
+CREATE FUNCTION count_as_clerk() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM rates'
+  SECURITY DEFINER SET search_path = private, public
+ALTER FUNCTION count_as_clerk() OWNER TO clerk
+SELECT count_as_clerk()
+-- expected: 1
+CREATE FUNCTION count_later() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+  PERFORM set_config('search_path', 'private, public', true);
+  RETURN (SELECT count(*) FROM rates); END $$
+SET ROLE clerk
+SELECT count_later()
+-- expected: 1
+RESET ROLE; GRANT USAGE ON SCHEMA private TO clerk; GRANT SELECT ON private.rates TO clerk
+SET ROLE clerk
+SELECT count_rates(), count_as_clerk()
+-- expected: 0 | 0
 """)

@@ -106,6 +106,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.path_frame = path_frame;
   context.assumptions = assumptions;
   context.routine_search_path = routine_search_path;
+  context.unfiltered_routine_path = unfiltered_routine_path;
   if (bindings != nullptr && !bindings->time_zone.empty()) {
     context.literal_environment = {
         .time_zone = find_time_zone(bindings->time_zone).value_or(TimeZone()),
@@ -134,7 +135,9 @@ void BindContext::set_search_path(std::string setting, bool is_restored) {
 }
 
 void BindContext::update_search_path() {
-  routine_search_path = shared->scopes.get_search_path(path_frame, catalog, definer_role);
+  routine_search_path = shared->scopes.get_search_path(path_frame, catalog, definer_role, true);
+  unfiltered_routine_path =
+      shared->scopes.get_search_path(path_frame, catalog, definer_role, false);
 }
 
 RoutineScope BindContext::use_routine_scope() const {
@@ -151,6 +154,7 @@ const SearchPath& BindContext::get_search_path() const {
 }
 
 const SearchPath& BindContext::get_unfiltered_search_path() const {
+  if (stored_bindings == nullptr && unfiltered_routine_path) return *unfiltered_routine_path;
   const SearchPath& path = catalog.get_role_schemas().unfiltered_path;
   return path.empty() || stored_bindings != nullptr || routine_search_path ? get_search_path()
                                                                            : path;

@@ -199,9 +199,10 @@ struct BindContext {
   // Who needs the privileges on the tables and views of the text, if not the session's role.
   std::optional<std::string> relation_role;
   PathFrameId path_frame = session_path_frame;
-  std::optional<SearchPath> routine_search_path;  // It replaces that of `catalog`.
-  ScopeAssumptions* assumptions = nullptr;        // Of the routine's statement that is being bound.
-  bool has_sequence_access = false;               // For generated text: see SequenceCheck::none.
+  std::optional<SearchPath> routine_search_path;      // It replaces that of `catalog`.
+  std::optional<SearchPath> unfiltered_routine_path;  // With the schemas that lack USAGE.
+  ScopeAssumptions* assumptions = nullptr;  // Of the routine's statement that is being bound.
+  bool has_sequence_access = false;         // For generated text: see SequenceCheck::none.
   bool is_trigger = false;  // Its creator needed EXECUTE on the function, so its callers do not.
 };
 

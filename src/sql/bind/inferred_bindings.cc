@@ -59,7 +59,7 @@ std::optional<RoutineHeader> infer_header(const BindContext& context, const Rout
     std::ranges::transform(
         make_opposite_paths(context.catalog), results.begin(), [&](const SearchPath& path) {
           BindContext caller = context;
-          caller.routine_search_path = path;
+          caller.routine_search_path = caller.unfiltered_routine_path = path;
           Signature signature;
           return bind_header(caller, *parsed.node->create_function_stmt, &routine, signature);
         });

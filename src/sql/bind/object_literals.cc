@@ -132,6 +132,27 @@ bool takes_relation_name(std::string_view name) {
   return std::ranges::count(relation_functions, name) != 0;
 }
 
+bool is_name_lookup(const SessionFunction& function) {
+  const Type type = function.result_type;
+  return (type.is_array() ? type.get_element() : type).is_object_reference() &&
+         (function.name.starts_with("reg") || function.name.starts_with("to_reg"));
+}
+
+std::vector<std::string> list_named_schemas(const SessionFunction& function,
+                                            const Value& argument) {
+  const bool is_array = function.result_type.is_array();
+  const TypeId type = (is_array ? function.result_type.get_element() : function.result_type).id;
+  const NameKind kind = type == TypeId::regclass ? NameKind::relation : NameKind::routine;
+  std::vector<std::string> schemas;
+  for (const Value& text : is_array ? argument.get_array().elements : Row{argument}) {
+    if (text.is_null()) continue;
+    if (const auto literal = parse_literal(kind, text.get_string());
+        literal && !literal->schema.empty())
+      schemas.push_back(literal->schema);
+  }
+  return schemas;
+}
+
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
                             bool must_exist) {
   for (const ObjectLiteral& literal : list_object_literals(node)) {

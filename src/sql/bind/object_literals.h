@@ -4,7 +4,9 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
 #include "sql/parse/nodes.h"
 #include "sql/parse/parser.h"
@@ -31,5 +33,10 @@ ParsedStatement parse_bound_text(std::string_view text, const Catalog& catalog,
 
 // True if the first argument of the built-in function `name` names a relation.
 bool takes_relation_name(std::string_view name);
+// True for regclass(text), to_regtype(text), their variants for arrays, and the like.
+bool is_name_lookup(const SessionFunction& function);
+// Returns the schemas with which the text, or array of texts, `argument` of such a `function`
+// qualifies its names.
+std::vector<std::string> list_named_schemas(const SessionFunction& function, const Value& argument);
 
 }  // namespace interlock::sql

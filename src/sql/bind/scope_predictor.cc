@@ -1,5 +1,6 @@
 #include "sql/bind/scope_predictor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/ascii.h"
@@ -61,7 +62,10 @@ bool ScopePredictor::apply_observation(ScopePoint point) {
   const auto entry = changes_.observed.find(point);
   if (entry == changes_.observed.end()) return false;
   for (const auto& [id, setting] : entry->second.search_paths) predictions_[id] = {setting};
-  if (entry->second.role_schema) role_schema_ = entry->second.role_schema;
+  if (entry->second.role_schema) {
+    role_schema_ = entry->second.role_schema;
+    unusable_schemas_ = entry->second.unusable_schemas;
+  }
   return true;
 }
 
@@ -73,13 +77,21 @@ std::optional<std::string> ScopePredictor::get_setting(PathFrameId frame) const 
 }
 
 std::optional<SearchPath> ScopePredictor::get_search_path(
-    PathFrameId frame, const Catalog& catalog,
-    const std::optional<std::string>& definer_role) const {
+    PathFrameId frame, const Catalog& catalog, const std::optional<std::string>& definer_role,
+    bool is_filtered) const {
   std::optional<SearchPath> path;
   if (const std::optional<std::string> setting = get_setting(frame)) {
     RoleSchemas schemas = catalog.get_role_schemas();
     if (role_schema_) schemas.current_role = *role_schema_;
     path = catalog.resolve_search_path(*setting, get_role_schema(schemas, definer_role));
+    if (is_filtered && definer_role) {
+      remove_unusable_schemas(catalog, *definer_role, *path);
+    } else if (is_filtered) {
+      const auto& unusable = role_schema_ ? unusable_schemas_ : schemas.unusable_schemas;
+      std::erase_if(*path, [&](const std::string& schema) {
+        return std::ranges::count(unusable, schema) != 0;
+      });
+    }
   }
   const auto entry = predictions_.find(frame);
   if (entry == predictions_.end() || !entry->second.is_uncertain) return path;

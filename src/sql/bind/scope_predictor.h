@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "sql/catalog/catalog.h"
 #include "sql/expression/expression.h"
@@ -30,9 +31,11 @@ class ScopePredictor {
 
   // Returns the value of search_path, or nullopt for the one with which the statement starts.
   std::optional<std::string> get_setting(PathFrameId frame) const;
-  // As get_setting(), for the schemas. `definer_role` is that of BindContext.
+  // As get_setting(), for the schemas. `definer_role` is that of BindContext. Only
+  // `is_filtered` skips the schemas that the role may not use.
   std::optional<SearchPath> get_search_path(PathFrameId frame, const Catalog& catalog,
-                                            const std::optional<std::string>& definer_role) const;
+                                            const std::optional<std::string>& definer_role,
+                                            bool is_filtered) const;
 
   ScopeChanges& get_changes() { return changes_; }
 
@@ -49,6 +52,7 @@ class ScopePredictor {
   std::size_t statement_count_ = 0;
   std::map<PathFrameId, Prediction> predictions_;  // For the frames that a change has reached.
   std::optional<std::string> role_schema_;
+  std::vector<std::string> unusable_schemas_;  // Set with role_schema_.
 };
 
 }  // namespace interlock::sql

@@ -198,6 +198,8 @@ Expression ExpressionBinder::add_session_call(const SessionFunction& function,
     } else if (is_bound_name(context_, arguments[0])) {
       scope.sequence_check = SequenceCheck::sequence;
     }
+  } else if (context_.stored_bindings != nullptr && is_name_lookup(function)) {
+    scope.sequence_check = SequenceCheck::sequence;
   }
   Subquery subquery{.use = SubqueryUse::session_function,
                     .function = context_.system_objects.bind_scope(function, scope),

@@ -34,7 +34,7 @@ struct VirtualTable {
   std::string_view query;  // If not empty, it is a view with this definition, and has no `columns`.
 };
 
-// What a function checks before it uses the sequence that its argument names.
+// What a function checks before it uses the sequence or other object that its argument names.
 enum class SequenceCheck {
   schema_and_sequence,
   sequence,  // Stored text has the name, and its creator needed USAGE on the schema.

@@ -65,6 +65,9 @@ struct RoleSchemas {
   std::string administrator;  // The catalog does not store the name of the bootstrap role.
   // The search path with the schemas that the current role may not use. Empty if it has none.
   SearchPath unfiltered_path;
+  // The schemas that the current role may not use, for the search paths of routines. Empty if no
+  // routine sets one, so that roles share their plans.
+  std::vector<std::string> unusable_schemas;
 };
 
 // An immutable snapshot of the schema. Thread-safe. Look-ups return null for an unknown name.

@@ -170,6 +170,26 @@ void RolePrivileges::check_privilege(const RequiredPrivilege& required) const {
   if (!has_privilege(required)) throw make_permission_error(required.object);
 }
 
+void remove_unusable_schemas(const Catalog& catalog, std::string_view role, SearchPath& path) {
+  if (!find_role(catalog, role)) return;
+  const RolePrivileges privileges(catalog, role);
+  std::erase_if(path, [&](const std::string& schema) {
+    return catalog.has_schema(schema) &&
+           !privileges.has_privilege({identify_schema(schema), privilege::usage});
+  });
+}
+
+std::vector<std::string> list_unusable_schemas(const Catalog& catalog, std::string_view role) {
+  if (!find_role(catalog, role)) return {};
+  const RolePrivileges privileges(catalog, role);
+  std::vector<std::string> schemas(catalog.get_schemas().begin(), catalog.get_schemas().end());
+  schemas.emplace_back(public_schema);
+  std::erase_if(schemas, [&](const std::string& schema) {
+    return privileges.has_privilege({identify_schema(schema), privilege::usage});
+  });
+  return schemas;
+}
+
 void RolePrivileges::check_schema_usage(std::string_view stored_name) const {
   check_privilege({identify_schema(catalog_.split_name(stored_name).schema), privilege::usage});
 }

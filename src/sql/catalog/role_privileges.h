@@ -34,6 +34,11 @@ inline constexpr std::array all = {monitor,        read_all_data,  read_all_sett
 std::shared_ptr<const User> find_role(const Catalog& catalog, std::string_view name);
 std::vector<std::shared_ptr<const User>> list_roles(const Catalog& catalog);
 
+// As in PostgreSQL, a search path skips each schema on which `role` lacks USAGE. An unknown role,
+// which a long read may predate, skips none.
+void remove_unusable_schemas(const Catalog& catalog, std::string_view role, SearchPath& path);
+std::vector<std::string> list_unusable_schemas(const Catalog& catalog, std::string_view role);
+
 // One privilege that a statement needs.
 struct RequiredPrivilege {
   bool operator==(const RequiredPrivilege&) const = default;

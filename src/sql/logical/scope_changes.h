@@ -32,7 +32,8 @@ struct ObservedScope {
   bool operator==(const ObservedScope&) const = default;
 
   std::map<PathFrameId, std::string> search_paths;
-  std::optional<std::string> role_schema;  // For "$user".
+  std::optional<std::string> role_schema;     // For "$user".
+  std::vector<std::string> unusable_schemas;  // Of the role. Set with `role_schema`.
 };
 
 // The end of a scope change, or the start of a routine's statement.

@@ -106,6 +106,7 @@ bool ScopeTracker::record_observation(ScopePoint point, PathFrameId frame) {
   const auto [entry, is_new] = observed_.try_emplace(point);
   if (!is_new) return false;
   entry->second.role_schema = session_.catalog->get_role_schemas().current_role;
+  entry->second.unusable_schemas = list_unusable_schemas(*session_.catalog, session_.role);
   for (;; frame = plan_->frames[frame].caller) {
     entry->second.search_paths[frame] = get_setting(frame);
     if (frame == session_path_frame) return true;
@@ -120,8 +121,9 @@ std::optional<Error> ScopeTracker::find_mismatch(const ScopeAssumptions& assumpt
   const Catalog& catalog = *session_.catalog;
   const std::string& setting = get_setting(assumptions.frame);
   if (assumptions.search_path.value_or(setting) != setting) return make_late_change_error(setting);
-  const SearchPath path = catalog.resolve_search_path(
+  SearchPath path = catalog.resolve_search_path(
       setting, get_role_schema(catalog.get_role_schemas(), assumptions.definer_role));
+  remove_unusable_schemas(catalog, assumptions.definer_role.value_or(session_.role), path);
   for (const auto& [kind, name, stored_name] : assumptions.names) {
     if (catalog.resolve_name(kind, {"", name}, path) != stored_name)
       return make_late_change_error(setting);

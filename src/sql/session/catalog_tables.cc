@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/bind/object_literals.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
 #include "sql/execute/raw_operations.h"
@@ -85,6 +86,14 @@ Task<std::vector<Row>> read_settings(Session& session, const VirtualTable&) {
 Task<Value> call_function(const SystemFunction* function, Session& session, Row arguments) {
   if (function->is_strict && std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
   co_await refresh_once(session);
+  if (is_name_lookup(*function) &&
+      session.get_routine_scope().sequence_check == SequenceCheck::schema_and_sequence) {
+    for (const std::string& schema : list_named_schemas(*function, arguments[0])) {
+      if (session.get_catalog()->has_schema(schema))
+        session.get_authorization().get_privileges().check_privilege(
+            {identify_schema(schema), privilege::usage});
+    }
+  }
   co_return function->call(get_catalog_snapshot(session), arguments);
 }
 

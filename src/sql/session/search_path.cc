@@ -1,13 +1,25 @@
 #include "sql/session/search_path.h"
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/ascii.h"
 #include "sql/catalog/role_privileges.h"
 
 namespace interlock::sql {
+
+// Returns false only if no routine of `catalog` can set a search path.
+bool SearchPathCache::has_routine_path(const Catalog& catalog) {
+  if (std::exchange(scanned_version_, catalog.get_version()) != catalog.get_version()) {
+    has_routine_path_ = std::ranges::any_of(catalog.get_routines(), [](const auto& entry) {
+      return to_lower_case(entry.second->definition).find("search_path") != std::string::npos;
+    });
+  }
+  return has_routine_path_;
+}
 
 std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
     const std::shared_ptr<const Catalog>& catalog, std::string_view setting,
@@ -19,16 +31,11 @@ std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
     if (!catalog->has_schema(*schema)) schema->clear();
   }
   SearchPath path = catalog->resolve_search_path(setting, role_schemas.current_role);
-  // As in PostgreSQL, the path skips a schema without USAGE. A long read may predate the role.
-  if (find_role(*catalog, role)) {
-    const RolePrivileges privileges(*catalog, role);
-    role_schemas.unfiltered_path = path;
-    std::erase_if(path, [&](const std::string& schema) {
-      return catalog->has_schema(schema) &&
-             !privileges.has_privilege({identify_schema(schema), privilege::usage});
-    });
-    if (role_schemas.unfiltered_path == path) role_schemas.unfiltered_path.clear();
-  }
+  role_schemas.unfiltered_path = path;
+  remove_unusable_schemas(*catalog, role, path);
+  if (role_schemas.unfiltered_path == path) role_schemas.unfiltered_path.clear();
+  if (has_routine_path(*catalog))
+    role_schemas.unusable_schemas = list_unusable_schemas(*catalog, role);
   if (path == catalog->get_search_path() && role_schemas == catalog->get_role_schemas())
     return catalog;
 

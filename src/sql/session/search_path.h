@@ -21,6 +21,10 @@ class SearchPathCache {
                                                    RoleSchemas role_schemas);
 
  private:
+  bool has_routine_path(const Catalog& catalog);
+
+  std::uint64_t scanned_version_ = 0;  // Of the catalog that has_routine_path_ describes.
+  bool has_routine_path_ = false;
   // By the catalog's version and in-doubt version, the path and the roles' schemas.
   std::map<std::tuple<std::uint64_t, std::uint64_t, SearchPath, RoleSchemas>,
            std::weak_ptr<const Catalog>>
