@@ -13,9 +13,12 @@ commit, or before one that was then still sent.
 If a result is lost all the same, the connection ends with 40003, which does not deny the commit. No commit is sent once the
 client has received a fatal error.
 
-**Cost.** A read in a commit's round may exceed the memory budgets, by what the round returns. A row above 128 MiB of text
-still gives 40003 rather than its result: it is formatted only as the client reads.
+A row with over 128 MiB of `char` padding still gave 40003, because it is formatted only as the client reads. Its statement now computes that size and fails
+with 54000, and a result whose types allow such a row does not share the commit's round. The formatter's limit applies to each value of a large row.
+
+**Cost.** A read in a commit's round may exceed the memory budgets, by what the round returns. A write that returns such types takes one more round.
+
+**Open.** One array of another type whose text exceeds 128 MiB, such as 80,000 times `1e-1900`, still gives 40003. The same fix would cost a round for every write
+that returns an array, so it was not applied. `test_write_with_an_oversized_array_has_a_definite_outcome` is expected to fail.
 
 **Tests** (in `tests/regression`). `test_error_after_commit.py`, and the tests with `commit` in their name in `test_protocol_results.py`.
-
-**Open.** `test_committed_write_with_an_oversized_row_has_a_definite_outcome` in `test_open_session_defects.py` shows that 40003, and is expected to fail. No fix was attempted yet.

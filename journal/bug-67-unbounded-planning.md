@@ -16,10 +16,10 @@ so a short query over large views did not. libpg_query has no checkpoints.
 - Planning that exceeds 50 ms is abandoned, and repeated in slices. Running every statement on a fiber was rejected, because
   short statements would pay for it.
 - A worker parses any text above 64 KiB.
-
-## Open
-
-`PREPARE`, `EXECUTE`, `COPY` and schema changes can still plan without slices. The limits above bound them, at some seconds.
+- `PREPARE`, `EXECUTE` and its arguments, `DECLARE`, `COPY`, Describe, Execute and a routine's rebinding first planned without slices.
+  They now all go through `Session::run_planning_step()`.
+- A schema change binds at many points between its rounds, so `PendingStatement` runs each of its resumptions in slices. A cancel unwinds
+  the fiber. Throwing an `Error` at the checkpoint was rejected: code that binds stored definitions takes one to mean an invalid definition.
 
 ## Cost
 
@@ -28,4 +28,3 @@ A statement that needs over 50 ms to plan loses those 50 ms, and 1 ms for each s
 ## Tests
 
 `tests/regression/test_binder_limits.py`, `test_nested_definitions.py` and `test_long_planning.py`.
-`test_timeout_ends_planning_of_utility_statement` shows the open part, and is expected to fail. No fix of it was attempted yet.

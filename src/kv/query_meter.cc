@@ -60,6 +60,21 @@ ThreadMonitor::AllocationCounters QueryMeter::find_counters() {
   }
 }
 
+[[gnu::noinline]] bool QueryMeter::is_active() const { return thread_state.meter == this; }
+
+// Returns that of the active meter, or else of the thread.
+[[gnu::noinline]] std::int64_t QueryMeter::read_byte_count() {
+  const QueryMeter* meter = activate_meter(thread_state.meter);
+  return meter != nullptr ? meter->byte_count_
+                          : static_cast<std::int64_t>(thread_state.settled_bytes);
+}
+
+std::size_t QueryMeter::measure_retained_bytes(absl::FunctionRef<void()> work) {
+  const std::int64_t initial_count = read_byte_count();
+  work();
+  return std::max<std::int64_t>(read_byte_count() - initial_count, 0);
+}
+
 void QueryMeter::check_limits(Work estimated_work) {
   activate_meter(this);
   reserve_memory();

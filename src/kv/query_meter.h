@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -73,9 +75,13 @@ class QueryMeter {
   // These correct for memory that another thread allocated, or will free. The meter must be active.
   void adopt_bytes(std::size_t byte_count);
   void disown_bytes(std::size_t byte_count);
+  // Runs `work`, and returns the size of the memory that it leaves allocated. On a fiber, the same
+  // meter must be active throughout.
+  static std::size_t measure_retained_bytes(absl::FunctionRef<void()> work);
   static std::size_t get_allocated_bytes(const std::string& text);
 
   std::size_t get_byte_count() const { return byte_count_ > 0 ? byte_count_ : 0; }
+  bool is_active() const;  // On the calling thread.
   // Call it when the execution continues after a pause, or on another thread.
   void restart_clock() { sample_.reset(); }
   // Leaves the memory out of the budget until the next checkpoint.
@@ -107,6 +113,7 @@ class QueryMeter {
     return std::exchange(state.meter, meter);
   }
   static ThreadMonitor::AllocationCounters find_counters();
+  static std::int64_t read_byte_count();
 
   void check_limits(Work estimated_work);
   void reserve_memory();

@@ -29,7 +29,8 @@ class QueryResources {
   explicit QueryResources(std::size_t memory_limit)
       : memory_(memory_limit),
         measured_memory_(3 * std::max(memory_limit, min_hard_limit)),
-        cursor_memory_(std::max(memory_limit, min_hard_limit)) {}
+        cursor_memory_(std::max(memory_limit, min_hard_limit)),
+        connection_memory_(measured_memory_.get_limit()) {}
   virtual ~QueryResources() = default;
 
   // What operators plan with: as it fills, they spill, read smaller pages, and wait.
@@ -39,6 +40,8 @@ class QueryResources {
   // The rows and suspended statements of cursors. A client can hold those without a time limit, so
   // they count toward neither budget above.
   MemoryBudget& get_cursor_memory() { return cursor_memory_; }
+  // The messages, statements, parameters and unread results that clients' connections hold.
+  MemoryBudget& get_connection_memory() { return connection_memory_; }
   std::atomic<std::size_t>& get_suspended_cursor_count() { return suspended_cursor_count_; }
   // Returns null if there is no disk, as in a simulation. Throws Error.
   virtual std::unique_ptr<TemporaryFile> create_temporary_file() { return nullptr; }
@@ -50,6 +53,7 @@ class QueryResources {
   MemoryBudget memory_;
   MemoryBudget measured_memory_;
   MemoryBudget cursor_memory_;
+  MemoryBudget connection_memory_;
   std::atomic<std::size_t> suspended_cursor_count_ = 0;
 };
 

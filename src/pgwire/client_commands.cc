@@ -111,7 +111,8 @@ Task<> CommandProcessor::execute_client_command(sql::CachedStatement& statement,
   sql::StatementDescription description;
   if (node.node_case == PG_QUERY__NODE__NODE_PREPARE_STMT) {
     description.command = "PREPARE";
-    execute_prepare(statement.get_parsed());
+    const auto prepare = [&] { execute_prepare(statement.get_parsed()); };
+    if (Task<> planning = session_.run_planning_step(prepare)) co_await planning;
   } else {
     description.command = "DECLARE CURSOR";
     co_await declare_cursor(statement, std::move(parameters), ends_batch);
@@ -145,10 +146,12 @@ Task<> CommandProcessor::execute_prepared(const PgQuery__ExecuteStmt& execute, b
   PreparedStatement& prepared = *get_statement(execute.name);
   const sql::StatementKind kind = prepared.statement->get_kind();
   sql::refuse_if(kind != sql::StatementKind::planned, "EXECUTE of a utility statement");
-  revalidate_statement(prepared);
+  const auto revalidate = [&] { revalidate_statement(prepared); };
+  if (Task<> planning = session_.run_planning_step(revalidate)) co_await planning;
   sql::Row parameters = co_await sql::evaluate_arguments(
       session_, execute, prepared.get_description().parameter_types);
-  revalidate_statement(prepared);  // The catalog may have changed while an argument was evaluated.
+  // The catalog may have changed while an argument was evaluated.
+  if (Task<> planning = session_.run_planning_step(revalidate)) co_await planning;
   expect_result(std::move(write_result));
   Task<> execution =
       session_.execute_statement(*prepared.statement, std::move(parameters), ends_batch);
@@ -174,8 +177,10 @@ Task<> CommandProcessor::declare_cursor(sql::CachedStatement& statement, sql::Ro
   const sql::Environment& environment = session_.get_environment();
   const auto query = statement.get_cursor_query()->fix_literals(environment.time_zone,
                                                                 environment.transaction_timestamp);
-  portal->prepared = std::make_shared<PreparedStatement>(query, session_.get_plan(*query));
-  portal->plan = portal->prepared->plan;
+  const auto plan_query = [&] { portal->plan = session_.get_plan(*query); };
+  if (Task<> planning = session_.run_planning_step(plan_query)) co_await planning;
+  portal->prepared = std::make_shared<PreparedStatement>(query, portal->plan);
+  reserve_statement(*portal->prepared, true);
   // A query that writes runs to its end at once, so it would write for rows that are never fetched.
   if (portal->get_description().changes_rows) {
     throw Error(error_code::feature_not_supported, "a cursor whose query writes is not supported");

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "pgwire/message_writer.h"
@@ -12,6 +14,10 @@ namespace {
 constexpr std::size_t length_size = 4;
 constexpr std::size_t max_buffered_output_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_retained_buffer_bytes = std::size_t{64} << 10;
+// Output is copied and spilled in pieces of about this size.
+constexpr std::size_t output_piece_bytes = std::size_t{64} << 10;
+// Reservations of input are rounded down to this, so that small messages never touch the budget.
+constexpr std::size_t input_unit_bytes = std::size_t{128} << 10;
 constexpr Duration sync_wait_timeout = 1ms;
 
 // No client waits for an answer to these without sending Sync or Flush.
@@ -23,6 +29,28 @@ bool is_deferrable(char type) {
 void clear_buffer(std::string& buffer) {
   buffer.clear();
   if (buffer.capacity() > max_retained_buffer_bytes) buffer.shrink_to_fit();
+}
+
+void skip_output_piece(std::string_view& unread) {
+  unread.remove_prefix(std::min(unread.size(), output_piece_bytes));
+}
+
+void copy_output_piece(std::string_view& unread, std::string& output) {
+  output += unread.substr(0, output_piece_bytes);
+  skip_output_piece(unread);
+}
+
+// Returns the sizes of the pieces of `bytes`. Only a piece of one part exceeds output_piece_bytes.
+std::deque<std::size_t> list_piece_sizes(std::string_view bytes, ClientStream::Splitter split) {
+  std::deque<std::size_t> sizes;
+  while (!bytes.empty()) {
+    const std::size_t initial_size = bytes.size();
+    split(bytes);
+    const std::size_t part_size = initial_size - bytes.size();
+    if (sizes.empty() || sizes.back() + part_size > output_piece_bytes) sizes.push_back(0);
+    sizes.back() += part_size;
+  }
+  return sizes;
 }
 
 }  // namespace
@@ -38,14 +66,68 @@ Error make_lost_result_error(const Error& cause) {
   return error;
 }
 
+ClientStream::ClientStream(Transport& transport, sql::Engine& engine, OutputFile& output_file)
+    : transport_(transport),
+      engine_(engine),
+      output_file_(output_file),
+      budget_(engine.environment.get_query_resources().get_connection_memory()),
+      input_memory_(budget_) {}
+
 void ClientStream::receive_bytes(std::string_view bytes) {
-  input_.append(bytes);
+  const std::size_t discarded_count = std::min(discard_count_, bytes.size());
+  discard_count_ -= discarded_count;
+  input_.append(bytes.substr(discarded_count));
+  update_input_memory();
   if (is_awaiting_input_) {
     resume_waiter();
-  } else if (!is_reading_paused_ && input_.size() - read_offset_ > max_batch_bytes) {
+  } else if (!is_reading_paused_ &&
+             is_buffer_full(input_.size() - read_offset_, read_ahead_limit_)) {
     is_reading_paused_ = true;
     transport_.set_reading_paused(true);
   }
+}
+
+bool ClientStream::is_buffer_full(std::size_t size, std::size_t max_size) const {
+  return size >= max_size || (size >= input_unit_bytes && !can_take_memory(budget_, 0, max_size));
+}
+
+void ClientStream::update_input_memory() {
+  input_memory_.resize((input_.capacity() + batch_bytes_.capacity()) / input_unit_bytes *
+                       input_unit_bytes);
+}
+
+// Makes room for the partial frame at `offset`, which counts from read_offset_. If the node lacks
+// the memory, leaves a complete frame without a body, and returns the size of that body.
+std::size_t ClientStream::reserve_or_discard_frame(std::size_t offset) {
+  const std::size_t body_offset = read_offset_ + offset + 1 + length_size;
+  if (input_.size() < body_offset) return 0;
+  const std::size_t body_size =
+      MessageReader(std::string_view(input_).substr(body_offset - length_size)).read_uint32() -
+      length_size;
+  const std::size_t end_offset = body_offset + body_size;
+  if (body_size <= guaranteed_connection_bytes || input_.capacity() >= end_offset) return 0;
+  if (can_take_memory(budget_, 0, body_size)) {
+    // The last read also brings the next messages, which must not double the buffer.
+    input_.reserve(end_offset + guaranteed_connection_bytes);
+    update_input_memory();
+    return 0;
+  }
+  discard_count_ = end_offset - input_.size();
+  input_.resize(body_offset - length_size);
+  input_.append(length_size - 1, '\0').push_back(length_size);
+  return body_size;
+}
+
+void ClientStream::check_message(const Message& message) const {
+  if (message.discarded_bytes != 0)
+    throw make_connection_memory_error(budget_, "the message", message.discarded_bytes);
+}
+
+void ClientStream::release_batch() {
+  batch_.clear();
+  if (batch_.capacity() * sizeof(Message) > max_retained_buffer_bytes) batch_.shrink_to_fit();
+  clear_buffer(batch_bytes_);
+  update_input_memory();
 }
 
 void ClientStream::notify_output_drained() {
@@ -100,15 +182,23 @@ std::optional<std::size_t> ClientStream::find_frame_end(std::size_t length_offse
 
 std::string_view ClientStream::take_input(std::size_t end_offset) {
   clear_buffer(batch_bytes_);
-  batch_bytes_.append(input_, read_offset_, end_offset);
-  read_offset_ += end_offset;
+  std::size_t batch_offset = 0;
+  if (end_offset > max_batch_bytes) {  // A copy would double the memory.
+    batch_bytes_.swap(input_);
+    batch_offset = std::exchange(read_offset_, 0);
+    input_.append(batch_bytes_, batch_offset + end_offset);
+  } else {
+    batch_bytes_.append(input_, read_offset_, end_offset);
+    read_offset_ += end_offset;
+  }
   if (read_offset_ == input_.size()) {
     clear_buffer(input_);
     read_offset_ = 0;
   } else if (read_offset_ > input_.size() / 2) {
     input_.erase(0, std::exchange(read_offset_, 0));
   }
-  return batch_bytes_;
+  update_input_memory();
+  return std::string_view(batch_bytes_).substr(batch_offset, end_offset);
 }
 
 Task<std::string_view> ClientStream::read_startup_packet() {
@@ -133,20 +223,25 @@ Task<bool> ClientStream::is_sync_next(std::size_t offset) {
 Task<> ClientStream::read_batch(std::size_t message_size_limit) {
   check_interruption();
   if (producers_.empty()) may_have_committed_ = false;
+  read_ahead_limit_ = std::min(max_batch_bytes, message_size_limit);
   std::size_t batch_size = 0;
+  std::size_t discarded_bytes = 0;
   bool has_execute = false;
   for (bool is_complete = false; !is_complete;) {
     const auto end_offset = find_frame_end(batch_size + 1, message_size_limit);
     if (!end_offset) {
-      co_await wait_for_input();
+      discarded_bytes = reserve_or_discard_frame(batch_size);
+      if (discarded_bytes == 0) co_await wait_for_input();
       continue;
     }
     const char type = input_[read_offset_ + batch_size];
     batch_size = *end_offset;
     has_execute |= type == frontend::execute;
     bool can_continue = is_deferrable(type);
-    if (type == frontend::flush && has_execute) can_continue = co_await is_sync_next(batch_size);
-    is_complete = !can_continue || batch_size >= std::min(max_batch_bytes, message_size_limit);
+    if (type == frontend::flush && has_execute && discarded_bytes == 0)
+      can_continue = co_await is_sync_next(batch_size);
+    is_complete =
+        !can_continue || discarded_bytes != 0 || is_buffer_full(batch_size, read_ahead_limit_);
   }
   batch_.clear();
   MessageReader reader(take_input(batch_size));
@@ -154,14 +249,58 @@ Task<> ClientStream::read_batch(std::size_t message_size_limit) {
     const char type = reader.read_byte();
     batch_.push_back({type, reader.read_bytes(reader.read_uint32() - length_size)});
   }
+  batch_.back().discarded_bytes = discarded_bytes;
 }
 
-void ClientStream::append_producer(std::function<bool(std::string&)> producer) {
-  producers_.emplace_back([bytes = std::exchange(output_, {})](std::string& output) {
-    output += bytes;
-    return false;
-  });
-  producers_.push_back(std::move(producer));
+bool ClientStream::can_hold_output(std::size_t byte_count) const {
+  constexpr std::size_t min_spilled_bytes = 4096;
+  return byte_count < min_spilled_bytes || can_take_memory(budget_, producer_bytes_, byte_count);
+}
+
+ClientStream::Producer ClientStream::make_producer(std::string bytes, Formatter format,
+                                                   Splitter split) {
+  if (!can_hold_output(bytes.size())) return make_spilled_producer(bytes, std::move(format), split);
+  const auto memory = std::make_shared<MemoryReservation>(budget_, &producer_bytes_);
+  memory->resize(bytes.capacity());
+  return [source = std::move(bytes), write = std::move(format), memory,
+          offset = std::size_t{0}](std::string& output) mutable {
+    std::string_view unread = std::string_view(source).substr(offset);
+    write(unread, output);
+    offset = source.size() - unread.size();
+    return !unread.empty();
+  };
+}
+
+// The result of a transaction that has committed cannot be refused, so it waits on disk.
+ClientStream::Producer ClientStream::make_spilled_producer(std::string_view bytes, Formatter format,
+                                                           Splitter split) {
+  const auto spilled = std::make_shared<SpilledBytes>(output_file_);
+  try {
+    spilled->write_bytes(bytes);
+  } catch (const Error& error) {
+    return [error](std::string&) -> bool { throw Error(error); };  // After the earlier output.
+  }
+  return [spilled, write = std::move(format), sizes = list_piece_sizes(bytes, split),
+          piece = std::string(), offset = std::size_t{0}](std::string& output) mutable {
+    if (piece.empty()) {
+      spilled->read_bytes(sizes.front(), piece);
+      sizes.pop_front();
+    }
+    std::string_view unread = std::string_view(piece).substr(offset);
+    write(unread, output);
+    offset = unread.empty() ? 0 : piece.size() - unread.size();
+    if (unread.empty()) clear_buffer(piece);
+    return !piece.empty() || !sizes.empty();
+  };
+}
+
+ClientStream::Producer ClientStream::make_copying_producer(std::string bytes) {
+  return make_producer(std::move(bytes), copy_output_piece, skip_output_piece);
+}
+
+void ClientStream::append_formatted(std::string bytes, Formatter format, Splitter split) {
+  if (!output_.empty()) producers_.push_back(make_copying_producer(std::exchange(output_, {})));
+  producers_.push_back(make_producer(std::move(bytes), std::move(format), split));
 }
 
 void ClientStream::send_output() {
@@ -169,6 +308,9 @@ void ClientStream::send_output() {
     producers_.clear();
     return output_.clear();
   }
+  // The transport's buffer belongs to no budget, so it never takes a large piece.
+  if (output_.size() > max_buffered_output_bytes)
+    producers_.push_back(make_copying_producer(std::exchange(output_, {})));
   for (std::string slice; !producers_.empty(); slice.clear()) {
     if (transport_.get_unsent_byte_count() > max_buffered_output_bytes) return;
     try {
@@ -182,7 +324,11 @@ void ClientStream::send_output() {
       has_failed_producer_ = true;
       return send_output();
     }
-    if (!slice.empty()) transport_.send_bytes(slice);
+    if (slice.size() > max_buffered_output_bytes) {
+      producers_.push_front(make_copying_producer(std::exchange(slice, {})));
+    } else if (!slice.empty()) {
+      transport_.send_bytes(slice);
+    }
   }
   if (output_.empty()) return;
   transport_.send_bytes(output_);

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/task.h"
 #include "pgwire/connection.h"
+#include "pgwire/connection_memory.h"
 #include "pgwire/message_reader.h"
 #include "sql/session/engine.h"
 
@@ -34,11 +35,17 @@ struct ConnectionEnd {
 Error make_lost_result_error(const Error& cause);
 
 // Frames one client's bytes for the coroutine that serves it, with backpressure in both directions.
+// What it buffers counts toward the node's connection memory. When that is short, it discards large
+// messages, and keeps output in a file.
 // The tasks throw ConnectionEnd for a malformed frame, and after interrupt().
 class ClientStream {
  public:
-  ClientStream(Transport& transport, sql::Engine& engine)
-      : transport_(transport), engine_(engine) {}
+  // Formats some of `unread` into `output`, and removes that part.
+  using Formatter = std::function<void(std::string_view& unread, std::string& output)>;
+  // Removes the smallest part of `unread` that a Formatter can take.
+  using Splitter = void (*)(std::string_view& unread);
+
+  ClientStream(Transport& transport, sql::Engine& engine, OutputFile& output_file);
 
   // These may resume the coroutine.
   void receive_bytes(std::string_view bytes);
@@ -50,6 +57,14 @@ class ClientStream {
   // Replaces get_batch() with the next messages, through the first that expects an answer.
   Task<> read_batch(std::size_t message_size_limit = max_message_bytes);
   std::span<const Message> get_batch() const { return batch_; }
+  // Throws Error (53200) if the body of `message` was discarded.
+  void check_message(const Message& message) const;
+  // Frees the memory of get_batch().
+  void release_batch();
+  // True if the connection should not let a buffer grow beyond `size`, which is `max_size` unless
+  // the node's memory is short.
+  bool is_buffer_full(std::size_t size, std::size_t max_size) const;
+  MemoryBudget& get_memory_budget() const { return budget_; }
   // Call it after destroying a suspended read_batch(), which has then consumed no input.
   void abandon_read() {
     waiter_ = nullptr;
@@ -59,9 +74,9 @@ class ClientStream {
   bool is_awaiting_input() const { return is_awaiting_input_; }
 
   std::string& get_output() { return output_; }
-  // Appends to the output what `producer` writes in repeated calls, until it returns false. The
-  // calls are made only as fast as the client reads.
-  void append_producer(std::function<bool(std::string&)> producer);
+  // Appends to the output what `format` makes of `bytes` in one or more calls. These are made only
+  // as fast as the client reads.
+  void append_formatted(std::string bytes, Formatter format, Splitter split);
   // Passes output to the transport. Every read does so before it waits.
   void send_output();
   bool is_output_full() const;
@@ -82,6 +97,15 @@ class ClientStream {
     ClientStream* stream;
   };
 
+  // Appends to its argument in repeated calls, until it returns false.
+  using Producer = std::function<bool(std::string&)>;
+
+  bool can_hold_output(std::size_t byte_count) const;
+  Producer make_producer(std::string bytes, Formatter format, Splitter split);
+  Producer make_spilled_producer(std::string_view bytes, Formatter format, Splitter split);
+  Producer make_copying_producer(std::string bytes);
+  std::size_t reserve_or_discard_frame(std::size_t offset);
+  void update_input_memory();
   Suspension wait_for_input();
   Task<bool> is_sync_next(std::size_t offset);
   void resume_waiter();
@@ -91,11 +115,17 @@ class ClientStream {
 
   Transport& transport_;
   sql::Engine& engine_;
+  OutputFile& output_file_;
+  MemoryBudget& budget_;
+  MemoryReservation input_memory_;  // Of input_ and batch_bytes_.
+  std::size_t producer_bytes_ = 0;  // The memory of producers_.
+  std::size_t read_ahead_limit_ = max_startup_message_bytes;
+  std::size_t discard_count_ = 0;  // The bytes of a discarded message that have yet to arrive.
   std::string input_;
   std::size_t read_offset_ = 0;
   std::string batch_bytes_;  // A copy, because input_ grows while a batch runs.
   std::vector<Message> batch_;
-  std::deque<std::function<bool(std::string&)>> producers_;  // They precede output_.
+  std::deque<Producer> producers_;  // They precede output_.
   std::string output_;
   std::function<void()> drain_callback_;
   std::coroutine_handle<> waiter_;

@@ -14,6 +14,7 @@ namespace interlock::pgwire {
 CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Login login,
                                    std::uint32_t process_id)
     : stream_(stream),
+      batch_memory_(stream.get_memory_budget()),
       session_(engine, *this, std::move(login.user_name), login.user_id, process_id,
                std::move(login.settings)) {
   session_.get_transaction().set_closed_cursor_test([this](const sql::Cursor& cursor) {
@@ -54,6 +55,7 @@ Task<> CommandProcessor::process_batch() {
     write_ready_for_query();
   }
   session_.get_activity().end_batch();
+  release_batch_memory();
   // The next batch may already be here, and may wait for a lock that this client must release.
   stream_.send_output();
 }
@@ -199,6 +201,15 @@ void CommandProcessor::restore_checkpoint() {
   statements_.roll_back(checkpoint_.statement_mark);
   portals_.roll_back(checkpoint_.portal_mark);
   session_.get_sequence_history().undo_steps_after(next_step_);
+}
+
+// The replies to a batch of Describe messages can be thousands of times larger than the batch.
+Task<> CommandProcessor::flush_deferred_output() {
+  co_await session_.flush_results();
+  advance_checkpoint(take_checkpoint());
+  deferred_output_.clear();
+  checkpoint_.deferred_size = 0;
+  co_await stream_.drain_output();
 }
 
 void CommandProcessor::write_ready_for_query() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -55,13 +56,21 @@ class CommandProcessor final : private sql::SessionClient {
   // The value of next_step_ once COPY FROM has taken over the rest of an extended batch.
   static constexpr std::size_t copy_data_step = SIZE_MAX;
 
+  // What remains of an unnamed statement whose parse tree and plan were released.
+  struct StatementSource {
+    std::string text;
+    std::vector<sql::Type> declared_types;
+  };
+
   struct PreparedStatement {
     const sql::StatementDescription& get_description() const { return plan->get_description(); }
 
-    std::shared_ptr<sql::CachedStatement> statement;
+    std::shared_ptr<sql::CachedStatement> statement;  // Null while `source` replaces it.
     // Its parameter and column types are those of the plan at Parse.
     std::shared_ptr<const sql::Statement> plan;
-    std::optional<MemoryReservation> memory;
+    std::optional<MemoryReservation> memory;  // Toward the connection's limit on named objects.
+    std::shared_ptr<MemoryReservation> node_memory;  // Null for a small unnamed statement.
+    std::unique_ptr<StatementSource> source;
     // The zone of its literals, until `statement` has been replaced by one that fixes it.
     std::optional<sql::TimeZone> time_zone;
   };
@@ -81,6 +90,7 @@ class CommandProcessor final : private sql::SessionClient {
     bool was_executed = false;
     bool has_result = false;
     std::optional<MemoryReservation> memory;
+    std::optional<MemoryReservation> node_memory;  // Of its parameters.
     std::shared_ptr<sql::Cursor> cursor;  // Null unless it was declared, or had a row limit.
   };
 
@@ -146,6 +156,17 @@ class CommandProcessor final : private sql::SessionClient {
   Checkpoint take_checkpoint() const;
   void advance_checkpoint(const Checkpoint& checkpoint);
   void restore_checkpoint();
+  Task<> flush_deferred_output();
+
+  // Defined in statement_memory.cc. These throw Error (53200 or 54000) if the memory is short.
+  MemoryReservation reserve_named_object(std::size_t byte_count);
+  MemoryReservation reserve_node_memory(std::string_view subject, std::size_t byte_count,
+                                        bool is_named) const;
+  void reserve_statement(PreparedStatement& prepared, bool is_named);
+  void reserve_portal(Portal& portal, bool is_named);
+  // Runs `work`, and reserves what it leaves allocated until the batch ends.
+  void run_with_batch_memory(absl::FunctionRef<void()> work);
+  void release_batch_memory();
 
   // Defined in extended_query.cc.
   Task<> run_messages();
@@ -153,7 +174,6 @@ class CommandProcessor final : private sql::SessionClient {
   void parse_statement(MessageReader reader);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement);
-  MemoryReservation reserve_named_object(std::size_t byte_count);
   void check_new_portal(std::string_view name) const;
   void bind_portal(MessageReader reader);
   void describe_object(MessageReader reader);
@@ -161,6 +181,7 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> execute_portal(MessageReader reader);
   Task<> continue_portal(Portal& portal, std::string_view name, std::size_t row_limit);
   Task<> start_portal(Portal& portal, std::size_t row_limit);
+  Task<> start_portal_after(Task<> planning, Portal& portal, std::size_t row_limit);
   Task<> open_portal_cursor(Portal& portal, std::string_view name);
   void write_portal_page(Portal& portal, ResultPage& page);
   void write_portal_rows(const Portal& portal, sql::RowPage rows);
@@ -193,11 +214,15 @@ class CommandProcessor final : private sql::SessionClient {
 
   // Defined in copy_protocol.cc. `unread` are the messages after COPY in the current batch.
   Task<> execute_copy(const sql::ParsedStatement& parsed, std::span<const Message> unread);
+  Task<std::shared_ptr<const sql::Statement>> plan_copy(
+      const sql::ParsedStatement& parsed, std::shared_ptr<const sql::Catalog> catalog);
   Task<> copy_from_client(const sql::ParsedStatement& parsed, std::span<const Message> unread);
   Task<> copy_to_client(const sql::ParsedStatement& parsed);
 
   ClientStream& stream_;
   MemoryBudget named_object_memory_{std::size_t{1} << 30};
+  std::size_t batch_byte_count_ = 0;  // Of run_with_batch_memory().
+  MemoryReservation batch_memory_;    // Those bytes, unless they are few.
   UndoableMap<PreparedStatement> statements_;
   UndoableMap<Portal> portals_;
   absl::btree_set<std::string> unstarted_queries_;  // Names of portals. Some may have been closed.

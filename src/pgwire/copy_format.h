@@ -40,6 +40,7 @@ class CopyReader {
 
   // Takes input split at any offsets.
   void append_input(std::string_view bytes);
+  std::size_t get_buffer_bytes() const { return input_.capacity() + field_.capacity(); }
   void end_input() { has_input_ended_ = true; }
   // Appends the next row's values to `values`, or returns false if no complete row is buffered.
   // Throws Error, with the line and column in its detail.

@@ -55,6 +55,14 @@ void reserve_row_memory(MemoryReservation& memory, std::span<const sql::Value> r
   throw std::move(error);
 }
 
+void reserve_buffer_memory(MemoryReservation& memory, const MemoryBudget& budget,
+                           std::size_t size) {
+  if (size > memory.get_size() &&
+      !can_take_memory(budget, memory.get_size(), size - memory.get_size()))
+    throw make_connection_memory_error(budget, "the data of COPY", size);
+  memory.resize(size);
+}
+
 // Returns false after CopyDone.
 bool pass_message_to_reader(const Message& message, CopyReader& reader) {
   switch (message.type) {
@@ -85,15 +93,28 @@ Task<> CommandProcessor::execute_copy(const sql::ParsedStatement& parsed,
                                          : copy_to_client(parsed);
 }
 
+Task<std::shared_ptr<const sql::Statement>> CommandProcessor::plan_copy(
+    const sql::ParsedStatement& parsed, std::shared_ptr<const sql::Catalog> catalog) {
+  const PgQuery__CopyStmt& copy = *parsed.node->copy_stmt;
+  const auto prepare = [&] {
+    return (copy.is_from ? sql::prepare_copy_from : sql::prepare_copy_to)(
+        copy, parsed, sql::make_prepare_environment(catalog));
+  };
+  std::shared_ptr<const sql::Statement> plan;
+  const auto step = [&] { run_with_batch_memory([&] { plan = session_.make_plan(prepare); }); };
+  if (Task<> planning = session_.run_planning_step(step)) co_await planning;
+  co_return plan;
+}
+
 Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
                                           std::span<const Message> unread) {
   const CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   co_await session_.flush_results();
   session_.begin_statement();
   if (session_.needs_catalog_check()) co_await check_catalog();
-  const std::shared_ptr<const sql::Statement> plan =
-      sql::prepare_copy_from(*parsed.node->copy_stmt, parsed,
-                             sql::make_prepare_environment(session_.get_planning_catalog()));
+  const std::shared_ptr<const sql::Catalog> catalog = session_.get_planning_catalog();
+  Task<std::shared_ptr<const sql::Statement>> planning = plan_copy(parsed, catalog);
+  const std::shared_ptr<const sql::Statement> plan = co_await planning;
   const sql::StatementDescription& description = plan->get_description();
   session_.check_writable(description);
   session_.get_authorization().check_plan(description);
@@ -104,10 +125,10 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
 
   CopyReader reader(options, description.columns);
   sql::Row values;
-  const bool is_single_chunk =
-      needs_single_chunk(*session_.get_planning_catalog(), *parsed.node->copy_stmt->relation);
+  const bool is_single_chunk = needs_single_chunk(*catalog, *parsed.node->copy_stmt->relation);
   MemoryReservation memory(
       session_.get_engine().environment.get_query_resources().get_cursor_memory());
+  MemoryReservation buffer_memory(stream_.get_memory_budget());
   std::size_t chunk_bytes = 0;
   copied_row_count_ = 0;
   for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
@@ -117,8 +138,13 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       co_await read;
       unread = stream_.get_batch();
     }
+    stream_.check_message(unread.front());
     has_more_data = pass_message_to_reader(unread.front(), reader);
     chunk_bytes += unread.front().body.size();
+    reserve_buffer_memory(
+        buffer_memory, stream_.get_memory_budget(),
+        reader.get_buffer_bytes() +
+            (is_single_chunk ? 0 : chunk_bytes + values.capacity() * sizeof(sql::Value)));
     while (reader.read_row(values, session_.get_environment())) {
       if (is_single_chunk) {
         reserve_row_memory(memory, std::span(values).last(description.columns.size()));
@@ -146,9 +172,9 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
 
 Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
   CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
-  std::shared_ptr<const sql::Statement> plan =
-      sql::prepare_copy_to(*parsed.node->copy_stmt, parsed,
-                           sql::make_prepare_environment(session_.get_planning_catalog()));
+  Task<std::shared_ptr<const sql::Statement>> planning =
+      plan_copy(parsed, session_.get_planning_catalog());
+  std::shared_ptr<const sql::Statement> plan = co_await planning;
   expect_result([this, options = std::move(options)](ResultPage& page) {
     std::string& output = stream_.get_output();
     const std::vector<sql::ResultColumn>& columns = page.description.columns;
@@ -167,7 +193,8 @@ Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {
     write_empty_message(output, Backend::copy_done);
     write_copy_complete(output, page.result.row_count);
   });
-  return session_.execute_plan(std::move(plan), {});
+  Task<> execution = session_.execute_plan(std::move(plan), {});
+  co_await execution;
 }
 
 }  // namespace interlock::pgwire

@@ -23,6 +23,7 @@ namespace {
 constexpr std::size_t max_prepared_statement_count = 10'000;
 constexpr std::size_t max_portal_count = 1000;
 constexpr std::size_t max_name_bytes = 256;
+constexpr std::size_t max_deferred_output_bytes = std::size_t{4} << 20;
 
 constexpr char statement_object = 'S';
 constexpr char portal_object = 'P';
@@ -129,9 +130,15 @@ void check_same_columns(const sql::StatementDescription& current,
 
 Task<> CommandProcessor::run_messages() {
   while (next_step_ < stream_.get_batch().size()) {
+    if (stream_.is_buffer_full(deferred_output_.size(), max_deferred_output_bytes) &&
+        stream_.get_batch()[next_step_].type == frontend::describe) {
+      co_await flush_deferred_output();
+    }
     const Message message = stream_.get_batch()[next_step_++];
     const MessageReader reader(message.body);
     begin_step();
+    if (message.type == frontend::parse || message.type == frontend::bind)
+      stream_.check_message(message);
     if (session_.needs_catalog_check() && uses_catalog(message)) co_await check_catalog();
     switch (message.type) {
       case frontend::parse:
@@ -145,9 +152,11 @@ Task<> CommandProcessor::run_messages() {
         }
         break;
       }
-      case frontend::describe:
-        describe_object(reader);
+      case frontend::describe: {
+        const auto step = [&] { describe_object(reader); };
+        if (Task<> planning = session_.run_planning_step(step)) co_await planning;
         break;
+      }
       case frontend::close:
         close_object(reader);
         break;
@@ -179,7 +188,8 @@ Task<> CommandProcessor::run_messages() {
 bool CommandProcessor::uses_catalog(const Message& message) {
   MessageReader reader(message.body);
   const auto is_used_by = [this](std::string_view statement_name) {
-    return get_statement(statement_name)->statement->uses_catalog();
+    const PreparedStatement& prepared = *get_statement(statement_name);
+    return prepared.source || prepared.statement->uses_catalog();
   };
   try {
     switch (message.type) {
@@ -232,19 +242,12 @@ void CommandProcessor::add_statement(std::string_view name,
   auto prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
   prepared->time_zone = session_.get_settings().get_time_zone();
   if (!name.empty()) {
-    // Estimates the parse tree and the plan, which the limit on tokens bounds.
+    // An estimate, which reserve_statement() raises if the parse tree and the plan are larger.
     const std::size_t text_bytes = prepared->statement->get_parsed().text.size();
     prepared->memory = reserve_named_object(std::min(100 * text_bytes, std::size_t{256} << 20));
   }
+  reserve_statement(*prepared, !name.empty());
   statements_.assign(name, std::move(prepared));
-}
-
-MemoryReservation CommandProcessor::reserve_named_object(std::size_t byte_count) {
-  MemoryReservation memory(named_object_memory_);
-  if (memory.try_resize(byte_count)) return memory;
-  throw_error(error_code::program_limit_exceeded,
-              "the prepared statements and portals of a connection can use at most {} MiB",
-              named_object_memory_.get_limit() >> 20);
 }
 
 void CommandProcessor::check_new_portal(std::string_view name) const {
@@ -256,6 +259,13 @@ void CommandProcessor::check_new_portal(std::string_view name) const {
 
 // Plans the statement again if the catalog has changed, keeping the types that the client knows.
 void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
+  if (prepared.source) {
+    session_.run_planning_work([&] {
+      prepared.statement = session_.get_engine().statement_cache.get_statement(
+          prepared.source->text, prepared.source->declared_types);
+    });
+    prepared.source.reset();
+  }
   if (prepared.statement->get_kind() == sql::StatementKind::client_command) {
     std::shared_ptr<const sql::Statement> plan = describe_client_command(*prepared.statement);
     if (plan->get_description().parameter_types != prepared.get_description().parameter_types) {
@@ -276,9 +286,15 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
       known.parameter_types) {
     prepared.statement = prepared.statement->fix_parameter_types(known.parameter_types);
   }
-  const std::shared_ptr<const sql::Statement>& plan = session_.get_plan(*prepared.statement);
+  std::shared_ptr<const sql::Statement> plan = session_.get_plan(*prepared.statement);
+  // After an error, the connection must not keep a plan that has no reservation.
+  absl::Cleanup drop_plan = [&] {
+    prepared.statement = prepared.statement->fix_parameter_types(known.parameter_types);
+  };
   check_same_columns(plan->get_description(), known);
-  prepared.plan = plan;
+  reserve_statement(prepared, prepared.memory.has_value());
+  std::move(drop_plan).Cancel();
+  prepared.plan = std::move(plan);
 }
 
 void CommandProcessor::revalidate_portal(Portal& portal) {
@@ -302,8 +318,7 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   portal->statement_number = session_.get_transaction().get_statement_count() + 1;
   portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
                                        session_.get_environment());
-  if (!name.empty())
-    portal->memory = reserve_named_object(sql::estimate_row_bytes(portal->parameters));
+  reserve_portal(*portal, !name.empty());
   portal->result_formats = Formats(reader);
   reader.expect_end();
   if (description.returns_rows &&
@@ -380,7 +395,8 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
 }
 
 Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
-  revalidate_portal(portal);
+  if (Task<> planning = session_.run_planning_step([this, &portal] { revalidate_portal(portal); }))
+    return start_portal_after(std::move(planning), portal, row_limit);
   sql::CachedStatement& statement = *portal.prepared->statement;
   begin_call(statement);
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
@@ -397,6 +413,12 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
       (unread.size() == 1 || (unread.size() == 2 && unread.front().type == frontend::flush));
   return execute_statement(statement, portal.parameters, ends_batch,
                            [this, &portal](ResultPage& page) { write_portal_page(portal, page); });
+}
+
+Task<> CommandProcessor::start_portal_after(Task<> planning, Portal& portal,
+                                            std::size_t row_limit) {
+  co_await planning;
+  co_await start_portal(portal, row_limit);
 }
 
 void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
@@ -430,7 +452,8 @@ Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view nam
   if (portal.prepared->statement->get_kind() == sql::StatementKind::planned && !portal.has_result) {
     if (session_.needs_catalog_check() && portal.prepared->statement->uses_catalog())
       co_await check_catalog();
-    revalidate_portal(portal);
+    const auto revalidate = [&] { revalidate_portal(portal); };
+    if (Task<> planning = session_.run_planning_step(revalidate)) co_await planning;
     // A query that locks rows calls start_queries() too. After an error, the step may be repeated.
     unstarted_queries_.erase(std::string(name));
     absl::Cleanup restore_query = [this, name] { unstarted_queries_.emplace(name); };

@@ -13,6 +13,7 @@ namespace interlock::pgwire {
 struct Message {
   char type = 0;
   std::string_view body;
+  std::size_t discarded_bytes = 0;  // Of a body for which the node lacked the memory.
 };
 
 // Reads the fields of one message body. Returned views point into the body. Every method throws

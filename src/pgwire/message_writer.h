@@ -83,11 +83,20 @@ class MessageWriter {
   template <typename Append>
   void write_sized_field(const Append& append) {
     const std::size_t offset = reserve_length();
-    append(output_);
+    if (offset < max_shared_field_offset) {
+      append(output_);
+    } else {
+      std::string field;
+      append(field);
+      output_ += field;
+    }
     store_uint32(offset, output_.size() - offset - 4);
   }
 
  private:
+  // The limit on a formatted value counts the whole buffer, so a value after this gets its own.
+  static constexpr std::size_t max_shared_field_offset = std::size_t{1} << 20;
+
   std::size_t reserve_length() {
     output_.append(4, '\0');
     return output_.size() - 4;

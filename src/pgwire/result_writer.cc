@@ -16,6 +16,7 @@ namespace {
 
 // A smaller page is formatted at once.
 constexpr std::size_t min_streamed_page_bytes = 4096;
+constexpr std::size_t max_unstreamed_bytes = std::size_t{64} << 10;  // Of its text.
 
 void format_data_rows(std::string& output, RowSlice slice,
                       std::span<const sql::ResultColumn> columns, const Formats& formats,
@@ -79,11 +80,13 @@ void write_data_rows(ClientStream& stream, sql::RowPage rows,
   if (std::string_view unread = rows.get_bytes(); unread.size() < min_streamed_page_bytes) {
     const std::size_t initial_size = stream.get_output().size();
     try {
-      while (!unread.empty()) {
+      // Padding can make the text of a small page very large.
+      while (!unread.empty() && stream.get_output().size() - initial_size < max_unstreamed_bytes) {
         format_data_rows(stream.get_output(), {unread, false}, columns, formats, time_zone,
                          has_iso_intervals);
       }
-      return;
+      if (unread.empty()) return;
+      stream.get_output().resize(initial_size);
     } catch (const Error&) {
       stream.get_output().resize(initial_size);  // Their text is too large for one piece.
     }
@@ -95,13 +98,13 @@ void write_data_rows(ClientStream& stream, sql::RowPage rows,
 
 void stream_rows(ClientStream& stream, sql::RowPage rows,
                  std::function<void(std::string&, RowSlice)> write_slice) {
-  stream.append_producer([rows = std::move(rows), write_slice = std::move(write_slice),
-                          begin = std::size_t{0}](std::string& output) mutable {
-    std::string_view unread = rows.get_bytes().substr(begin);
-    write_slice(output, {unread, begin == 0});
-    begin = rows.get_bytes().size() - unread.size();
-    return !unread.empty();
-  });
+  stream.append_formatted(
+      std::move(rows).take_bytes(),
+      [write = std::move(write_slice), is_first = true](std::string_view& unread,
+                                                        std::string& output) mutable {
+        write(output, {unread, std::exchange(is_first, false)});
+      },
+      [](std::string_view& unread) { sql::consume_encoded_row(unread); });
 }
 
 void write_command_complete(std::string& output, const sql::StatementDescription& description,

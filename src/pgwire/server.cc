@@ -30,7 +30,8 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
       : options_(std::move(options)),
         environment_(environment),
         engine_(transactions, *this),
-        user_watcher_(engine_) {
+        user_watcher_(engine_),
+        output_file_(environment.get_query_resources()) {
     engine_.database_name = options_.database_name;
     engine_.administrator_name = options_.administrator_name;
   }
@@ -58,6 +59,7 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
 
   sql::Engine& get_engine() { return engine_; }
   sql::UserWatcher& get_user_watcher() { return user_watcher_; }
+  OutputFile& get_output_file() { return output_file_; }
   StartupContext make_startup_context(const ConnectionOptions& options) {
     return {options_, options, environment_, engine_};
   }
@@ -92,6 +94,7 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
   ServerEnvironment& environment_;
   sql::Engine engine_;
   sql::UserWatcher user_watcher_;
+  OutputFile output_file_;
   absl::flat_hash_map<std::uint32_t, ClientConnection*> connections_;
   std::uint32_t last_sequence_ = 0;
   bool is_isolated_ = false;
@@ -103,7 +106,7 @@ class ClientConnection final : public Connection {
       : server_(server),
         options_(options),
         key_(server.register_connection(*this)),
-        stream_(transport, server.get_engine()),
+        stream_(transport, server.get_engine(), server.get_output_file()),
         task_(run_connection()) {
     task_.start();
   }
@@ -226,6 +229,7 @@ class ClientConnection final : public Connection {
         const bool has_commands = processor_->has_commands();
         if (is_shutting_down_ && !had_open_work && has_commands) break;
         co_await processor_->process_batch();
+        stream_.release_batch();
         if (stream_.is_output_full()) co_await stream_.drain_output();
         if (is_shutting_down_ && (had_open_work || has_commands) && !has_open_work())
           start_shutdown_timer(idle_shutdown_timeout);

@@ -31,11 +31,13 @@ Task<> CommandProcessor::run_query() {
   portals_.assign("", nullptr);
   advance_checkpoint(take_checkpoint());
   const bool is_repeated = !query_.text.empty();
+  if (!is_repeated) stream_.check_message(stream_.get_batch().back());
   if (!is_repeated && stream_.get_batch().back().body.size() <= max_unsliced_bytes) {
     split_query();
   } else if (!is_repeated) {
     begin_step();
-    Task<> sliced = session_.run_large_step([this] { split_query(); });
+    const auto split = [this] { split_query(); };
+    Task<> sliced = session_.run_large_step([&] { run_with_batch_memory(split); });
     co_await sliced;
   }
   const std::size_t statement_count = std::max(query_.cached.size(), query_.original.size());
@@ -48,16 +50,18 @@ Task<> CommandProcessor::run_query() {
     const sql::CachedStatement& next =
         query_.cached.empty() ? query_.original[index] : *query_.cached[index];
     if (session_.needs_catalog_check() && next.uses_catalog()) co_await check_catalog();
-    const auto step = [&] { bound = &bind_query_statement(index, parameters); };
-    if (get_statement_bytes(index) > max_unsliced_bytes || !session_.try_short_step(step)) {
+    const auto step = [&] {
+      parameters.clear();
+      run_with_batch_memory([&] { bound = &bind_query_statement(index, parameters); });
+    };
+    bool is_bound =
+        get_statement_bytes(index) <= max_unsliced_bytes && session_.try_short_step(step);
+    while (!is_bound) {
       const std::uint64_t catalog_version = session_.get_catalog()->get_version();
       Task<> sliced = session_.run_large_step(step);
       co_await sliced;
       // The parameters must have the types of the plan that runs.
-      if (session_.get_catalog()->get_version() != catalog_version) {
-        parameters.clear();
-        step();
-      }
+      is_bound = session_.get_catalog()->get_version() == catalog_version;
     }
     sql::CachedStatement& statement = *bound;
     begin_call(statement);

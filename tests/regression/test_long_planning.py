@@ -46,14 +46,53 @@ def test_statements_prepared_meanwhile_keep_their_own_plans(cluster):
     assert fetch_value(other, "SELECT -n FROM numbers") == -7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-67: PREPARE, COPY and schema changes plan without interruption")
 @pytest.mark.parametrize("template", [
     "PREPARE report AS {}", "COPY ({}) TO STDOUT", "CREATE VIEW report AS {}",
-], ids=["prepare", "copy", "create_view"])
+    "CREATE TABLE report AS {}", "EXECUTE echo((SELECT count(*) FROM ({}) report))",
+    "CREATE FUNCTION report() RETURNS integer BEGIN ATOMIC {}; END",
+    "DO $$ BEGIN CREATE TABLE notes (); CREATE VIEW report AS {}; END $$",
+    "DECLARE report CURSOR WITH HOLD FOR {}",
+], ids=["prepare", "copy", "create_view", "create_table", "argument", "function", "do", "declare"])
 def test_timeout_ends_planning_of_utility_statement(cluster, template):
     connection = cluster.connect()
     connection.execute(f"CREATE VIEW matches AS {make_query(3000)}")
+    connection.execute("PREPARE echo(bigint) AS SELECT $1")
     connection.execute("SET statement_timeout = '500ms'")
     query = "TABLE matches UNION ALL " * 100 + "SELECT missing"
     assert try_statement(connection, template.format(query)) == QUERY_CANCELED
+    connection.execute("RESET statement_timeout")
+    assert fetch_value(connection, "SELECT count(*) FROM pg_class "
+                                   "WHERE relname IN ('report', 'notes')") == 0
+
+
+def test_timeout_ends_planning_after_a_schema_change(cluster):
+    """The unknown column is reported only if binding runs uninterrupted."""
+    connection = cluster.connect()
+    connection.execute("CREATE VIEW matches AS TABLE numbers; CREATE TABLE notes (id integer)")
+    query = "TABLE matches UNION ALL " * 100 + "SELECT id FROM notes"
+    connection.execute(f"PREPARE report AS {query}")
+    connection.execute(f"CREATE OR REPLACE VIEW matches AS {make_query(3000)}; "
+                       "ALTER TABLE notes RENAME id TO number")
+    connection.execute("SET statement_timeout = '200ms'")
+    assert try_statement(connection, "EXECUTE report") == QUERY_CANCELED
+    assert b"statement timeout" in connection.pgconn.describe_prepared(b"report").error_message
+
+
+def test_sliced_utility_statements_have_their_results(cluster):
+    connection, other = cluster.connect(), cluster.connect()
+    connection.execute(f"CREATE VIEW matches AS {make_query(3000)}")
+    query = "SELECT sum(n) AS total FROM (" + " UNION ALL ".join(["TABLE matches"] * 10) + ") m"
+
+    def run_statements():
+        connection.execute(f"PREPARE report AS {query}; CREATE VIEW totals AS {query}; "
+                           f"CREATE TABLE copies AS {query}")
+        connection.execute(f"DECLARE report CURSOR WITH HOLD FOR {query}")
+        with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as copy:
+            assert b"".join(copy) == b"70\n"
+        return [fetch_value(connection, sql)
+                for sql in ("EXECUTE report", "TABLE totals", "TABLE copies", "FETCH report")]
+
+    totals = start_call(run_statements)
+    while not totals.done():
+        assert fetch_value(other, "SELECT 1") == 1
+    assert totals.result() == [70] * 4

@@ -44,6 +44,32 @@ def test_result_that_cannot_be_formatted_does_not_deny_commit(start_cluster):
         assert (errors, row_count) in [(["40003"], 1), (["54000"], 0)]
 
 
+@pytest.mark.parametrize("sql", [
+    "INSERT INTO labels VALUES ('a') RETURNING {columns}",
+    "INSERT INTO labels VALUES ('a') RETURNING ARRAY[{columns}]",
+    "WITH added AS (INSERT INTO labels VALUES ('a') RETURNING name) SELECT {columns} FROM added",
+    "BEGIN; INSERT INTO labels VALUES ('a'); SELECT {columns} FROM labels; COMMIT",
+    "COPY (INSERT INTO labels VALUES ('a') RETURNING {columns}) TO STDOUT",
+], ids=["returning", "array", "with", "block", "copy"])
+def test_write_with_an_oversized_row_fails_before_its_commit(start_cluster, sql):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE labels (name char(10000000))")
+    assert try_statement(connection, sql.format(columns=", ".join(["name"] * 20))) == "54000"
+    connection.rollback()
+    assert fetch_value(connection, "SELECT count(*) FROM labels") == 0
+    assert len(fetch_value(connection, "INSERT INTO labels VALUES ('a') RETURNING name")) == 10**7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-16: a committed write with an array above 128 MiB gets 40003")
+def test_write_with_an_oversized_array_has_a_definite_outcome(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE samples (amounts numeric[])")
+    sql = "INSERT INTO samples VALUES (array_fill(1e-1900, ARRAY[80000])) RETURNING amounts"
+    assert try_statement(connection, sql) in ("00000", "54000")
+
+
 def test_interval_parameter_with_field_is_a_syntax_error(start_cluster):
     connection = start_cluster().connect()
     for sql in ("PREPARE p AS SELECT INTERVAL $1 HOUR",

@@ -92,14 +92,17 @@ std::vector<ParsedStatement> parse_statements(std::string_view query) {
   const auto tree = std::make_shared<ParseTree>();
   tree->query = query;
   const std::size_t call_offset = find_explained_call(query);
-  const PgQuery__ParseResult& root = call_offset == 0 ? parse_text(tree->query, tree->arena)
-                                                      : parse_explained_call(*tree, call_offset);
+  const PgQuery__ParseResult* root = nullptr;
+  const std::size_t tree_bytes = kv::QueryMeter::measure_retained_bytes([&] {
+    root = call_offset == 0 ? &parse_text(tree->query, tree->arena)
+                            : &parse_explained_call(*tree, call_offset);
+  });
   const std::string_view owned_query = tree->query;
   std::vector<ParsedStatement> statements;
-  for (const PgQuery__RawStmt* raw : std::span(root.stmts, root.n_stmts)) {
+  for (const PgQuery__RawStmt* raw : std::span(root->stmts, root->n_stmts)) {
     const std::size_t size = raw->stmt_len == 0 ? std::string_view::npos : raw->stmt_len;
-    statements.push_back(
-        {raw->stmt, owned_query, owned_query.substr(raw->stmt_location, size), tree});
+    statements.push_back({raw->stmt, owned_query, owned_query.substr(raw->stmt_location, size),
+                          tree, query.size() + tree_bytes});
   }
   return statements;
 }

@@ -21,6 +21,7 @@ struct ParsedStatement {
   std::string_view query;             // The whole query, which node locations index.
   std::string_view text;              // This statement, without its semicolon.
   std::shared_ptr<const void> owner;  // Keeps the three members above valid.
+  std::size_t owned_bytes = 0;        // The memory of `owner`, which a query's statements share.
 };
 
 // Parses zero or more statements with PostgreSQL 15's grammar. `query` is valid UTF-8. Throws

@@ -143,10 +143,12 @@ class PlannedStatement final : public Statement {
     }
     scope.restore_settings();
     std::shared_ptr<const Statement> statement;
-    {
-      const ScopedWorkLimit limit(1s, context.get_environment(), context.get_query_resources());
+    std::function<void()> step = [&] {
       statement = rebind_(execution->scope_tracker->get_observations());
-    }
+      statement->precompile_plan(context.get_cluster_version(), context.get_site_count());
+    };
+    Task<> planning = context.run_planning_step(std::move(step));
+    co_await planning;
     execution.reset();
     refuse_if(statement->get_description().effect > description_.effect,
               "a write that only a changed search_path reveals");

@@ -105,6 +105,12 @@ class StatementContext : public RoundRunner {
   // Runs `slice`, of about 20 ms, on another thread. It must own its state, and must not throw.
   // After a cancel, statement_timeout or the deadline this throws Error, without waiting for it.
   virtual Task<> run_on_worker(std::function<void()> slice) = 0;
+  // Runs `step`, which plans a statement, without blocking other sessions. It may run twice. Throws
+  // Error, also after a cancel, statement_timeout or the deadline.
+  virtual Task<> run_planning_step(std::function<void()> step) {
+    step();
+    co_return;
+  }
   virtual kv::QueryResources& get_query_resources() = 0;
 
   virtual SessionScope get_session_scope() = 0;

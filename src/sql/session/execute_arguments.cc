@@ -32,9 +32,16 @@ std::optional<TypedValue> evaluate_literal(const Node& node, Type parameter_type
 }
 
 Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
-  const std::shared_ptr<CachedStatement> query =
-      session.get_engine().statement_cache.get_statement("SELECT " + deparse_expression(node), {});
-  const std::shared_ptr<const Statement> plan = session.get_plan(*query);
+  std::shared_ptr<const Statement> plan;
+  const auto plan_query = [&] {
+    std::shared_ptr<CachedStatement> query;
+    session.run_planning_work([&] {
+      query = session.get_engine().statement_cache.get_statement(
+          "SELECT " + deparse_expression(node), {});
+    });
+    plan = session.get_plan(*query);
+  };
+  if (Task<> planning = session.run_planning_step(plan_query)) co_await planning;
   const StatementDescription& description = plan->get_description();
   refuse_if(!description.parameter_types.empty(), "a parameter in an argument of EXECUTE");
   session.get_authorization().check_plan(description);

@@ -5,8 +5,10 @@
 
 #include "base/check.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/result_padding.h"
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
+#include "sql/session/sliced_step.h"
 #include "sql/session/system_catalog.h"
 #include "sql/session/table_leases.h"
 
@@ -20,6 +22,14 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
       statement_(std::move(statement)),
       is_whole_transaction_(is_whole_transaction),
       cursor_(cursor) {
+  // A cursor has a plan of its own, which is compiled here.
+  if (cursor != nullptr || get_description().effect == StatementEffect::schema_change) {
+    run_in_slices([this, values = std::move(parameters)]() mutable {
+      task_ = statement_->execute(*this, std::move(values));
+      task_.start();
+    });
+    return;
+  }
   try {
     // Coroutine frames would leave the processor's cache during the round, and cost more to resume
     // and free than the statement costs to plan (journal/pipelined-sessions.md).
@@ -35,6 +45,37 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
   }
   task_ = statement_->execute(*this, std::move(parameters));
   task_.start();
+  collect_result();
+}
+
+PendingStatement::~PendingStatement() = default;
+
+// Runs `advance`, which continues task_ until its next request, and waits between its slices.
+void PendingStatement::run_in_slices(std::function<void()> advance) {
+  sliced_step_ = std::make_unique<SlicedStep>(session_.get_engine(), std::move(advance));
+  // A schema change takes an Error from binding a stored definition to mean that it is invalid.
+  if (cursor_ == nullptr) sliced_step_->forbid_failure();
+  run_slice();
+}
+
+void PendingStatement::run_slice() {
+  try {
+    if (!sliced_step_->run_slice()) {
+      // An online index build outlasts the deadline, which must not start before it.
+      const std::string_view command = get_description().command;
+      const bool may_build_online = is_whole_transaction_ &&
+                                    !session_.get_scheduler().has_sent_round() &&
+                                    (command == "CREATE INDEX" || command == "ALTER TABLE");
+      requested_task_ =
+          session_.get_scheduler().wait_for_task(sliced_step_->wait_for_turn(), !may_build_online);
+      task_order_ = TaskOrder::before_next_round;
+      state_ = State::awaiting_task;
+      return;
+    }
+  } catch (const Error& error) {
+    return fail_with(error);
+  }
+  sliced_step_.reset();
   collect_result();
 }
 
@@ -59,16 +100,27 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
   });
   // Nothing may join this round, because that could disable its paging.
   if (is_paged && has_large_read_) continuation = Continuation::more_rounds;
+  // check_rows() must precede the commit.
+  if (continuation == Continuation::cannot_fail && get_description().returns_rows &&
+      may_have_large_padding(get_description().columns))
+    continuation = Continuation::may_fail;
   can_request_round_ = is_paged || continuation == Continuation::more_rounds;
   operation_range_ = next_round_.add_operations(std::move(operations));
   continuation_ = continuation;
   state_ = State::awaiting_round;
 }
 
+// Rows that cannot reach the client fail the statement, while that can still undo its transaction.
+void PendingStatement::check_rows(const RowPage& rows) const {
+  if (rows.empty() || has_committed()) return;
+  check_result_padding(get_description().columns, rows);
+}
+
 void PendingStatement::collect_result() {
   if (!task_.is_done()) return;
   try {
     result_ = task_.take_result();
+    check_rows(result_.rows);
     state_ = State::succeeded;
   } catch (const Error& error) {
     fail_with(error);
@@ -101,6 +153,10 @@ void PendingStatement::receive_results(Result<OperationResults> results) {
 }
 
 void PendingStatement::resume() {
+  // A schema change binds and plans anywhere between its requests. Once it has committed a part, an
+  // interruption must reach it as the Error of a request, so that it can undo that part.
+  if (get_description().effect == StatementEffect::schema_change && !has_autonomous_transactions_)
+    return run_in_slices([this] { suspended_.resume(); });
   suspended_.resume();
   collect_result();
 }
@@ -118,10 +174,12 @@ Task<> PendingStatement::run_requested_task() {
   try {
     Task<> task = std::move(requested_task_);
     co_await task;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    // Between two slices, the statement ends without a chance to handle the error.
+    if (sliced_step_) co_return fail_with(error);
     task_exception_ = std::current_exception();
   }
-  resume();
+  sliced_step_ ? run_slice() : resume();
 }
 
 Task<OperationResults> PendingStatement::run_operations(SiteOperations operations,
@@ -151,6 +209,7 @@ Task<> PendingStatement::sleep_for(Duration duration) {
 }
 
 Task<> PendingStatement::send_rows(RowPage page) {
+  check_rows(page);
   if (cursor_ == nullptr) {
     Task<> request = request_void_task(session_.get_scheduler().deliver_page(std::move(page)),
                                        TaskOrder::after_earlier_statements);
@@ -173,6 +232,14 @@ bool PendingStatement::has_committed() const { return session_.get_scheduler().h
 Task<> PendingStatement::run_on_worker(std::function<void()> slice) {
   return request_void_task(session_.get_scheduler().run_on_worker(std::move(slice)),
                            TaskOrder::before_next_round);
+}
+
+Task<> PendingStatement::run_planning_step(std::function<void()> step) {
+  const auto limited_step = [&] { session_.run_planning_work(step); };
+  if (Task<> planning = session_.run_planning_step(limited_step)) {
+    Task<> request = request_void_task(std::move(planning), TaskOrder::before_next_round);
+    co_await request;
+  }
 }
 
 kv::QueryResources& PendingStatement::get_query_resources() {
@@ -300,6 +367,7 @@ void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> ca
 
 Task<AutonomousResults> PendingStatement::run_autonomous_transactions(
     std::vector<SiteOperations> rounds) {
+  has_autonomous_transactions_ = true;
   return request_task(session_.get_scheduler().run_autonomous_transactions(std::move(rounds)));
 }
 

@@ -16,6 +16,7 @@ namespace interlock::sql {
 
 class Cursor;
 class Session;
+class SlicedStep;
 
 // One execution of a statement. It never waits by itself: it suspends with a request, and the
 // Scheduler resumes it once the request is served.
@@ -40,6 +41,7 @@ class PendingStatement final : public StatementContext {
   PendingStatement(Session& session, MergedRound& next_round,
                    std::shared_ptr<const Statement> statement, Row parameters,
                    bool is_whole_transaction, Cursor* cursor);
+  ~PendingStatement() override;
 
   State get_state() const { return state_; }
   // Requires State::awaiting_round.
@@ -90,6 +92,7 @@ class PendingStatement final : public StatementContext {
   bool has_committed() const override;
   std::size_t get_round_count() const override { return round_count_; }
   Task<> run_on_worker(std::function<void()> slice) override;
+  Task<> run_planning_step(std::function<void()> step) override;
   kv::QueryResources& get_query_resources() override;
   SessionScope get_session_scope() override;
   Task<Value> call_session_function(const SessionFunction& function, Row arguments) override;
@@ -123,6 +126,9 @@ class PendingStatement final : public StatementContext {
   Task<> request_void_task(Task<> task, TaskOrder order);
   void request_round(SiteOperations operations, Continuation continuation);
   Task<std::uint64_t> start_savepoint();
+  void run_in_slices(std::function<void()> advance);
+  void run_slice();
+  void check_rows(const RowPage& rows) const;
   void collect_result();
   void fail_with(Error error);
 
@@ -134,6 +140,7 @@ class PendingStatement final : public StatementContext {
   std::size_t round_count_ = 0;
   std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.
   bool can_request_round_ = true;
+  bool has_autonomous_transactions_ = false;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   // The settings at each open savepoint of this statement, the outermost first.
   std::vector<std::shared_ptr<const Settings::Snapshot>> savepoint_settings_;
@@ -148,8 +155,9 @@ class PendingStatement final : public StatementContext {
   StatementResult result_;
   std::unique_ptr<Error> error_;
   std::coroutine_handle<> suspended_;
-  Task<StatementResult> task_;  // Empty if the statement is only counted operations.
-  Task<> requested_task_;       // Refers to a frame of task_.
+  Task<StatementResult> task_;               // Empty if the statement is only counted operations.
+  std::unique_ptr<SlicedStep> sliced_step_;  // Not null while task_ is between two slices.
+  Task<> requested_task_;                    // Refers to a frame of task_, or to sliced_step_.
 };
 
 }  // namespace interlock::sql

@@ -100,19 +100,34 @@ const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
-  if (is_in_large_step_) {
-    // The copy keeps the plan, which another session may replace meanwhile.
-    std::shared_ptr(select_plan(statement))
-        ->precompile_plan(engine_.transactions.get_cluster_version(),
-                          engine_.transactions.get_site_count());
-    return select_plan(statement);
-  }
+  // The copy keeps the plan, which another session may replace meanwhile.
+  if (is_in_large_step_) precompile_plan(*std::shared_ptr(select_plan(statement)));
+  const std::shared_ptr<const Statement>* plan = nullptr;
+  run_planning_work([&] { plan = &select_plan(statement); });
+  return *plan;
+}
+
+std::shared_ptr<const Statement> Session::make_plan(
+    absl::FunctionRef<std::shared_ptr<const Statement>()> prepare) {
+  std::shared_ptr<const Statement> plan;
+  run_planning_work([&] { plan = prepare(); });
+  if (is_in_large_step_) precompile_plan(*plan);
+  return plan;
+}
+
+void Session::precompile_plan(const Statement& plan) const {
+  plan.precompile_plan(engine_.transactions.get_cluster_version(),
+                       engine_.transactions.get_site_count());
+}
+
+void Session::run_planning_work(absl::FunctionRef<void()> work) {
+  if (is_in_large_step_) return work();
   ScopedWorkLimit limit(is_in_short_step_ ? max_short_planning_work : max_planning_work,
                         environment_, engine_.environment.get_query_resources());
-  if (!is_in_short_step_) return select_plan(statement);
+  if (!is_in_short_step_) return work();
   const LargeParseScope parse_scope(refuse_large_parse);
   try {
-    return select_plan(statement);
+    work();
   } catch (const Error&) {
     if (limit.is_exceeded()) throw SlowPlanning();
     throw;
@@ -127,6 +142,7 @@ const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& st
       statement.get_plan(catalog, [this](const Table& table) {
         return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
       });
+  engine_.statement_cache.count_plan_bytes(statement.take_uncounted_bytes());
   PlanPrivileges* privileges = plan->get_description().privileges.get();
   if (privileges == nullptr || !privileges->has_procedure ||
       authorization_.find_missing_privilege(*privileges) == nullptr)

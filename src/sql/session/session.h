@@ -104,9 +104,20 @@ class Session {
   // Runs `step`, which prepares a large statement or converts large parameters, without blocking
   // other sessions. See run_sliced_step().
   Task<> run_large_step(std::function<void()> step);
-  // Runs `step` at once. Returns false if its get_plan() took too long and ended it: the caller
+  // Runs `step` at once. Returns false if its planning took too long and ended it: the caller
   // must then repeat it with run_large_step().
   bool try_short_step(absl::FunctionRef<void()> step);
+  // Combines these two. Returns an empty task if `step` has ended. Whatever may plan a client's
+  // statement belongs in such a step.
+  template <typename Step>
+  Task<> run_planning_step(const Step& step) {
+    return try_short_step(step) ? Task<>() : run_large_step(step);
+  }
+  // Runs `work`, which parses or plans, within the limit of the current step.
+  void run_planning_work(absl::FunctionRef<void()> work);
+  // As get_plan(), for a plan that `prepare` builds for one execution.
+  std::shared_ptr<const Statement> make_plan(
+      absl::FunctionRef<std::shared_ptr<const Statement>()> prepare);
 
   // Executes any statement but an empty one, COPY or a client command. `ends_batch` is true if
   // finish_batch() is the next call. `statement` outlives the task.
@@ -199,6 +210,7 @@ class Session {
   static inline const RoutineScope empty_scope;
 
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
+  void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
   Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kv/query_meter.h"
 #include "sql/ddl/schema_block.h"
 #include "sql/logical/logical_plan.h"
 #include "sql/session/catalog_check.h"
@@ -17,6 +18,7 @@ namespace {
 
 // A parse tree and a plan take about 100 times the bytes of their text.
 constexpr std::size_t max_generation_text_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_generation_plan_bytes = std::size_t{64} << 20;
 constexpr std::size_t max_cached_text_bytes = std::size_t{64} << 10;
 // Only the last statement of this size is kept, for a client that repeats a bulk statement.
 constexpr std::size_t max_large_text_bytes = std::size_t{512} << 10;
@@ -131,10 +133,16 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
       std::vector<std::pair<const Table*, double>> row_counts;
       // Another session may replace `catalog` while a large statement is prepared.
       std::weak_ptr<const Catalog> used_catalog = catalog;
-      plan_ = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
-                            [&](const Table& table) {
-                              return row_counts.emplace_back(&table, estimate(table)).second;
-                            });
+      std::shared_ptr<const Statement> plan;
+      plan_bytes_ = kv::QueryMeter::measure_retained_bytes([&] {
+        plan = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
+                             [&](const Table& table) {
+                               return row_counts.emplace_back(&table, estimate(table)).second;
+                             });
+      });
+      plan_ = std::move(plan);
+      uncounted_bytes_ += plan_bytes_;
+      shared_memory_.reset();
       row_counts_ = std::move(row_counts);
       plan_catalog_ = std::move(used_catalog);
       role_plans_.clear();
@@ -204,10 +212,7 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
     key_ = std::move(key);
   }
   if (is_cacheable) {
-    if (current_text_bytes_ > max_generation_text_bytes) {
-      previous_ = std::exchange(current_, {});
-      current_text_bytes_ = 0;
-    }
+    if (current_text_bytes_ > max_generation_text_bytes) start_generation();
     current_text_bytes_ += key_.size();
     current_.emplace(key_, statement);
   } else if (text.size() <= max_large_text_bytes) {
@@ -215,6 +220,16 @@ std::shared_ptr<CachedStatement> StatementCache::get_statement(
     large_statement_ = statement;
   }
   return statement;
+}
+
+void StatementCache::count_plan_bytes(std::size_t byte_count) {
+  current_plan_bytes_ += byte_count;
+  if (current_plan_bytes_ > max_generation_plan_bytes) start_generation();
+}
+
+void StatementCache::start_generation() {
+  previous_ = std::exchange(current_, {});
+  current_text_bytes_ = current_plan_bytes_ = 0;
 }
 
 }  // namespace interlock::sql

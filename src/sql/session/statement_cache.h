@@ -10,8 +10,10 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "sql/parse/parser.h"
 #include "sql/plan/statement.h"
 #include "sql/session/statement_statistics.h"
@@ -61,6 +63,15 @@ class CachedStatement {
   const std::shared_ptr<CachedStatement>& get_cursor_query();
   StatementTotalsCache& get_totals_cache() { return totals_cache_; }
 
+  const std::vector<Type>& get_declared_types() const { return declared_types_; }
+  // Returns the size of its parse tree and its latest plan.
+  std::size_t get_memory_bytes() const { return parsed_.owned_bytes + plan_bytes_; }
+  // The reservation of those bytes, which the connections that keep this statement share. A new
+  // plan has none.
+  std::weak_ptr<MemoryReservation>& get_shared_memory() { return shared_memory_; }
+  // Returns the size of the plans that were built since the last call.
+  std::size_t take_uncounted_bytes() { return std::exchange(uncounted_bytes_, 0); }
+
  private:
   ParsedStatement parsed_;
   std::vector<Type> declared_types_;
@@ -77,6 +88,9 @@ class CachedStatement {
   std::vector<std::pair<const Table*, double>> row_counts_;
   std::shared_ptr<CachedStatement> cursor_query_;
   StatementTotalsCache totals_cache_;
+  std::size_t plan_bytes_ = 0;
+  std::size_t uncounted_bytes_ = 0;
+  std::weak_ptr<MemoryReservation> shared_memory_;
 };
 
 // Statements by text and declared parameter types. Not thread-safe.
@@ -85,15 +99,21 @@ class StatementCache {
   // Throws Error unless `text` is valid UTF-8 and parses as at most one statement.
   std::shared_ptr<CachedStatement> get_statement(std::string_view text,
                                                  std::span<const Type> declared_types);
+  // A short text over large views has a large plan, so plans fill a generation too. This may drop
+  // any statement that the caller does not own.
+  void count_plan_bytes(std::size_t byte_count);
 
  private:
   using Generation = absl::flat_hash_map<std::string, std::shared_ptr<CachedStatement>>;
+
+  void start_generation();
 
   // An entry survives until two generations have filled without its being used, which approximates
   // LRU with no work on a hit.
   Generation current_;
   Generation previous_;
   std::size_t current_text_bytes_ = 0;
+  std::size_t current_plan_bytes_ = 0;
   std::string large_key_;
   std::shared_ptr<CachedStatement> large_statement_;
   std::string key_;  // Reused, so that a hit does not allocate.

@@ -36,6 +36,7 @@ class RowPage {
   }
 
   std::string_view get_bytes() const { return bytes_; }
+  std::string take_bytes() && { return std::move(bytes_); }
   std::size_t get_allocated_bytes() const { return kv::QueryMeter::get_allocated_bytes(bytes_); }
   std::size_t size() const { return row_count_; }
   bool empty() const { return row_count_ == 0; }
