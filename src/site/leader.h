@@ -60,6 +60,9 @@ class Leader {
   void run_pending_work();
   void send_messages();
   TimePoint get_next_deadline() const;
+  void record_sync_duration(Duration duration) {
+    tuner_.record_sync_duration(context_.now, duration);
+  }
 
   ClusterVersion get_cluster_version() const { return log_.get_cluster_version(); }
   LogIndex get_needed_index() const { return exporter_.get_needed_index(); }

@@ -1,5 +1,7 @@
 #include "site/node_monitor.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 #include <utility>
@@ -271,6 +273,18 @@ void NodeMonitor::update_site_loss(NodeId leader) {
         site_loss_end_time_ = now_ + site_loss_duration;
     }
   }
+}
+
+Duration NodeMonitor::get_site_sync_duration() const {
+  absl::InlinedVector<std::uint64_t, 5> durations_us;
+  for (NodeId node = 1; node <= members_.size(); ++node) {
+    if (const proto::NodeReport* report = find_report(node))
+      durations_us.push_back(report->mean_sync_us());
+  }
+  std::ranges::sort(durations_us);
+  const std::size_t index = members_.size() / 2;
+  return Duration(std::max<std::uint64_t>(report_.mean_sync_us(),
+                                          index < durations_us.size() ? durations_us[index] : 0));
 }
 
 int NodeMonitor::get_timeout_factor() const {

@@ -62,6 +62,9 @@ class NodeMonitor {
   std::vector<NodeId> list_disconnected_nodes() const;
   // Returns the commit index that `node` has recently reported, or 0.
   LogIndex get_commit_index(NodeId node) const;
+  // Returns the mean duration of a log sync on this node, or on the slowest of the fastest
+  // majority, whichever is longer.
+  Duration get_site_sync_duration() const;
   // True if this node cannot reach its site's leader, and other nodes presumably can.
   bool is_isolated() const { return is_isolated_; }
   // More than 1 while links between followers lose packets. TCP then stalls for longer than the

@@ -446,6 +446,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const bool was_isolated = node_monitor_.is_isolated();
     node_monitor_.advance_time(environment_.get_time(), raft_log_->get_status());
     raft_log_->set_timeout_factor(node_monitor_.get_timeout_factor());
+    if (leader_) leader_->record_sync_duration(node_monitor_.get_site_sync_duration());
     if (node_monitor_.is_isolated() == was_isolated) return;
     environment_.log_event(
         was_isolated ? "accepting clients again"

@@ -93,6 +93,7 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
       is_pinned_(state.is_pinned()),
       last_applied_trial_(state.last_applied_trial()),
       meter_(now),
+      stall_detector_(now),
       window_end_time_(now + window_duration),
       search_(random_),
       steady_start_time_(now),
@@ -227,7 +228,8 @@ proto::TunerReport Tuner::finish_window() {
   proto::TunerReport report;
   *report.mutable_counts() = meter_.take_counts(now_);
   report.set_is_disturbed(std::exchange(is_window_disturbed_, false) ||
-                          now_ > window_end_time_ + max_timer_delay || is_outage(report.counts()));
+                          now_ > window_end_time_ + max_timer_delay || is_outage(report.counts()) ||
+                          stall_detector_.is_stalled(now_));
   window_end_time_ = now_ + window_duration;
   describe_table(report);
   record_report(site_, report);

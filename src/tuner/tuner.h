@@ -18,6 +18,7 @@
 #include "tuner/load_meter.h"
 #include "tuner/local_search.h"
 #include "tuner/peer_group.h"
+#include "tuner/stall_detector.h"
 #include "tuner/timeout_table.h"
 #include "tuner/trial_log.h"
 #include "tuner/trial_score.h"
@@ -56,6 +57,10 @@ class Tuner {
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
   // Every site starts as reachable. Repeating the current value is harmless.
   void set_site_reachable(SiteId site, bool is_reachable);
+  // `sync_duration` is the time that this site's disks now take to make an entry durable.
+  void record_sync_duration(TimePoint now, Duration sync_duration) {
+    stall_detector_.record_sample(now, sync_duration);
+  }
   // Sets the typical round trip to another site, the unit of steps and of the backoff.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
   // Below version 3 the site keeps its table and sends nothing.
@@ -135,6 +140,7 @@ class Tuner {
   bool is_state_dirty_ = false;
 
   LoadMeter meter_;
+  StallDetector stall_detector_;
   TimePoint window_end_time_;
   bool is_window_disturbed_ = true;  // The first follows a change of leader.
   double timeouts_per_commit_ = 0;   // Of this site, recently.

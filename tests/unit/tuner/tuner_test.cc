@@ -77,6 +77,7 @@ class TunerTest : public ::testing::Test {
   }
 
   void advance_site(int site) {
+    tuners[site]->record_sync_duration(now, site == 0 ? first_site_sync_duration : 1ms);
     const TunerOutput output = tuners[site]->advance_time(now);
     EXPECT_GT(tuners[site]->get_next_deadline(), now);
     if (output.state) states[site] = *output.state;
@@ -121,6 +122,7 @@ class TunerTest : public ::testing::Test {
   };
   int contended_site_count = site_count;  // The others have no timeouts.
   int isolated_site = -1;
+  Duration first_site_sync_duration = 1ms;
   int failures_per_step = 0;  // Attempts that need an unreachable site.
   ClusterVersion cluster_version = ClusterVersion::v3;
 };
@@ -247,6 +249,29 @@ TEST_F(TunerTest, LearnsNothingWhileClientsNeedAnUnreachableSite) {
     EXPECT_THAT(tuners[site]->get_timeouts(), Each(1ms));
     EXPECT_THAT(get_verdicts(site), IsEmpty());
   }
+}
+
+TEST_F(TunerTest, RecoveryFromADiskStallIsNoGainOfACandidate) {
+  // No table is better than another.
+  get_commits_per_step = [this](int) { return first_site_sync_duration > 1ms ? 40 : 100; };
+  start_sites({});
+  for (int stall = 0; stall < 20; ++stall) {
+    first_site_sync_duration = 1ms;
+    run_for(90s + stall * 1s);
+    first_site_sync_duration = 300ms;
+    run_for(12s);
+  }
+  for (int site = 0; site < site_count; ++site) {
+    EXPECT_THAT(get_verdicts(site), Not(IsEmpty()));
+    EXPECT_THAT(get_verdicts(site), Each(Not(::testing::StartsWith("accepted"))));
+  }
+}
+
+TEST_F(TunerTest, LearnsOnDisksThatStaySlow) {
+  first_site_sync_duration = 300ms;
+  start_sites({.initial_timeout_ms = 1});
+  run_for(300s);
+  EXPECT_GT(get_learned_timeout_ms(0), 20);
 }
 
 TEST_F(TunerTest, TrialRowsGiveTheMeasuredEffects) {
