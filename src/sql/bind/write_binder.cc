@@ -11,6 +11,7 @@
 #include "sql/bind/target_lock.h"
 #include "sql/bind/text_references.h"
 #include "sql/bind/trigger_binder.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
@@ -42,33 +43,70 @@ Expression bind_identity_value(const BindContext& context, const Column& column)
   return bind_default(nested, column);
 }
 
-// Returns the value of one column in SET, which may have the form (a, b) = (1, 2) or
-// (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
-std::optional<Expression> bind_assigned_value(BindContext& context, ExpressionBinder& binder,
-                                              const Node& node) {
-  if (is_default(node)) return std::nullopt;
-  if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF) return binder.bind_expression(node);
-  const PgQuery__MultiAssignRef& reference = *node.multi_assign_ref;
-  const Node& source = *reference.source;
-  const auto check_count = [&](std::size_t count) {
+// Returns a call of `name` that treats an array as a row, whose fields have different types. The
+// encoding of values needs no schema, so every release evaluates it.
+Expression make_row_call(std::string_view name, Type type, std::vector<Expression> arguments) {
+  return {.kind = ExpressionKind::call,
+          .type = type,
+          .function = &get_overloads(name).front(),
+          .arguments = std::move(arguments)};
+}
+
+// Binds the values of one SET clause, in order.
+class AssignedValueBinder {
+ public:
+  // `input` has the rows to change, or is nullptr if they exist only at their site.
+  AssignedValueBinder(BindContext& context, ExpressionBinder& binder, LogicalNode* input)
+      : context_(context), binder_(binder), input_(input) {}
+
+  // `node` may be a part of (a, b) = (1, 2) or (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
+  std::optional<Expression> bind_value(const Node& node) {
+    if (is_default(node)) return std::nullopt;
+    if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF)
+      return binder_.bind_expression(node);
+    const PgQuery__MultiAssignRef& reference = *node.multi_assign_ref;
+    const Node& source = *reference.source;
+    if (source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+      check_value_count(reference, source.row_expr->n_args);
+      return bind_value(*source.row_expr->args[reference.colno - 1]);
+    }
+    refuse_if(source.node_case != PG_QUERY__NODE__NODE_SUB_LINK ||
+                  source.sub_link->sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK,
+              "assigning this expression to several columns");
+    if (reference.colno == 1) bind_row(reference);
+    context_.budget.count_copy(row_);
+    return make_row_call(array_subscript_name, field_types_.at(reference.colno - 1),
+                         {row_, make_constant(Value(reference.colno + 1), TypeId::integer)});
+  }
+
+ private:
+  static void check_value_count(const PgQuery__MultiAssignRef& reference, std::size_t count) {
     if (std::cmp_equal(count, reference.ncolumns)) return;
     throw_error(error_code::syntax_error, "number of columns does not match number of values");
-  };
-  if (source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
-    check_count(source.row_expr->n_args);
-    return bind_assigned_value(context, binder, *source.row_expr->args[reference.colno - 1]);
   }
-  refuse_if(source.node_case != PG_QUERY__NODE__NODE_SUB_LINK ||
-                source.sub_link->sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK,
-            "assigning this expression to several columns");
-  // Each column has its own copy of the subquery, so all copies must return the same row.
-  BoundQuery query = binder.bind_nested_query(*source.sub_link->subselect);
-  check_count(query.outputs.size());
-  compute_outputs(context, query);
-  refuse_if(has_volatile_expression(query.node),
-            "assigning a volatile subquery to several columns");
-  return binder.make_scalar_subquery(std::move(query.node), query.outputs[reference.colno - 1]);
-}
+
+  // All columns share one evaluation of the subquery, because two could return different rows.
+  void bind_row(const PgQuery__MultiAssignRef& reference) {
+    BoundQuery query = binder_.bind_nested_query(*reference.source->sub_link->subselect);
+    check_value_count(reference, query.outputs.size());
+    compute_outputs(context_, query);
+    field_types_.clear();
+    for (const Expression& output : query.outputs) field_types_.push_back(output.type);
+    // If its first argument were an array, the constructor would add a dimension.
+    query.outputs.insert(query.outputs.begin(), make_constant({}, TypeId::text));
+    row_ = binder_.make_scalar_subquery(
+        std::move(query.node),
+        make_row_call(array_constructor_name, TypeId::text_array, std::move(query.outputs)));
+    // A subquery without arguments runs once, however many expressions refer to it.
+    if (!row_.arguments.empty() && input_ != nullptr) context_.project_values(*input_, {&row_, 1});
+  }
+
+  BindContext& context_;
+  ExpressionBinder& binder_;
+  LogicalNode* input_;
+  Expression row_;  // Of the latest subquery.
+  std::vector<Type> field_types_;
+};
 
 // Binds the clauses of one INSERT, UPDATE or DELETE.
 class WriteBinder {
@@ -93,8 +131,8 @@ class WriteBinder {
     }
     input = make_filter(std::move(input), bind_conditions(scope_, where_clause));
     BoundQuery query = bind_returning(returning);
-    query.node = make_logical_node(logical::Modify{target_, bind_assignments(scope_, assignments)},
-                                   std::move(input));
+    logical::Modify modify{target_, bind_assignments(scope_, assignments, &input)};
+    query.node = make_logical_node(std::move(modify), std::move(input));
     query.node = add_triggers(context_, std::move(query.node));
     if (query.node.get_if<logical::Modify>() != nullptr) relax_target_lock(query.node);
     return query;
@@ -173,8 +211,10 @@ class WriteBinder {
     return query;
   }
 
-  std::vector<Assignment> bind_assignments(const Scope& scope, NodeList targets) {
+  std::vector<Assignment> bind_assignments(const Scope& scope, NodeList targets,
+                                           LogicalNode* input = nullptr) {
     ExpressionBinder binder = make_binder(scope, "UPDATE");
+    AssignedValueBinder values(context_, binder, input);
     std::vector<Assignment> assignments;
     for (const Node* node : targets) {
       const std::uint32_t position = resolve_name(node->res_target->name);
@@ -200,8 +240,7 @@ class WriteBinder {
         throw_error(error_code::syntax_error, "multiple assignments to same column \"{}\"",
                     column.name);
       }
-      std::optional<Expression> source =
-          bind_assigned_value(context_, binder, *node->res_target->val);
+      std::optional<Expression> source = values.bind_value(*node->res_target->val);
       if (column.generated_value) {
         if (source) throw_generated_always(column);
         source = make_column(target_.first_column + position, column.type);

@@ -76,9 +76,14 @@ void SubqueryExtractor::replace_subqueries(Expression& expression, bool is_guard
     return;
   }
   if (is_guarded) {
-    const Expression value = make_parameter(compiler_.allocate_column(), expression.type);
-    const Expression error = make_parameter(compiler_.allocate_column(), TypeId::text);
-    guarded_subqueries_.emplace_back(ComputedColumn{value.index, expression}, error.index);
+    auto entry = std::ranges::find_if(
+        guarded_subqueries_, [&](const auto& other) { return other.first.value == expression; });
+    if (entry == guarded_subqueries_.end()) {
+      entry = guarded_subqueries_.insert(
+          entry, {{compiler_.allocate_column(), expression}, compiler_.allocate_column()});
+    }
+    const Expression value = make_parameter(entry->first.id, expression.type);
+    const Expression error = make_parameter(entry->second, TypeId::text);
     expression = make_case({make_call(raise_error_function_name, {error}), value, value});
     return;
   }
