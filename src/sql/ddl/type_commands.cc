@@ -11,14 +11,15 @@
 #include <vector>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/catalog/expression_text.h"
 #include "sql/catalog/objects.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/enum_conversion.h"
 #include "sql/ddl/table_change.h"
 #include "sql/expression/expression_builder.h"
-#include "sql/parse/deparser.h"
-#include "sql/parse/quoting.h"
+#include "sql/parse/parser.h"
+#include "sql/types/array_format.h"
 #include "sql/types/enum_type.h"
 
 namespace interlock::sql {
@@ -79,8 +80,36 @@ bool is_of_enum(Type type, const UserType& user_type) {
          get_enum_type(type.id).oid == user_type.column.type.get_oid();
 }
 
+bool uses_enum(const Expression& expression, const UserType& type) {
+  bool is_used = false;
+  visit_nodes(expression, [&](const Expression& node) { is_used |= is_of_enum(node.type, type); });
+  return is_used;
+}
+
+// Prints the expressions of `table` that use `type` again, because the change feed shows their
+// text.
+void refresh_expression_texts(Catalog catalog, const UserType& type, Table& table) {
+  catalog.set_search_path({std::string(public_schema)});
+  const auto refresh_text = [&](const Expression& expression, std::string& text) {
+    if (text.empty() || !uses_enum(expression, type)) return;
+    text = format_expression(catalog, expression, text, table, true);
+  };
+  for (Column& column : table.columns) {
+    if (column.default_value) refresh_text(*column.default_value, column.default_text);
+    if (column.generated_value) refresh_text(*column.generated_value, column.default_text);
+  }
+  for (CheckConstraint& check : table.checks) {
+    if (check.domain_name.empty()) refresh_text(check.condition, check.text);
+  }
+  for (Index& index : table.indexes) {
+    for (auto& [value, text] : index.expressions) refresh_text(value, text);
+    if (index.predicate) refresh_text(index.predicate->value, index.predicate->text);
+  }
+}
+
 // Stores `updated` in place of `original`, also in every descriptor that has a copy of it.
-Task<> replace_type(SchemaContext& context, const UserType& original, const UserType& updated) {
+Task<> replace_type(SchemaContext& context, const UserType& original, const UserType& updated,
+                    bool is_label_renamed = false) {
   bool has_changed = false;
   const auto update_type = [&](Type& type) {
     if (!is_of_enum(type, original)) return;
@@ -107,7 +136,9 @@ Task<> replace_type(SchemaContext& context, const UserType& original, const User
   for (const auto& [name, stored] : catalog.get_tables()) {
     Table table = *stored;
     table.version = context.draw_id();
-    if (update_table(table)) change.put_table(table);
+    if (!update_table(table)) continue;
+    if (is_label_renamed) refresh_expression_texts(catalog, original, table);
+    change.put_table(table);
   }
   for (const auto& [name, type] : catalog.get_types()) {
     Table parts{.columns = {type->column}, .checks = type->checks};
@@ -131,11 +162,10 @@ Task<> replace_type(SchemaContext& context, const UserType& original, const User
 }
 
 // Views and routines are stored as text, which cannot follow a new name.
-void refuse_if_stored_text(
-    const Catalog& catalog, std::string_view action,
-    absl::FunctionRef<bool(const std::string&, const NameBindings&)> is_affected) {
+void refuse_if_stored_text(const Catalog& catalog, std::string_view action,
+                           absl::FunctionRef<bool(const Node&, const NameBindings&)> is_affected) {
   for (const auto& [name, view] : catalog.get_views()) {
-    refuse_if(is_affected(view->definition, view->bindings),
+    refuse_if(is_affected(*parse_query(view->definition).front().node, view->bindings),
               fmt::format("{} that view \"{}\" names", action, name));
   }
   for (const auto& [name, routine] : catalog.get_routines()) {
@@ -147,10 +177,10 @@ void refuse_if_stored_text(
           const Node* value = parameter->function_parameter->defexpr;
           return value != nullptr &&
                  (!routine->header || !routine->header->bindings.types.empty()) &&
-                 is_affected(deparse_expression(*value), {});
+                 is_affected(*value, {});
         });
     refuse_if(has_affected_default ||
-                  (routine->bindings && is_affected(routine->definition, *routine->bindings)),
+                  (routine->bindings && is_affected(*parsed.node, *routine->bindings)),
               fmt::format("{} that routine \"{}\" names", action, name));
   }
 }
@@ -174,6 +204,31 @@ void refuse_if_stored_label(const Catalog& catalog, Type enum_type) {
   }
 }
 
+bool has_array_element(std::string_view literal, std::string_view element) {
+  if (literal.find('{') == std::string_view::npos) return false;
+  try {
+    const Value array = parse_text_array(literal, TypeId::text_array, {});
+    return std::ranges::any_of(array.get_array().elements, [&](const Value& value) {
+      return !value.is_null() && value.get_string() == element;
+    });
+  } catch (const Error& error) {
+    if (error.code.starts_with("57") || error.is_retryable()) throw;
+    return false;
+  }
+}
+
+// True if a literal of `root`, in any spelling, is `label` or an array that has it.
+bool names_label(const Node& root, std::string_view label) {
+  bool is_found = false;
+  visit_messages(root.base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor != &pg_query__a__const__descriptor) return;
+    const auto& constant = reinterpret_cast<const PgQuery__AConst&>(message);
+    if (constant.val_case != PG_QUERY__A__CONST__VAL_SVAL) return;
+    is_found |= constant.sval->sval == label || has_array_element(constant.sval->sval, label);
+  });
+  return is_found;
+}
+
 // Returns the routines that have `type` in their signature.
 std::vector<std::string> list_routines_of_type(SchemaContext& context, const UserType& type) {
   std::vector<std::string> names;
@@ -186,12 +241,6 @@ std::vector<std::string> list_routines_of_type(SchemaContext& context, const Use
     if (is_used) names.push_back(name);
   }
   return names;
-}
-
-bool uses_enum(const Expression& expression, const UserType& type) {
-  bool is_used = false;
-  visit_nodes(expression, [&](const Expression& node) { is_used |= is_of_enum(node.type, type); });
-  return is_used;
 }
 
 // Drops the defaults, generated columns, checks, indexes and triggers whose expressions use `type`.
@@ -253,10 +302,9 @@ Task<> alter_enum(SchemaContext& context) {
   if (is_set(node.old_val)) {
     const std::ptrdiff_t index = find_label(definition, node.old_val);
     check_new_label(definition, node.new_val);
-    refuse_if_stored_text(context.get_catalog(), "renaming a label",
-                          [&](const std::string& text, const NameBindings&) {
-                            return text.find(quote_literal(node.old_val)) != std::string::npos;
-                          });
+    refuse_if_stored_text(
+        context.get_catalog(), "renaming a label",
+        [&](const Node& root, const NameBindings&) { return names_label(root, node.old_val); });
     refuse_if_stored_label(context.get_catalog(), original.column.type);
     definition.labels[index] = node.new_val;
   } else if (node.skip_if_new_val_exists != 0 &&
@@ -272,7 +320,7 @@ Task<> alter_enum(SchemaContext& context) {
   }
   UserType updated = original;
   updated.column.type = intern_enum_type(std::move(definition));
-  co_await replace_type(context, original, updated);
+  co_await replace_type(context, original, updated, is_set(node.old_val));
 }
 
 Task<> create_domain(SchemaContext& context) {
@@ -319,7 +367,7 @@ Task<> rename_type(SchemaContext& context) {
   const PgQuery__RenameStmt& node = *context.get_node().rename_stmt;
   const UserType original = get_type(context, get_items(*node.object));
   refuse_if_stored_text(context.get_catalog(), "renaming a type",
-                        [&](const std::string&, const NameBindings& bindings) {
+                        [&](const Node&, const NameBindings& bindings) {
                           return bindings.types.contains(original.name);
                         });
   refuse_if(!list_routines_of_type(context, original).empty(),
