@@ -19,6 +19,8 @@ constexpr std::size_t output_piece_bytes = std::size_t{64} << 10;
 // Reservations of input are rounded down to this, so that small messages never touch the budget.
 constexpr std::size_t input_unit_bytes = std::size_t{128} << 10;
 constexpr Duration sync_wait_timeout = 1ms;
+// How long an ending connection waits for its client to read the next part of the output.
+constexpr Duration final_output_timeout = 10s;
 
 // No client waits for an answer to these without sending Sync or Flush.
 bool is_deferrable(char type) {
@@ -343,6 +345,19 @@ void ClientStream::prepare_commit() {
 bool ClientStream::is_output_full() const {
   return !producers_.empty() ||
          output_.size() + transport_.get_unsent_byte_count() > max_buffered_output_bytes;
+}
+
+Task<> ClientStream::finish_output() {
+  drain_callback_ = nullptr;  // Its session has ended.
+  bool has_timed_out = false;
+  for (send_output(); !producers_.empty() && !has_timed_out;) {
+    const auto timer = engine_.start_timer(final_output_timeout, [&] {
+      has_timed_out = true;
+      resume_waiter();
+    });
+    Suspension suspension{{}, this, false};
+    co_await suspension;
+  }
 }
 
 Task<> ClientStream::drain_output() {

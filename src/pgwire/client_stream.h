@@ -82,6 +82,8 @@ class ClientStream {
   bool is_output_full() const;
   // Sends the output, and waits while the client is far behind in reading it.
   Task<> drain_output();
+  // Passes all output to the transport, even after interrupt(), unless the client stops reading.
+  Task<> finish_output();
   // As drain_output(), with a callback that may run inside this call. It replaces an earlier one.
   void notify_when_drained(std::function<void()> callback);
   // Call it before a commit of the current batch is sent. Throws ConnectionEnd if the client has
@@ -93,8 +95,11 @@ class ClientStream {
  private:
   struct Suspension : std::suspend_always {
     void await_suspend(std::coroutine_handle<> handle) const { stream->waiter_ = handle; }
-    void await_resume() const { stream->check_interruption(); }
+    void await_resume() const {
+      if (is_interruptible) stream->check_interruption();
+    }
     ClientStream* stream;
+    bool is_interruptible = true;
   };
 
   // Appends to its argument in repeated calls, until it returns false.

@@ -248,7 +248,7 @@ class ClientConnection final : public Connection {
       fatal_error = make_lost_result_error(*fatal_error);
     processor_.reset();  // Releases the locks without waiting for the stream to close.
     if (fatal_error) write_report(stream_.get_output(), Severity::fatal, *fatal_error);
-    stream_.send_output();
+    co_await stream_.finish_output();
     stream_.get_transport().close();
   }
 
