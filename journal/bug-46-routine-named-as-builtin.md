@@ -14,8 +14,9 @@ text. Otherwise the routine takes each call whose arguments it accepts, and the 
 prefers the built-in function for equal signatures. That rule was rejected, because it would still change results in an
 upgrade.
 
-Such a routine can be replaced and dropped. A new one with such a name is still refused, so restoring a SQL dump of it
-fails with 42723.
+A new routine with such a name was refused, so a dump that had one did not restore (42723). From cluster version 4 it is accepted, and
+marked `is_newer_than_builtin`. It gets PostgreSQL's rule: the better match wins, and the built-in function wins a tie. Giving it
+the older routine's rule would have let its creator replace `lower(text)` for every user. A restored routine counts as new.
 
 ## Cost
 
@@ -25,4 +26,4 @@ The arguments of a call with both candidates are bound twice. `public.lower(...)
 
 `tests/regression/test_upgraded_routines.py`, on data that 0.2.0 wrote. It replaces a version that needed that release's
 executable.
-`routine_named_as_builtin` in `test_open_sql_differences.py` shows the refusal, and is expected to fail. No fix of it was attempted yet.
+`test_builtin_names.py` compares new routines with PostgreSQL.

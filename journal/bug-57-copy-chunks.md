@@ -8,8 +8,9 @@ Found by an independent tester (a model).
 **Cause.** Each chunk began and completed a statement. The reader drops a byte order mark, and the writer did not escape one.
 
 **Fix.** The chunks share one statement's time. A table with an AFTER INSERT trigger or a reference to itself gets all rows in one chunk.
-COPY TO escapes or quotes a U+FEFF at the start of its data. An unescaped one, as PostgreSQL writes it, cannot be told from a byte
-order mark, and is still dropped.
+COPY FROM keeps a leading U+FEFF, as PostgreSQL does, if the first column is a string or an enum with such a label. For any other type
+it would be an error, so it is still dropped there: more programs that send a byte order mark keep working. COPY TO escapes or quotes
+it, because `interlock import` drops a file's.
 
 **Alternatives and failed attempts.** Deferring only the foreign key checks would leave the triggers wrong. The first version held the rows for any
 trigger, so a large COPY into a table with an UPDATE trigger got 53200.
@@ -18,5 +19,3 @@ trigger, so a large COPY into a table with an UPDATE trigger got 53200.
 took the same time as before (one run each).
 
 **Tests** (in `tests/regression`). `test_copy_statement.py`, `test_copy_chunks.py`, and the tests of COPY in `test_session_semantics.py`.
-
-**Open.** For PostgreSQL's unescaped U+FEFF, `test_copy_keeps_leading_zero_width_space_from_postgresql` in `test_open_sql_differences.py` is expected to fail. No fix was attempted yet.

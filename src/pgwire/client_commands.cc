@@ -89,6 +89,7 @@ std::shared_ptr<const sql::Statement> CommandProcessor::describe_client_command(
   if (source != nullptr) {
     description.returns_rows = source->returns_rows;
     description.columns = source->columns;
+    description.column_origins = source->column_origins;
   }
   return sql::make_description_only(std::move(description));
 }

@@ -10,6 +10,22 @@
 #include "pgwire/message_writer.h"
 
 namespace interlock::pgwire {
+namespace {
+
+// An Error has the stored name of its table, which starts with any schema but public. `catalog`
+// lacks a schema that the failed transaction has created.
+void write_error(std::string& output, const sql::Catalog& catalog, Error error) {
+  std::string schema_name(sql::public_schema);
+  if (const std::size_t dot = error.table_name.find('.');
+      dot != std::string::npos && (catalog.find_table(error.table_name) == nullptr ||
+                                   catalog.split_name(error.table_name).schema != schema_name)) {
+    schema_name = error.table_name.substr(0, dot);
+    error.table_name.erase(0, dot + 1);
+  }
+  write_report(output, Severity::error, error, schema_name);
+}
+
+}  // namespace
 
 CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Login login,
                                    std::uint32_t process_id)
@@ -89,7 +105,7 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
         throw ConnectionEnd{*termination_error_};
       advance_checkpoint(pending_results_.empty() ? take_checkpoint()
                                                   : pending_results_.front().checkpoint);
-      write_report(stream_.get_output(), Severity::error, *failure);
+      write_error(stream_.get_output(), *session_.get_catalog(), *failure);
     }
     restore_checkpoint();
     if (failure) break;

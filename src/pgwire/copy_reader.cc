@@ -9,6 +9,7 @@
 #include "pgwire/message_reader.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/binary_format.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/text_format.h"
 
 namespace interlock::pgwire {
@@ -35,6 +36,14 @@ char read_escape(std::string_view& text) {
   return index == std::string_view::npos ? letter : "\b\f\n\r\t\v"[index];
 }
 
+// A U+FEFF at the start of the input is data, as in PostgreSQL, unless it would be an error there.
+bool may_start_with_byte_order_mark(sql::Type type) {
+  if (!type.is_enum()) return sql::get_type_info(type.id).category == sql::TypeCategory::string;
+  return std::ranges::any_of(sql::get_enum_type(type.id).labels, [](const std::string& label) {
+    return label.starts_with(byte_order_mark);
+  });
+}
+
 }  // namespace
 
 CopyReader::CopyReader(CopyOptions options, std::span<const sql::ResultColumn> columns)
@@ -58,7 +67,8 @@ bool CopyReader::read_row(sql::Row& values, const sql::Environment& environment)
     while (!has_end_marker_) {
       std::optional<std::string_view> line = read_line();
       if (!line) break;
-      if (line_number_ == 1 && line->starts_with(byte_order_mark)) {
+      if (line_number_ == 1 && line->starts_with(byte_order_mark) &&
+          (columns_.empty() || !may_start_with_byte_order_mark(columns_.front().type))) {
         line->remove_prefix(byte_order_mark.size());
       }
       if (*line == "\\.") {

@@ -54,7 +54,7 @@ void write_line(std::string& output, const CopyOptions& options, std::size_t fie
       writer.write_bytes(options.null_text);
       continue;
     }
-    // CopyReader would drop a U+FEFF at the start of the data.
+    // `interlock import` would take a U+FEFF at the start of the data for a byte order mark.
     const bool is_like_byte_order_mark =
         is_first_line && index == 0 && field->starts_with(byte_order_mark);
     if (options.format == CopyFormat::csv) {

@@ -61,6 +61,7 @@ bool is_user_type_oid(std::uint32_t oid) {
 
 sql::Type get_parameter_type(sql::Session& session, std::uint32_t oid) {
   if (oid == 0) return sql::TypeId::unknown;
+  if (sql::TypeId{oid} == sql::TypeId::void_parameter) return sql::TypeId::void_parameter;
   if (is_user_type_oid(oid)) return sql::find_user_type_by_oid(session, oid);
   if (const std::optional<sql::TypeId> id = sql::find_type_by_oid(oid)) return *id;
   throw_error(error_code::feature_not_supported,
@@ -98,6 +99,10 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
       continue;
     }
     const std::string_view bytes = reader.read_bytes(static_cast<std::size_t>(size));
+    if (types[index].id == sql::TypeId::void_parameter) {
+      parameters.emplace_back();
+      continue;
+    }
     parameters.push_back(formats.is_binary(index)
                              ? sql::parse_binary(bytes, types[index])
                              : sql::parse_text(bytes, types[index], environment));

@@ -4,7 +4,8 @@
 
 namespace interlock::pgwire {
 
-void write_report(std::string& output, Severity severity, const Error& error) {
+void write_report(std::string& output, Severity severity, const Error& error,
+                  std::string_view schema_name) {
   constexpr std::array<std::string_view, 4> severity_names = {"NOTICE", "WARNING", "ERROR",
                                                               "FATAL"};
   MessageWriter writer(
@@ -21,7 +22,7 @@ void write_report(std::string& output, Severity severity, const Error& error) {
   write_field('D', error.detail);
   write_field('H', error.hint);
   if (error.position > 0) write_field('P', std::to_string(error.position));
-  if (!error.table_name.empty()) write_field('s', "public");
+  if (!error.table_name.empty()) write_field('s', schema_name);
   write_field('t', error.table_name);
   write_field('c', error.column_name);
   write_field('n', error.constraint_name);

@@ -122,6 +122,8 @@ inline constexpr std::string_view changed_result_type_message =
 enum class Severity { notice, warning, error, fatal };
 
 // Writes a NoticeResponse or an ErrorResponse.
-void write_report(std::string& output, Severity severity, const Error& error);
+// `schema_name` is that of `error.table_name`, which must not be qualified.
+void write_report(std::string& output, Severity severity, const Error& error,
+                  std::string_view schema_name = {});
 
 }  // namespace interlock::pgwire

@@ -62,9 +62,10 @@ void write_row_description(std::string& output, const sql::StatementDescription&
   writer.write_int16(std::ssize(description.columns));
   for (std::size_t index = 0; index < description.columns.size(); ++index) {
     const auto& [name, type] = description.columns[index];
+    const bool has_origin = !description.column_origins.empty();
     writer.write_string(name)
-        .write_int32(0)  // No table OID and
-        .write_int16(0)  // no column number.
+        .write_int32(has_origin ? description.column_origins[index].relation_oid : 0)
+        .write_int16(has_origin ? description.column_origins[index].column_number : 0)
         .write_int32(type.get_oid())
         .write_int16(sql::get_type_info(type.id).size)
         .write_int32(type.modifier)

@@ -18,6 +18,19 @@ JDBC_CASES = {
         call.registerOutParameter(1, Types.INTEGER);
         call.execute();
         System.out.print(call.getInt(1));"""),
+    "function_with_out_parameters": ("3 x", """
+        var call = connection.prepareCall("{call split(?, ?, ?)}");
+        call.registerOutParameter(1, Types.INTEGER);
+        call.setObject(2, "3", Types.OTHER);
+        call.registerOutParameter(3, Types.VARCHAR);
+        call.execute();
+        System.out.print(call.getInt(1) + " " + call.getString(3));"""),
+    "procedure_with_out_parameter": ("8", """
+        var call = connection.prepareCall("CALL double_value(?, ?)");
+        call.setInt(1, 4);
+        call.registerOutParameter(2, Types.INTEGER);
+        call.execute();
+        System.out.print(call.getInt(2));"""),
     "column_metadata": ("wagons true 0", """
         var data = connection.createStatement().executeQuery("TABLE wagons").getMetaData();
         System.out.print(data.getTableName(1) + " " + data.isAutoIncrement(1) + " "
@@ -38,12 +51,7 @@ JDBC_CASES = {
 }
 
 
-@pytest.fixture(params=[
-    pytest.param("interlock", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="BUG-142: JDBC features and error fields differ from PostgreSQL's")),
-    "control",
-])
+@pytest.fixture(params=["interlock", "control"])
 def connection(request, start_cluster):
     server = (start_cluster() if request.param == "interlock"
               else request.getfixturevalue("postgresql"))
@@ -62,10 +70,21 @@ def test_constraint_error_names_schema_and_table(connection):
     assert (error.value.diag.schema_name, error.value.diag.table_name) == ("tenant", "wagons")
 
 
+def test_constraint_error_names_new_schema(connection):
+    with pytest.raises(psycopg.errors.NotNullViolation) as error:
+        connection.execute('CREATE SCHEMA draft; CREATE TABLE draft."a.b" (id integer NOT NULL);'
+                           'INSERT INTO draft."a.b" VALUES (NULL)')
+    assert (error.value.diag.schema_name, error.value.diag.table_name) == ("draft", "a.b")
+
+
 @pytest.mark.parametrize("case", JDBC_CASES)
 def test_jdbc_output(connection, tmp_path, case):
     expected, code = JDBC_CASES[case]
-    connection.execute("CREATE FUNCTION add_one(n integer) RETURNS integer RETURN n + 1")
+    connection.execute("""
+        CREATE FUNCTION add_one(n integer) RETURNS integer RETURN n + 1;
+        CREATE FUNCTION split(OUT a integer, n integer, OUT b text) LANGUAGE sql
+          AS $$ SELECT n, 'x' $$;
+        CREATE PROCEDURE double_value(n integer, OUT m integer) LANGUAGE sql AS 'SELECT 2 * n'""")
     (tmp_path / "Check.java").write_text(JAVA_TEMPLATE % code)
     info = connection.info
     result = subprocess.run(

@@ -2,15 +2,10 @@
 
 import pytest
 
-from support import assert_script_results, fetch_value
+from support import assert_script_results
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
-    "routine_named_as_builtin": ("BUG-46: a new routine cannot have a built-in's name", """
-CREATE FUNCTION age(built date) RETURNS integer RETURN 1
-SELECT differences.age(DATE '2000-01-01')
--- expected: 1
-"""),
     "function_beside_upsert_of_key": ("BUG-06: the UPDATE skips the row", """
 CREATE TABLE wagons (id integer PRIMARY KEY, n integer)
 INSERT INTO wagons VALUES (1, 0), (2, 0)
@@ -59,16 +54,3 @@ def test_interlock_has_expected_results(start_cluster, name):
 @pytest.mark.parametrize("name", CASES)
 def test_postgresql_has_expected_results(postgresql, name):
     assert_case_results(postgresql, name)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-57: COPY FROM takes a value's leading U+FEFF for a byte order mark")
-def test_copy_keeps_leading_zero_width_space_from_postgresql(start_cluster, postgresql):
-    connection = start_cluster().connect()
-    connection.execute("CREATE TABLE notes (body text)")
-    with (postgresql.connect() as source,
-          source.cursor().copy("COPY (SELECT chr(65279) || 'x') TO STDOUT") as reader,
-          connection.cursor().copy("COPY notes FROM STDIN") as writer):
-        for data in reader:
-            writer.write(data)
-    assert fetch_value(connection, "SELECT length(body) FROM notes") == 2

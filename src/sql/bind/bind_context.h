@@ -100,6 +100,10 @@ struct PlanUnderConstruction {
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
   bool has_routine = false;
+  // The origins that the plan does not show: those of the columns of views and of routines' rows.
+  absl::flat_hash_map<ColumnId, ColumnOrigin> declared_origins;
+  // Set if the query is bound only for the domains of its columns. See mark_cast().
+  std::optional<std::vector<std::string>> cast_domains;
   PrivilegeCollector privileges;
   ScopePredictor scopes;
 };

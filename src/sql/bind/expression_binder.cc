@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/stack_guard.h"
+#include "sql/bind/column_origins.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/text_references.h"
 #include "sql/expression/evaluator.h"
@@ -305,7 +306,10 @@ Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
                             make_list(cast_expression(std::move(operand), TypeId::text_array,
                                                       CastContext::explicit_cast)));
   }
-  return make_cast(std::move(operand), type, CastContext::explicit_cast);
+  const std::shared_ptr<const UserType> user_type =
+      context_.shared->cast_domains ? context_.find_user_type(*cast.type_name) : nullptr;
+  return mark_cast(context_, make_cast(std::move(operand), type, CastContext::explicit_cast),
+                   user_type != nullptr && user_type->is_domain ? user_type->name : "");
 }
 
 Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {
@@ -402,6 +406,11 @@ std::optional<Expression> ExpressionBinder::bind_variable(NodeList fields) const
 Expression ExpressionBinder::bind_parameter(std::int64_t index) const {
   if (index < 0 || index >= std::ssize(context_.parameter_types)) {
     throw_error(error_code::undefined_parameter, "there is no parameter ${}", index + 1);
+  }
+  // This is an OUT argument of a procedure. A function's call has lost its void arguments.
+  if (context_.parameter_types[index].id == TypeId::void_parameter) {
+    refuse_if(clause_.name != "CALL arguments", "a void parameter outside the arguments of a call");
+    return make_constant({}, TypeId::unknown);
   }
   return make_parameter(context_.first_parameter + index, context_.parameter_types[index]);
 }

@@ -107,7 +107,7 @@ class ExpressionBinder {
   BoundQuery make_set_query(Expression call);
 
   // In call_binding.cc.
-  Expression bind_call(const PgQuery__FuncCall& call);
+  Expression bind_call(const PgQuery__FuncCall& original_call);
   // False if `call` is of a built-in function, or of an unqualified name that does not exist.
   bool is_routine_call(const PgQuery__FuncCall& call);
   // Binds (call).name.

@@ -8,6 +8,7 @@
 #include "sql/bind/query_binder.h"
 #include "sql/bind/text_references.h"
 #include "sql/bind/view_binder.h"
+#include "sql/catalog/objects.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/logical/window_frame.h"
@@ -231,6 +232,13 @@ class FromBinder {
       const ColumnId first_column = context_.get_plan().frame_size;
       BoundQuery query = bind_view(context_, *view);
       ScopeRange range = context_.make_range(relation, compute_columns(query));
+      const std::uint32_t oid = get_object_oid(
+          context_.catalog, {ObjectClass::view, context_.catalog.split_name(view->name)});
+      for (std::uint32_t number = 1; number <= query.outputs.size(); ++number) {
+        ColumnOrigin& origin = context_.shared->declared_origins[query.outputs[number - 1].index];
+        origin.relation_oid = oid;
+        origin.column_number = number;
+      }
       context_.require_relation(identify_object(*view), privilege::select, range, first_column);
       return add_range(std::move(query.node), std::move(range), relation.alias);
     }

@@ -17,6 +17,16 @@ struct ResultColumn {
   bool operator==(const ResultColumn&) const = default;
 };
 
+// Where the values of a query's column come from.
+struct ColumnOrigin {
+  // Of the table or view whose column it is, and otherwise 0.
+  std::uint32_t relation_oid = 0;
+  std::uint32_t column_number = 0;  // pg_attribute.attnum.
+  // These are complete only with PlanUnderConstruction::cast_domains.
+  std::string domain_name;
+  bool may_be_missing = false;  // It may be NULL for lack of a row, as in an outer join.
+};
+
 // A function that reads or changes session state, such as version() or set_config(). It runs at the
 // gateway.
 struct SessionFunction {

@@ -81,6 +81,12 @@ std::string_view CatalogObject::get_column_comment(std::size_t column) const {
   return record->column_comments[column];
 }
 
+std::uint32_t get_object_oid(const Catalog& catalog, const CatalogObject& object) {
+  const std::string identity = object.get_identity();
+  const auto record = catalog.get_object_records().find(identity);
+  return record != catalog.get_object_records().end() ? record->second->oid : derive_oid(identity);
+}
+
 std::vector<CatalogObject> list_objects(const Catalog& catalog) {
   std::vector<CatalogObject> objects;
   for (const std::string& name : catalog.get_schemas())

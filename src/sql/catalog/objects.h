@@ -53,6 +53,9 @@ struct CatalogObject {
   const ObjectRecord* record = nullptr;  // Null if cluster version 2 created the object.
 };
 
+// `object` needs only the members of its identity.
+std::uint32_t get_object_oid(const Catalog& catalog, const CatalogObject& object);
+
 // Returns every object, each before its parts.
 std::vector<CatalogObject> list_objects(const Catalog& catalog);
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/bind/column_origins.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
@@ -43,9 +44,24 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
   return site_column;
 }
 
-// `columns` precede those of `node`.
+// Adds the columns of `query`, with their domains.
+void add_query_columns(SchemaContext& context, const BoundQuery& query, TableEditor& editor) {
+  const std::vector<ColumnOrigin> origins = trace_column_origins(context.get_bind_context(), query);
+  for (std::size_t index = 0; index < origins.size(); ++index) {
+    const std::uint32_t position =
+        editor.append_column({query.names[index], query.outputs[index].type});
+    const auto stored = context.get_catalog().find_type(origins[index].domain_name);
+    if (stored == nullptr) continue;
+    // PostgreSQL stores such a NULL in spite of the domain.
+    UserType domain = *stored;
+    if (origins[index].may_be_missing) domain.column.is_not_null = false;
+    editor.assign_domain(position, domain);
+  }
+}
+
+// Unless `query` is nullptr, its columns precede those of `node`.
 Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
-                  std::span<const ResultColumn> columns = {}) {
+                  const BoundQuery* query = nullptr) {
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
   const SiteId home_site = context.get_session().get_home_site();
   // The layout of a column's sequence depends on fixed_site.
@@ -54,7 +70,7 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
                                .fixed_site = site_column.empty() ? home_site : SiteId{}});
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
-  for (const auto& [name, type] : columns) editor.append_column({name, type});
+  if (query != nullptr) add_query_columns(context, *query, editor);
   apply_replicated_option(context, {node.options, node.n_options}, editor.get_table());
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
@@ -178,6 +194,7 @@ Task<> create_table_as(SchemaContext& context) {
   }
 
   BindContext& bind_context = context.get_bind_context();
+  bind_context.shared->cast_domains.emplace();
   BoundQuery query = bind_query(bind_context, *node.query->select_stmt);
   compute_outputs(bind_context, query);
   if (target.n_col_names > query.names.size())
@@ -188,7 +205,7 @@ Task<> create_table_as(SchemaContext& context) {
   definition.options = target.options;
   definition.n_options = target.n_options;
   CatalogChange change;
-  change.put_table(build_table(context, definition, describe_outputs(query)));
+  change.put_table(build_table(context, definition, &query));
   co_await context.apply_change(context.get_session(), std::move(change));
   if (target.skip_data != 0) co_return;
 
@@ -256,6 +273,12 @@ Task<> create_routine(SchemaContext& context) {
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);
   if (context.get_session().get_cluster_version() < ClusterVersion::v4) {
+    if (routine.header->is_newer_than_builtin) {
+      throw_error(error_code::duplicate_function,
+                  "\"{}\" is the name of a built-in function, which a routine can have only once "
+                  "every node is upgraded",
+                  routine.name);
+    }
     const auto has_checks = [&](const std::string& name) {
       return !name.empty() && has_constraints(*context.get_catalog().find_type(name));
     };

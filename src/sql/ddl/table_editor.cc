@@ -139,25 +139,29 @@ std::uint32_t TableEditor::append_column(Column column) {
 }
 
 void TableEditor::assign_type(std::uint32_t position, const PgQuery__TypeName& type_name) {
-  Table& table = edit_.table;
-  Column& column = table.columns[position];
   const std::shared_ptr<const UserType> domain =
       context_.get_bind_context().find_user_type(type_name);
-  const bool is_domain = domain != nullptr && domain->is_domain;
-  column.type =
-      is_domain ? domain->column.type : context_.get_bind_context().resolve_type(type_name);
-  column.domain_name = is_domain ? domain->name : "";
+  if (domain != nullptr && domain->is_domain) return assign_domain(position, *domain);
+  Column& column = edit_.table.columns[position];
+  column.type = context_.get_bind_context().resolve_type(type_name);
+  column.domain_name.clear();
   check_storable(column.type);
-  if (!is_domain) return;
-  if (column.default_text.empty()) column.default_value = domain->column.default_value;
-  for (CheckConstraint check : domain->checks | std::views::reverse) {
+}
+
+void TableEditor::assign_domain(std::uint32_t position, const UserType& domain) {
+  Table& table = edit_.table;
+  Column& column = table.columns[position];
+  column.type = domain.column.type;
+  column.domain_name = domain.name;
+  if (column.default_text.empty()) column.default_value = domain.column.default_value;
+  for (CheckConstraint check : domain.checks | std::views::reverse) {
     rewrite_nodes(check.condition, [&](Expression& node) {
       if (node.kind == ExpressionKind::column) node.index = position;
     });
     edit_.validations.push_back(make_check_validation(table, check));
     table.checks.insert(table.checks.begin(), std::move(check));
   }
-  if (!domain->column.is_not_null || column.is_not_null) return;
+  if (!domain.column.is_not_null || column.is_not_null) return;
   set_not_null(position, true);
   column.is_not_null_inherited = context_.get_session().get_cluster_version() >= ClusterVersion::v4;
 }

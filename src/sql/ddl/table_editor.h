@@ -62,6 +62,8 @@ class TableEditor {
     edit_.added_columns[column] = edit_.table.columns[column];
   }
   void drop_column(std::uint32_t column);
+  // Gives the column the type, the default and the constraints of `domain`.
+  void assign_domain(std::uint32_t column, const UserType& domain);
   // In column_type_change.cc. `definition` has the new type and the USING expression.
   void change_type(std::uint32_t column, const PgQuery__ColumnDef& definition);
   // Adapts constraints and indexes to the new types. It follows the statement's last change_type(),

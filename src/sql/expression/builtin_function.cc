@@ -89,11 +89,12 @@ void narrow_by_unknown_argument(Candidates& candidates, std::size_t index) {
 }
 
 // A binary operator's unknown argument is first assumed to have the type of the other.
-const BuiltinFunction* find_exact_match(std::string_view name, std::vector<TypeId> types) {
+const BuiltinFunction* find_exact_match(std::string_view name, std::vector<TypeId> types,
+                                        std::span<const BuiltinFunction> overloads) {
   if (is_operator(name) && types.size() == 2) {
     std::ranges::replace(types, TypeId::unknown, TypeId{types[types[0] == TypeId::unknown]});
   }
-  for (const BuiltinFunction& function : get_overloads(name)) {
+  for (const BuiltinFunction& function : overloads) {
     if (function.parameter_types == types) return &function;
   }
   return nullptr;
@@ -148,7 +149,14 @@ const BuiltinFunction* find_function_by_signature(std::string_view signature) {
 
 const BuiltinFunction& resolve_function(std::string_view name,
                                         std::span<const TypeId> argument_types) {
-  if (const auto* match = find_exact_match(name, {argument_types.begin(), argument_types.end()})) {
+  return resolve_function(name, argument_types, get_overloads(name));
+}
+
+const BuiltinFunction& resolve_function(std::string_view name,
+                                        std::span<const TypeId> argument_types,
+                                        std::span<const BuiltinFunction> overloads) {
+  if (const auto* match =
+          find_exact_match(name, {argument_types.begin(), argument_types.end()}, overloads)) {
     return *match;
   }
   const auto is_convertible = [](TypeId argument, TypeId parameter) {
@@ -158,7 +166,7 @@ const BuiltinFunction& resolve_function(std::string_view name,
     return can_cast(argument, parameter, CastContext::implicit);
   };
   Candidates candidates;
-  for (const BuiltinFunction& function : get_overloads(name)) {
+  for (const BuiltinFunction& function : overloads) {
     if (function.accepts_argument_count(argument_types.size()) &&
         count_matches(function, argument_types, is_convertible) == argument_types.size()) {
       candidates.push_back(&function);

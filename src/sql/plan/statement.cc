@@ -6,6 +6,7 @@
 #include <charconv>
 #include <utility>
 
+#include "sql/bind/column_origins.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/logical/tree_summary.h"
@@ -75,6 +76,7 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
       .parameter_types = context.parameter_types,
       .returns_rows = node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !query.outputs.empty(),
       .columns = describe_outputs(query),
+      .column_origins = trace_column_origins(context, query),
       .writes_only_in_routines = context.shared->has_routine_write && !context.shared->is_write};
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     const TreeSummary summary = summarize_tree(context.get_plan(), query.node);

@@ -35,6 +35,7 @@ struct StatementDescription {
   std::vector<Type> parameter_types;
   bool returns_rows = false;  // Describe gives RowDescription rather than NoData.
   std::vector<ResultColumn> columns;
+  std::vector<ColumnOrigin> column_origins;    // Empty, or one for each of `columns`.
   std::shared_ptr<PlanPrivileges> privileges;  // Null if it needs none.
   std::vector<std::uint64_t> read_table_ids;   // Of a SELECT.
 

@@ -58,6 +58,10 @@ void simplify_node(Expression& node) {
     const Expression empty = make_constant(Value(std::string()), TypeId::text);
     Expression text = make_call("concat_ws", empty, std::move(node.arguments[0]));
     node.arguments[0] = make_call("nullif", std::move(text), empty);
+    if (node.type.is_array()) {
+      node.arguments[0] =
+          make_cast(std::move(node.arguments[0]), TypeId::text_array, CastContext::explicit_cast);
+    }
   } else if (node.kind == Kind::logical_not) {
     node = negate_condition(std::move(node.arguments.front()));
   }

@@ -331,7 +331,12 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
   Task<Value> call = definition.call(session_, std::move(arguments));
   if (definition.scope) call = session_.run_in_scope(*definition.scope, std::move(call));
   if (definition.is_immediate) return call;
-  return request_task(std::move(call), definition.order);
+  // An earlier statement's error must skip the call. A write does not wait for that, because each
+  // default of a batch would cost a round.
+  const bool waits =
+      function.name == "nextval" && get_description().effect == StatementEffect::read;
+  return request_task(std::move(call),
+                      waits ? TaskOrder::after_earlier_statements : definition.order);
 }
 
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {

@@ -71,6 +71,7 @@ char get_storage_code(Type type) {
 
 void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
   for (const TypeInfo& info : get_type_infos()) {
+    if (info.id == TypeId::void_parameter) continue;  // It is one of `pseudo_types`.
     const Type type = info.id;
     add_type(type.get_oid(), info.catalog_name, system_oid::catalog_schema, type, rows);
     if (type.is_array()) {

@@ -104,10 +104,15 @@ std::optional<absl::CivilDay> consume_day(std::string_view& text, const Environm
     return split_timestamp(now).day + offset;
   }
   const std::string_view whole_text = text;
-  const bool is_bc = skip_suffix(text, " bc");
-  if (!is_bc) skip_suffix(text, " ad");
+  bool is_bc = skip_suffix(text, " bc");
+  const bool has_era = is_bc || skip_suffix(text, " ad");
   const std::optional<DateFields> fields = consume_date(text);
   if (!fields) return std::nullopt;
+  // JDBC writes the era of a date before its zone.
+  if (std::string_view rest = trim_whitespace(text); !has_era) {
+    is_bc = consume_word(rest, "bc");
+    if (is_bc || consume_word(rest, "ad")) text = rest;
+  }
   std::int64_t year = fields->year.value;
   if (fields->year.digit_count <= 2 && !is_bc) year += year < 70 ? 2000 : 1900;
   if (year == 0) throw_field_overflow(whole_text);

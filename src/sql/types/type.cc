@@ -50,6 +50,7 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::any, "\"any\"", "any", 4, TypeCategory::pseudo},
     {TypeId::any_array, "anyarray", "anyarray", -1, TypeCategory::pseudo},
     {TypeId::any_element, "anyelement", "anyelement", 4, TypeCategory::pseudo},
+    {TypeId::void_parameter, "void", "void", 4, TypeCategory::pseudo},
     describe_array(TypeId::boolean_array, "boolean[]", "_bool", TypeId::boolean),
     describe_array(TypeId::bytea_array, "bytea[]", "_bytea", TypeId::bytea),
     describe_array(TypeId::single_byte_char_array, "\"char\"[]", "_char", TypeId::single_byte_char),
@@ -134,6 +135,11 @@ const TypeInfo& get_type_info(TypeId id) {
 TypeId get_element_type(TypeId array) { return get_type_info(array).element; }
 
 TypeId get_array_type(TypeId element) {
+  // Unlike arrays, vectors do not stack: they would be the elements of a further type.
+  if (Type(element).is_vector()) {
+    throw_error(error_code::feature_not_supported, "an array of {} is not supported",
+                format_type(element));
+  }
   if (Type(element).is_array()) return element;
   if (Type(element).is_user_defined()) return TypeId{static_cast<std::uint32_t>(element) + 1};
   const auto* info = std::ranges::find(type_infos, element, &TypeInfo::element);

@@ -56,6 +56,7 @@ enum class TypeId : std::uint32_t {
   any = 2276,
   any_array = 2277,
   any_element = 2283,
+  void_parameter = 2278,  // JDBC's placeholder for an OUT parameter of a call. It is always NULL.
 
   boolean_array = 1000,
   bytea_array = 1001,

@@ -1,0 +1,98 @@
+"""The domains and the source columns of a query's outputs. PostgreSQL is the control."""
+
+import pytest
+
+from support import assert_script_results
+
+SCHEMA = """
+BEGIN;
+CREATE SCHEMA origins;
+SET LOCAL search_path = origins;
+CREATE DOMAIN amount AS integer NOT NULL DEFAULT 1 CHECK (VALUE > 0);
+CREATE DOMAIN label AS varchar(5) DEFAULT 'none';
+CREATE TABLE source (id integer PRIMARY KEY, dropped text, quantity amount, name label);
+ALTER TABLE source DROP dropped;
+INSERT INTO source VALUES (1, 5, 'a');
+CREATE VIEW quantities AS SELECT quantity, quantity::integer AS plain, id FROM source;
+CREATE FUNCTION list_rows() RETURNS SETOF source LANGUAGE sql AS 'TABLE source';
+CREATE FUNCTION get_amount(n integer) RETURNS amount RETURN n
+"""
+QUERIES = [
+    "TABLE source",
+    "TABLE quantities",
+    "SELECT * FROM list_rows()",
+    "SELECT get_amount(1) AS a, b FROM get_amount(2) b",
+    "WITH RECURSIVE r AS (SELECT name FROM source UNION TABLE r) TABLE r",
+    "SELECT quantity + 1 AS a, quantity::integer::bigint AS b, 'x'::label AS c FROM source",
+    "SELECT DISTINCT name, quantity FROM source ORDER BY 1 LIMIT 1",
+    "SELECT quantity, max(quantity) FROM source GROUP BY 1",
+    "WITH rows AS (SELECT quantity, id FROM source) SELECT * FROM (TABLE rows) inner_rows",
+    "SELECT quantity, id FROM source UNION SELECT quantity, quantity FROM source",
+    "SELECT coalesce(quantity, quantity) AS a, coalesce(quantity, 0) AS b, "
+    "greatest(quantity, quantity) AS c,"
+    " CASE WHEN id = 1 THEN name ELSE name END AS d, CASE WHEN id = 1 THEN name END AS e"
+    " FROM source",
+    "SELECT (SELECT quantity FROM source WHERE id = 2), lag(quantity) OVER () FROM source",
+    "SELECT other.quantity, source.name FROM source LEFT JOIN source other ON other.id = 2",
+    "SELECT quantity FROM source JOIN quantities USING (quantity)",
+]
+
+
+@pytest.fixture
+def connections(start_cluster, postgresql):
+    with start_cluster().connect() as actual, postgresql.connect() as expected:
+        for connection in (actual, expected):
+            connection.execute(SCHEMA)
+        yield actual, expected
+        expected.execute("ROLLBACK")
+
+
+def list_created_types(connection, query):
+    connection.execute(f"CREATE TABLE target AS {query}")
+    types = connection.execute("SELECT format_type(atttypid, NULL) FROM pg_attribute WHERE "
+                               "attrelid = 'target'::regclass AND attnum > 0 ORDER BY attnum")
+    connection.execute("DROP TABLE target")
+    return types.fetchall()
+
+
+def list_origins(connection, query):
+    result = connection.execute(query).pgresult
+    return [connection.execute("SELECT %s::oid::regclass::text, %s::integer",
+                               [result.ftable(index), result.ftablecol(index)]).fetchone()
+            for index in range(result.nfields)]
+
+
+def test_create_table_as_keeps_domains(connections):
+    actual, expected = connections
+    for query in QUERIES:
+        assert list_created_types(actual, query) == list_created_types(expected, query), query
+
+
+def test_created_table_enforces_domains(connections):
+    for connection in connections:
+        assert_script_results(connection, """
+CREATE TABLE target AS TABLE source
+INSERT INTO target (id) VALUES (2) RETURNING quantity, name
+-- expected: 1 | none
+SAVEPOINT start
+INSERT INTO target VALUES (3, -1)
+-- expected: ERROR 23514
+ROLLBACK TO start
+INSERT INTO target VALUES (3, NULL)
+-- expected: ERROR 23502
+""")
+
+
+def test_row_description_has_origins(connections):
+    actual, expected = connections
+    for query in [*QUERIES, "UPDATE source SET id = 2 RETURNING name, id + 1",
+                  "INSERT INTO source VALUES (3) RETURNING *"]:
+        assert list_origins(actual, query) == list_origins(expected, query), query
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-242: the key of a grouping set has its base type")
+def test_create_table_as_keeps_domain_of_grouping_set(connections):
+    actual, expected = connections
+    query = "SELECT name FROM source GROUP BY ROLLUP (name)"
+    assert list_created_types(actual, query) == list_created_types(expected, query)
