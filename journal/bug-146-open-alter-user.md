@@ -10,4 +10,4 @@ that has read `pg_catalog` shares that lock. Each holds it for 25 s at most.
 **Open.** No fix was built. Postponing a password change until COMMIT would leave the other holders. A general fix lets a superuser's `REVOKE` abort an unprepared holder
 that is no superuser, which needs both facts in the round's request.
 
-**Tests.** `test_open_password_change_does_not_block_revoke` in `tests/regression/test_open_session_defects.py`, expected to fail.
+**Tests.** The two tests in `tests/regression/test_open_session_defects.py`, expected to fail.

@@ -11,7 +11,7 @@ already held the catalog's lock. Before the fix of [BUG-48](bug-48-explicit-lock
 **Fix.** A read-only transaction holds a table lease instead (`src/sql/session/table_leases.h`). A schema change polls the leases of its tables, without locks, until there are none.
 Its own round then locks their rows, and fails with `stale_catalog` if a lease has appeared, which repeats the statement.
 
-**Cost.** A transaction's first change of an existing table takes one more round trip. The change is not queued, so read-only transactions whose locks keep overlapping can
-make it time out. A transaction that already holds locks keeps them during its wait, which is then at most 2 s by default.
+**Cost.** A transaction's first change of an existing table takes one more round trip. New leases [wait behind it](bug-232-schema-change-among-leases.md).
+A transaction that already holds locks keeps them during its wait, which is then at most 2 s by default.
 
 **Tests.** `test_schema_change_behind_a_dump_blocks_nobody` in `tests/regression/test_weak_table_locks.py`.

@@ -14,3 +14,14 @@ def test_open_password_change_does_not_block_revoke(start_cluster):
     cluster.connect(user="clerk", password="secret").execute(
         "BEGIN; ALTER USER clerk PASSWORD 'other'")
     administrator.execute("REVOKE SELECT ON notes FROM clerk")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DeadlockDetected,
+                   reason="BUG-146: a writer that has read pg_catalog blocks every schema change")
+def test_open_catalog_read_does_not_block_create_table(start_cluster):
+    cluster = start_cluster()
+    reader = cluster.connect()
+    reader.execute("CREATE TABLE seats (id integer)")
+    reader.execute("BEGIN; INSERT INTO seats VALUES (1)")
+    reader.execute("SELECT count(*) FROM pg_roles")
+    cluster.connect().execute("CREATE TABLE fares (id integer)")

@@ -1,5 +1,6 @@
 """LOCK TABLE in a mode below SHARE must keep the table's definition from changing."""
 
+import concurrent.futures
 import time
 
 import psycopg
@@ -109,3 +110,33 @@ def test_weak_lock_behind_open_schema_change(start_cluster, modes):
         "SELECT FROM pg_locks WHERE NOT granted").rowcount, 15)
     other.execute("COMMIT")
     assert lock.result() in ("42P01", "40001")
+
+
+def test_overlapping_readers_do_not_starve_a_schema_change(start_cluster):
+    """Each reader commits only once the other has locked the table, or seems to be waiting."""
+    cluster = start_cluster()
+    connection, *readers = (cluster.connect() for _ in range(3))
+    connection.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    readers[0].execute(f"BEGIN READ ONLY; {LOCK_NOTES}")
+    change = start_call(try_statement, connection, "ALTER TABLE notes ADD body text")
+    while not change.done():
+        lock = start_call(try_statement, readers[1], f"BEGIN READ ONLY; {LOCK_NOTES}")
+        concurrent.futures.wait([lock], timeout=1)
+        readers[0].execute("COMMIT")
+        lock.result()
+        readers.reverse()
+        time.sleep(0.1)
+    assert change.result() == SUCCESS
+
+
+def test_nowait_passes_a_waiting_schema_change(start_cluster):
+    """The workers of pg_dump --jobs lock again what their leader holds."""
+    cluster = start_cluster()
+    connection, leader, worker = (cluster.connect() for _ in range(3))
+    connection.execute("CREATE TABLE notes (id integer PRIMARY KEY); SET lock_timeout = '20s'")
+    leader.execute(f"BEGIN READ ONLY; {LOCK_NOTES}")
+    change = start_call(try_statement, connection, "ALTER TABLE notes ADD body text")
+    time.sleep(0.5)
+    worker.execute(f"BEGIN READ ONLY; {LOCK_NOTES} NOWAIT; COMMIT")
+    leader.execute("COMMIT")
+    assert change.result() == SUCCESS

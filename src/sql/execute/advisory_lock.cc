@@ -20,10 +20,12 @@ using Action = AdvisoryLockRequest::Action;
 
 // It is short, because a waiter whose lease expires only loses its position.
 constexpr Duration waiter_lease_duration = 12s;
+constexpr Duration reservation_duration = 1s;
 
 constexpr std::uint64_t exclusive_flag = 1;
 constexpr std::uint64_t waiting_flag = 2;
 constexpr std::uint64_t renewal_time_flag = 4;
+constexpr std::uint64_t reservation_flag = 8;
 
 // The row is a sequence of these.
 struct Entry {
@@ -32,14 +34,15 @@ struct Entry {
   bool is_exclusive = false;
   std::uint64_t expiry_time = 0;  // It counts only without `renewal_time`.
   bool is_waiting = false;
+  bool is_reservation = false;
   std::optional<kv::LeaderTime> renewal_time;
   bool may_pass_waiters = false;  // Of the request. It is not stored.
 };
 
 void append_entry(std::string& output, const Entry& entry) {
-  const std::uint64_t flags = (entry.is_exclusive ? exclusive_flag : 0) |
-                              (entry.is_waiting ? waiting_flag : 0) |
-                              (entry.renewal_time ? renewal_time_flag : 0);
+  const std::uint64_t flags =
+      (entry.is_exclusive ? exclusive_flag : 0) | (entry.is_waiting ? waiting_flag : 0) |
+      (entry.is_reservation ? reservation_flag : 0) | (entry.renewal_time ? renewal_time_flag : 0);
   for (const std::uint64_t field : {entry.session_id, entry.id, flags, entry.expiry_time})
     append_varint(output, field);
   if (!entry.renewal_time) return;
@@ -52,6 +55,7 @@ Entry consume_entry(std::string_view& input) {
   const std::uint64_t flags = consume_varint(input);
   entry.is_exclusive = (flags & exclusive_flag) != 0;
   entry.is_waiting = (flags & waiting_flag) != 0;
+  entry.is_reservation = (flags & reservation_flag) != 0;
   entry.expiry_time = consume_varint(input);
   if ((flags & renewal_time_flag) != 0)
     entry.renewal_time = kv::LeaderTime{consume_varint(input), Duration(consume_varint(input))};
@@ -73,8 +77,9 @@ std::string read_lock_row(const std::string& key, Action action, kv::Transaction
 bool is_expired(const Entry& entry, const std::optional<kv::LeaderTime>& leader_time,
                 std::uint64_t wall_time) {
   if (!entry.renewal_time) return entry.expiry_time < wall_time;
-  return leader_time && leader_time->compute_time_since(*entry.renewal_time) >
-                            (entry.is_waiting ? waiter_lease_duration : advisory_lease_duration);
+  Duration duration = entry.is_waiting ? waiter_lease_duration : advisory_lease_duration;
+  if (entry.is_reservation) duration = reservation_duration;
+  return leader_time && leader_time->compute_time_since(*entry.renewal_time) > duration;
 }
 
 std::uint64_t count_blockers(const std::vector<Entry>& entries, const Entry& own) {
@@ -112,7 +117,9 @@ AdvisoryLockResult apply_action(Action action, Entry own, bool should_wait,
 
 proto::OperationResult report_other_holders(Action action, std::uint64_t session_id,
                                             std::vector<Entry> entries) {
-  std::erase_if(entries, [&](const Entry& entry) { return entry.session_id == session_id; });
+  std::erase_if(entries, [&](const Entry& entry) {
+    return entry.session_id == session_id || entry.is_waiting;
+  });
   proto::OperationResult result;
   if (entries.empty()) return result;
   if (action == Action::exclude) {
@@ -178,19 +185,30 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
     Entry entry = consume_entry(unread);
     // A lease from before cluster version 4 starts again.
     if (!entry.renewal_time) entry.renewal_time = leader_time;
-    if (entry.id == own.id || !is_expired(entry, leader_time, wall_time)) entries.push_back(entry);
+    if ((entry.id == own.id && !entry.is_reservation) || !is_expired(entry, leader_time, wall_time))
+      entries.push_back(entry);
   }
   if (action == Action::inspect || action == Action::exclude)
     return report_other_holders(action, own.session_id, std::move(entries));
-  const AdvisoryLockResult outcome = apply_action(action, own, should_wait, entries);
+  proto::OperationResult result;
+  if (action == Action::reserve) {
+    result = report_other_holders(action, own.session_id, entries);
+    if (result.data().empty()) return result;
+    own.is_waiting = own.is_reservation = true;
+    const auto listed = std::ranges::find_if(entries, [&](const Entry& entry) {
+      return entry.is_reservation && entry.session_id == own.session_id;
+    });
+    (listed != entries.end() ? *listed : entries.emplace_back()) = own;
+  } else {
+    const AdvisoryLockResult outcome = apply_action(action, own, should_wait, entries);
+    result.set_row_count(outcome.is_held ? 1 : 0);
+    if (outcome.blocker_count != 0) append_varint(*result.mutable_data(), outcome.blocker_count);
+  }
 
   std::string row;
   for (const Entry& entry : entries) append_entry(row, entry);
   if (action != Action::poll && row != old_row)
     row.empty() ? view.erase_row(key) : view.put_row(key, row);
-  proto::OperationResult result;
-  result.set_row_count(outcome.is_held ? 1 : 0);
-  if (outcome.blocker_count != 0) append_varint(*result.mutable_data(), outcome.blocker_count);
   return result;
 }
 

@@ -19,8 +19,9 @@ inline constexpr Duration advisory_lease_duration = 60s;
 struct AdvisoryLockRequest {
   // `poll` neither locks nor changes the row. It may only follow a result with blockers, because a
   // site before cluster version 4 would take it for `release`.
-  // The last two need cluster version 4, and change nothing. `inspect` reports the blockers without
-  // a lock. `exclude` fails with stale_catalog if there is one, and otherwise locks the row.
+  // The last three need cluster version 4. `inspect` reports the holders without a lock. `exclude`
+  // fails with stale_catalog if there is one, and otherwise locks the row. `reserve` reports them
+  // too, and then lists a waiter that is never granted and soon expires, so it needs no release.
   enum class Action : std::uint8_t {
     acquire = 0,
     renew = 1,
@@ -28,6 +29,7 @@ struct AdvisoryLockRequest {
     poll = 3,
     inspect = 4,
     exclude = 5,
+    reserve = 6,
   };
 
   Action action = Action::acquire;
@@ -46,12 +48,12 @@ struct AdvisoryLockResult {
   bool is_held = false;
   // The number of holders and earlier waiters that a listed waiter conflicts with. Otherwise 0.
   std::uint64_t blocker_count = 0;
-  std::uint64_t blocker_session_id = 0;  // Of the first one. Only for `inspect`.
+  std::uint64_t blocker_session_id = 0;  // Of the first one. Only for `inspect` and `reserve`.
 };
 
 // The operation is idempotent.
 proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request);
-// `action` is `inspect` or `exclude`. It ignores the leases of the session `process_id`.
+// `action` is `inspect`, `exclude` or `reserve`. It ignores the leases of the session `process_id`.
 proto::Operation make_table_lease_operation(AdvisoryLockRequest::Action action,
                                             std::uint64_t table_id, std::uint32_t process_id);
 AdvisoryLockResult decode_advisory_lock_result(const proto::OperationResult& result);

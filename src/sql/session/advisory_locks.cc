@@ -60,14 +60,17 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
   co_return co_await acquisition;
 }
 
-Task<> AdvisoryLocks::acquire_table_lease(Session& session, const Table& table) {
+Task<> AdvisoryLocks::acquire_table_lease(Session& session, const Table& table,
+                                          bool may_pass_waiters) {
   const std::string key = make_table_lease_key(table.id);
   if (std::ranges::count(locks_, key, &Lock::key) != 0) co_return;
-  Task<bool> acquisition =
-      acquire_lease(session, session.get_engine().transactions.get_home_site(),
-                    {.key = key, .session_id = session.get_process_id(), .should_wait = true},
-                    {.is_exclusive = false, .ends_with_transaction = true},
-                    fmt::format("the lock on table \"{}\"", table.name));
+  Task<bool> acquisition = acquire_lease(session, session.get_engine().transactions.get_home_site(),
+                                         {.key = key,
+                                          .session_id = session.get_process_id(),
+                                          .should_wait = true,
+                                          .may_pass_waiters = may_pass_waiters},
+                                         {.is_exclusive = false, .ends_with_transaction = true},
+                                         fmt::format("the lock on table \"{}\"", table.name));
   co_await acquisition;
 }
 

@@ -42,7 +42,7 @@ class AdvisoryLocks {
   // Returns false if `should_wait` is false and another session has the lock. Throws Error.
   Task<bool> acquire_lock(Session& session, Row key, Mode mode, bool should_wait);
   // See sql/session/table_leases.h. It ends with the transaction. Throws Error.
-  Task<> acquire_table_lease(Session& session, const Table& table);
+  Task<> acquire_table_lease(Session& session, const Table& table, bool may_pass_waiters);
   // These only start the release. The first returns false if the session has no such lock.
   bool release_lock(const Row& key, Mode mode);
   void release_locks(bool ends_with_transaction);

@@ -21,7 +21,7 @@ constexpr Duration poll_interval = 50ms;
 constexpr Duration timeout_without_locks = 10s;
 constexpr Duration timeout_with_locks = 2s;
 
-// Runs `round`, which writes nothing, in a transaction of its own. Throws Error.
+// Runs `round` in a transaction of its own. Throws Error.
 Task<proto::RoundResult> run_probe(Session& session, proto::Round round) {
   round.set_commit(true);
   const Future<Result<proto::RoundResult>> finished;
@@ -57,7 +57,8 @@ Task<> acquire_table_lease(Session& session, std::shared_ptr<const Table> table,
     *part.add_operations() = make_definition_lock_operation(table->id, true);
     co_await run_probe(session, std::move(round));
   }
-  co_await session.get_transaction().get_advisory_locks().acquire_table_lease(session, *table);
+  co_await session.get_transaction().get_advisory_locks().acquire_table_lease(session, *table,
+                                                                              refuses_waits);
 }
 
 Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const Table>> tables) {
@@ -82,15 +83,19 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
     timeout = session.get_scheduler().has_sent_round() ? timeout_with_locks : timeout_without_locks;
   const TimePoint deadline = engine.environment.get_time() + timeout;
   while (true) {
+    proto::Round reservations;
     const proto::RoundResult result = co_await run_probe(session, round);
     const Duration remaining_time = deadline - engine.environment.get_time();
-    bool is_blocked = false;
     for (int site_index = 0; site_index < result.parts_size(); ++site_index) {
+      proto::Part part;
+      part.set_site(site_index + 1);
       for (std::size_t index = 0; const auto& inspection : result.parts(site_index).results()) {
         const Table& table = *tables[index++];
         const AdvisoryLockResult lease = decode_advisory_lock_result(inspection);
-        is_blocked |= lease.blocker_count != 0;
-        if (!is_blocked || remaining_time > 0s) continue;
+        if (lease.blocker_count == 0) continue;
+        *part.add_operations() = make_table_lease_operation(AdvisoryLockRequest::Action::reserve,
+                                                            table.id, session.get_process_id());
+        if (remaining_time > 0s) continue;
         Error error(error_code::deadlock_detected,
                     fmt::format("lock wait timed out on table \"{}\", at site {}", table.name,
                                 site_index + 1));
@@ -100,8 +105,11 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
         error.hint = "Retry the transaction.";
         throw std::move(error);
       }
+      if (part.operations_size() != 0) *reservations.add_parts() = std::move(part);
     }
-    if (!is_blocked) co_return;
+    if (reservations.parts_size() == 0) co_return;
+    // New leases must wait, or overlapping ones would keep the change out.
+    co_await run_probe(session, std::move(reservations));
     co_await session.get_scheduler().sleep_for(std::min(poll_interval, remaining_time), true);
   }
 }

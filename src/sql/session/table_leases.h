@@ -9,8 +9,8 @@
 // The weak LOCK TABLE of a read-only transaction. Such a transaction can outlast its locks'
 // deadline and a change of leader, so it holds a shared advisory lock for the table at its home
 // site: a table lease. A schema change waits for the leases before it requests any lock, so its
-// wait blocks nobody. It then fails with stale_catalog if one was acquired meanwhile. They need
-// cluster version 4.
+// wait delays only new leases without NOWAIT. It then fails with stale_catalog if one was acquired
+// meanwhile. They need cluster version 4.
 namespace interlock::sql {
 
 class Session;
