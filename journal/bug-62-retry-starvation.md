@@ -46,6 +46,13 @@ would make the victim of every deadlock random.
 tail. One of 400 seeds with generated keys passed the bound for strict order in that way, and those seeds have twice the bound. Seeds without generated keys keep the
 old bound, with more clients that reconnect than before. A range update or `LOCK IN SHARE MODE` can still lose its first attempts under load.
 
+**Checked.** 2,750 fresh seeds of `simulate --progress-clients --skip-invariants` passed, 1,300 of them with `--mirrors`. The last 975 ran on the final code. That is too few to
+rule out the old rate of 1 in 3,500; the planned 25,000 were not run. Without the patterns' ages, seed 9 already starves.
+
+On real processes, 400 clients booked two of 60 mirrored rows at 3 sites, on an overloaded machine, and every booking committed. The slowest took 33 s with constant keys on one connection,
+and 54 to 66 s with an identity key or new connections. The likely cause, which was not traced, is that the clients' pauses of 1 to 2 s count only in part, or end a weak match.
+With 400 clients on 60 rows of 2 sites in the simulation, the four kinds took at most 6.9 to 9.6 s.
+
 **Cost.** 8 bytes a statement to the leader, about 12 hash lookups a statement while the site has recent aborts, and two tables of at most 6 MiB a node.
 `simulate_tuning scale=0.1 seconds=40 warmup=15 seed=101 mode=off`, which has no cost for that CPU time. Commits/s, and in brackets the slowest booking in seconds:
 
