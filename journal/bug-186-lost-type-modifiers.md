@@ -9,6 +9,6 @@
 **Fix.** A field has the type and the domain of its query's column. A routine stores the domains of its signature, and each call applies their modifiers.
 A routine that was created before cluster version 4 has no stored domains until it is replaced.
 
-**Cost.** Queries whose columns differ only in a modifier give a record different layouts.
+**Cost.** The first fix caused [BUG-188](bug-188-false-field-types.md).
 
 **Tests.** `type_modifiers` in `tests/regression/test_evaluation_order.py`.

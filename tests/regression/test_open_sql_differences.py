@@ -31,6 +31,41 @@ INSERT INTO jobs VALUES (11)
 SELECT nextval('numbers')
 -- expected: 2
 """),
+    "function_after_function_in_with": ("BUG-192: the WITH query makes all its calls first", """
+CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id
+CREATE TABLE entries (id integer)
+CREATE FUNCTION add_entry(id integer) RETURNS integer LANGUAGE sql
+  AS 'INSERT INTO entries VALUES (id) RETURNING id'
+CREATE FUNCTION count_entries() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM entries'
+WITH w AS (UPDATE jobs SET id = add_entry(id) RETURNING id) SELECT count_entries() FROM w
+-- expected: 1 / 2 / 3
+"""),
+    "volatile_function_in_cursor": ("BUG-193: the function misses writes between fetches", """
+CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id
+CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE plpgsql
+  AS 'BEGIN RETURN (SELECT count(*) FROM jobs); END'
+DECLARE counts CURSOR FOR SELECT count_jobs() FROM jobs
+FETCH counts
+INSERT INTO jobs VALUES (4)
+FETCH counts
+-- expected: 4
+"""),
+    "domain_of_view_row": ("BUG-194: the field has no domain", """
+CREATE DOMAIN positive AS integer CHECK (VALUE > 0)
+CREATE TABLE loads (weight positive)
+CREATE VIEW all_loads AS TABLE loads
+DO 'DECLARE l all_loads; BEGIN l.weight := 0; END'
+-- expected: ERROR 23514
+"""),
+    "domain_of_trigger_row": ("BUG-194: only the stored row is checked", """
+CREATE DOMAIN positive AS integer CHECK (VALUE > 0)
+CREATE TABLE loads (weight positive)
+CREATE FUNCTION reset_weight() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN NEW.weight := 0; NEW.weight := 1; RETURN NEW; END'
+CREATE TRIGGER reset_weight BEFORE INSERT ON loads FOR EACH ROW EXECUTE FUNCTION reset_weight()
+INSERT INTO loads VALUES (1)
+-- expected: ERROR 23514
+"""),
 }
 
 

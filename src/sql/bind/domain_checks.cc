@@ -31,11 +31,15 @@ std::shared_ptr<const UserType> find_column_domain(
   const std::size_t count = relation_names.size();
   const auto table = context.catalog.find_table(context.resolve_name(
       NameKind::relation, {count > 1 ? relation_names[count - 2] : "", relation_names.back()}));
-  if (table == nullptr) return nullptr;
-  const auto column = std::ranges::find_if(table->columns, [&](const Column& candidate) {
+  return table != nullptr ? find_column_domain(context.catalog, *table, column_name) : nullptr;
+}
+
+std::shared_ptr<const UserType> find_column_domain(const Catalog& catalog, const Table& table,
+                                                   std::string_view column_name) {
+  const auto column = std::ranges::find_if(table.columns, [&](const Column& candidate) {
     return !candidate.is_hidden && candidate.name == column_name;
   });
-  return column != table->columns.end() ? find_domain(context.catalog, *column) : nullptr;
+  return column != table.columns.end() ? find_domain(catalog, *column) : nullptr;
 }
 
 std::vector<DomainViolation> list_domain_violations(const UserType* domain,

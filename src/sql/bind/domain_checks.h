@@ -17,6 +17,8 @@ bool restricts_values(const UserType& type);
 
 // These return the domain of a column, or null unless it restricts_values().
 std::shared_ptr<const UserType> find_domain(const Catalog& catalog, const Column& column);
+std::shared_ptr<const UserType> find_column_domain(const Catalog& catalog, const Table& table,
+                                                   std::string_view column_name);
 std::shared_ptr<const UserType> find_column_domain(
     const BindContext& context, const std::vector<std::string_view>& relation_names,
     std::string_view column_name);

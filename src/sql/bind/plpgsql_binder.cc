@@ -486,8 +486,11 @@ class ProcedureBinder {
     if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, loop.alternatives);
     builder_.mark_assigned(statement.targets, loop.body);
     TrackedRecord* record = builder_.get_target(statement.targets[0]).record;
+    // Unlike `targets`, these have their modifiers and domains.
+    const std::vector<Variable> fields =
+        record != nullptr ? builder_.records.read_declared_fields(*record) : targets;
     bind_iterations(loop, [&](Steps& body) {
-      if (record != nullptr) builder_.records.assign_fields(*record, targets);
+      if (record != nullptr) builder_.records.assign_fields(*record, fields);
       bind_statements(statement.body, body);
     });
     steps.push_back(std::move(loop));

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "sql/bind/declared_types.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
@@ -32,17 +33,19 @@ const Node& get_only_target(const plpgsql::Sql& sql) {
   throw_error(error_code::syntax_error, "query returned {} columns", select.n_target_list);
 }
 
-// Returns the domain of `value` if that is a column of a table of `query`, and restricts_values().
-std::shared_ptr<const UserType> find_source_domain(const Catalog& catalog, const LogicalNode& query,
-                                                   const Expression& value) {
-  std::shared_ptr<const UserType> domain;
-  visit_tree(query, [&](const LogicalNode& node) {
-    const TableColumns* source = node.get_if<logical::Scan>();
-    if (source == nullptr) source = node.get_if<logical::Insert>();
-    if (source != nullptr && value.kind == ExpressionKind::column && source->contains(value.index))
-      domain = find_domain(catalog, source->table->columns[value.index - source->first_column]);
-  });
-  return domain;
+// Removes the domain of each target whose value in `query` already has it. PostgreSQL does not
+// check such a value, which may be NULL despite NOT NULL, and a check would wait for the query's
+// round. Unless they are a row's fields, the targets must also refuse the NULL of a missing row.
+void skip_domain_checks(const BindContext& context, const BoundQuery& query,
+                        std::vector<Variable>& targets, bool is_row) {
+  DeclaredTypeFinder finder(context, query.node);
+  for (std::size_t index = 0; index < std::min(targets.size(), query.outputs.size()); ++index) {
+    std::shared_ptr<const UserType>& domain = targets[index].domain;
+    if (domain && (is_row || !domain->column.is_not_null) &&
+        finder.find_type(query.outputs[index]).domain == domain) {
+      domain = nullptr;
+    }
+  }
 }
 
 void check_not_constant(const Variable& target) {
@@ -116,7 +119,7 @@ Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement
   if (name.size() == 1 || scope.find_variable(name) != nullptr) {
     const Variable& original = get_target(statement.words);
     domain = original.domain;
-    return original.value.type;
+    return original.get_declared_type();
   }
   domain = find_column_domain(context_, {name.begin(), name.end() - 1}, name.back());
   if (domain) require_current_catalog();
@@ -184,12 +187,12 @@ Variable ProcedureBuilder::make_record(const plpgsql::Statement& declaration, Va
 }
 
 Variable& ProcedureBuilder::get_target(const plpgsql::Name& name) {
+  const Variable* record =
+      name.size() > 1 ? scope.find_variable(std::span(name).first(name.size() - 1)) : nullptr;
+  const bool is_field = record != nullptr && record->kind == Variable::Kind::record;
+  if (is_field) records.read_declared_fields(*record->record);
   if (Variable* variable = scope.find_variable(name)) return *variable;
-  if (name.size() > 1) {
-    const Variable* record = scope.find_variable(std::span(name).first(name.size() - 1));
-    if (record != nullptr && record->kind == Variable::Kind::record)
-      record->throw_missing_field(name.back());
-  }
+  if (is_field) record->throw_missing_field(name.back());
   throw_error(error_code::syntax_error, "\"{}\" is not a known variable", fmt::join(name, "."));
 }
 
@@ -200,6 +203,11 @@ Expression ProcedureBuilder::convert_value(Expression value, Type type) {
   value = make_cast(std::move(value), TypeId::text, CastContext::explicit_cast);
   return make_cast(make_cast(std::move(value), type.id, CastContext::explicit_cast), type,
                    CastContext::assignment);
+}
+
+Expression ProcedureBuilder::convert_for_target(Expression value, const Variable& target) {
+  return convert_value(convert_value(std::move(value), target.get_declared_type()),
+                       target.value.type);
 }
 
 Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<Type> type,
@@ -297,7 +305,7 @@ Expression ProcedureBuilder::materialize_value(BoundQuery query, Steps& steps) {
 void ProcedureBuilder::assign_value(const Variable& target, Expression value, Steps& steps) {
   refuse_if(target.kind != Variable::Kind::scalar, "assigning an expression to a record");
   check_not_constant(target);
-  value = convert_value(std::move(value), target.value.type);
+  value = convert_for_target(std::move(value), target);
   check_constraints({.name = target.name,
                      .value = value,
                      .is_not_null = target.is_not_null,
@@ -315,7 +323,7 @@ void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Step
   }
   assign_value(target,
                statement.sql[1] ? bind_changed_array(statement, target, steps)
-                                : bind_value(statement.sql[0], target.value.type, steps),
+                                : bind_value(statement.sql[0], target.get_declared_type(), steps),
                steps);
   mark_assigned(statement.targets, steps);
 }
@@ -367,10 +375,11 @@ void ProcedureBuilder::assign_record(Variable& target, const plpgsql::Sql& sourc
   const bool is_null = row.outputs.empty();
   const bool may_be_unassigned = is_null || (original != nullptr && original->may_be_unassigned());
   const bool defines_fields = target.kind == Variable::Kind::record && !is_null;
-  const std::vector<Variable> fields = defines_fields ? define_fields(target, row) : target.fields;
+  std::vector<Variable> fields = defines_fields ? define_fields(target, row) : target.fields;
   // Only ROW(...) converts its fields. A row or a function's result already has its own type.
   const bool is_converted =
       source && get_only_target(source).node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
+  if (is_converted) skip_domain_checks(context_, row, fields, true);
   Expression state = assign_row_value(fields, source, std::move(row), steps);
   for (const Variable& field : fields) {
     if (is_converted) check_constraints(field, steps);
@@ -401,6 +410,8 @@ BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
     }
   } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
     row.outputs = binder.bind_fields(node);
+    if (row.outputs.size() == node.row_expr->n_args)
+      restore_casts(context_, {node.row_expr->args, node.row_expr->n_args}, row);
     while (row.names.size() < row.outputs.size())
       row.names.push_back(fmt::format("f{}", row.names.size() + 1));
   } else if (node.node_case != PG_QUERY__NODE__NODE_A_CONST || node.a_const->isnull == 0) {
@@ -416,7 +427,7 @@ void ProcedureBuilder::assign_row(std::span<const Variable> targets, BoundQuery 
   // One step assigns in order, so no value may fail or read a target.
   const auto is_independent = [&](const Expression& value, const Variable& target) {
     return value.kind == ExpressionKind::parameter && value.type == target.value.type &&
-           std::ranges::count(targets, value, &Variable::value) == 0;
+           target.modifier < 0 && std::ranges::count(targets, value, &Variable::value) == 0;
   };
   if (!row.outputs.empty() && !std::ranges::equal(row.outputs, targets, is_independent)) {
     return steps.push_back(add_query(std::move(row), targets));
@@ -431,22 +442,28 @@ void ProcedureBuilder::assign_row(std::span<const Variable> targets, BoundQuery 
 }
 
 std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, BoundQuery& query) {
-  std::vector<Variable> fields;
   for (Expression& output : query.outputs) {
     if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
+  }
+  DeclaredTypeFinder finder(context_, query.node);
+  std::vector<Variable> fields;
+  for (const Expression& output : query.outputs) {
     const std::string& name = query.names[fields.size()];
     // A reference finds the first of several columns of one name.
-    const auto domain = find_source_domain(context_.catalog, query.node, output);
     const std::string key =
-        fmt::format("{} {} {} {}", std::ranges::count(fields, name, &Variable::name),
-                    format_type(output.type), domain ? domain->name : "", name);
+        fmt::format("{} {}", std::ranges::count(fields, name, &Variable::name), name);
     const auto [entry, is_new] =
         field_values_.try_emplace({record.record->id, key, output.type.id});
-    if (is_new) entry->second = allocate_variable(output.type);
-    fields.push_back({.name = name, .value = entry->second, .domain = domain});
+    if (is_new) entry->second = allocate_variable(output.type.id);
+    const DeclaredType type = finder.find_type(output);
+    fields.push_back({.name = name,
+                      .value = entry->second,
+                      .domain = type.may_be_base_type ? nullptr : type.domain,
+                      .modifier = type.modifier});
   }
   records.assign_fields(*record.record, fields);
-  for (Variable& field : fields) field.domain = nullptr;  // Only a later assignment needs a check.
+  // Only a later assignment needs a conversion or a check.
+  for (Variable& field : fields) field = {.name = field.name, .value = field.value};
   return fields;
 }
 
@@ -484,15 +501,8 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
       targets.push_back(variable);
     }
   }
-  // A check would wait for the query's round. A scalar must also refuse the NULL of a missing row.
-  const bool is_row = names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row;
-  for (std::size_t index = 0; index < std::min(targets.size(), query.outputs.size()); ++index) {
-    std::shared_ptr<const UserType>& domain = targets[index].domain;
-    if (domain && (is_row || !domain->column.is_not_null) &&
-        find_source_domain(context_.catalog, query.node, query.outputs[index]) == domain) {
-      domain = nullptr;
-    }
-  }
+  skip_domain_checks(context_, query, targets,
+                     names.size() == 1 && get_target(names[0]).kind == Variable::Kind::row);
   return targets;
 }
 
@@ -524,7 +534,7 @@ Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> tar
   for (const Variable& target : targets) {
     if (step.targets.size() == query.outputs.size()) query.outputs.emplace_back();
     Expression& output = query.outputs[step.targets.size()];
-    output = convert_value(std::move(output), target.value.type);
+    output = convert_for_target(std::move(output), target);
     step.targets.push_back(target.value.index);
   }
   step.columns = add_routine_statement(context_, std::move(query), node_);

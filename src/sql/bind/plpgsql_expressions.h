@@ -93,6 +93,7 @@ class ProcedureBuilder {
   std::optional<Error> refuse_query();
   // Makes the plan stale after any schema change.
   void require_current_catalog();
+  Expression convert_for_target(Expression value, const Variable& target);
   Expression materialize_value(BoundQuery query, Steps& steps);
   Expression bind_changed_array(const plpgsql::Statement& statement, const Variable& target,
                                 Steps& steps);

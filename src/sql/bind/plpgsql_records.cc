@@ -36,6 +36,15 @@ Expression make_layout_constant(int number) {
   return make_constant(Value(number), TypeId::integer);
 }
 
+bool have_same_values(const std::vector<Variable>& left, const std::vector<Variable>& right) {
+  return std::ranges::equal(left, right, {}, &Variable::value, &Variable::value);
+}
+
+bool has_same_declaration(const Variable& left, const Variable& right) {
+  return left.value == right.value && left.modifier == right.modifier &&
+         left.domain == right.domain;
+}
+
 }  // namespace
 
 TrackedRecord& RecordTracker::declare_record(const plpgsql::Statement& declaration,
@@ -49,7 +58,7 @@ TrackedRecord& RecordTracker::declare_record(const plpgsql::Statement& declarati
 
 void RecordTracker::assign_fields(TrackedRecord& record, std::vector<Variable> fields) {
   const auto layout = std::ranges::find_if(record.layouts, [&](const auto& other_fields) {
-    return std::ranges::equal(fields, other_fields, {}, &Variable::value, &Variable::value);
+    return std::ranges::equal(fields, other_fields, has_same_declaration);
   });
   const auto number = static_cast<int>(layout - record.layouts.begin());
   if (layout == record.layouts.end()) record.layouts.push_back(std::move(fields));
@@ -80,27 +89,44 @@ std::vector<int> RecordTracker::list_layouts(const TrackedRecord& record) const 
   return numbers;
 }
 
-std::vector<Variable>& RecordTracker::read_fields(TrackedRecord& record) {
+std::vector<Variable>& RecordTracker::select_layout(TrackedRecord& record,
+                                                    bool needs_declarations) {
   const auto first_loop = layouts_.lower_bound({record.id, min_layout});
   const auto last_loop = layouts_.lower_bound({record.id, unassigned_layout});
   read_layouts_.insert(first_loop, last_loop);
   const std::vector<int> numbers = list_layouts(record);
   is_layout_uncertain_ |= first_loop != last_loop || numbers.empty() || record.layouts.size() > 2;
-  if (numbers.size() > 1) apply_selection(selections_.emplace_back(Selection{&record, numbers}));
+  Selection selection{&record};
+  for (const int number : numbers) {
+    const auto candidate = std::ranges::find_if(selection.candidates, [&](const auto& others) {
+      return !needs_declarations &&
+             have_same_values(record.layouts[others[0]], record.layouts[number]);
+    });
+    if (candidate != selection.candidates.end()) {
+      candidate->push_back(number);
+    } else {
+      selection.candidates.push_back({number});
+    }
+  }
+  if (selection.candidates.size() > 1)
+    apply_selection(selections_.emplace_back(std::move(selection)));
   return record.layouts[numbers.empty() ? unassigned_layout : numbers[0]];
 }
 
 void RecordTracker::apply_selection(const Selection& selection) {
-  for (const int number : selection.candidates) {
-    if (number != selection.candidates[selection.index])
+  for (std::size_t index = 0; index < selection.candidates.size(); ++index) {
+    if (index == selection.index) continue;
+    for (const int number : selection.candidates[index])
       layouts_.erase({selection.record->id, number});
   }
 }
 
 // The first candidate also covers an unassigned record, whose layout number is arbitrary.
 Expression RecordTracker::make_condition(const Selection& selection) {
-  const auto make_test = [&](int number) {
-    return make_call("=", selection.record->layout_number, make_layout_constant(number));
+  const auto make_test = [&](const std::vector<int>& numbers) {
+    std::vector<Expression> constants;
+    std::ranges::transform(numbers, std::back_inserter(constants), make_layout_constant);
+    return make_in_list(selection.record->layout_number, std::move(constants));
   };
   if (selection.index != 0) return make_test(selection.candidates[selection.index]);
   std::vector<Expression> tests;

@@ -53,7 +53,12 @@ class RecordTracker {
   void allow_unassigned(const TrackedRecord& record);
   bool may_be_unassigned(const TrackedRecord& record) const;
   // Returns the fields in the variant that is being bound; none if no path assigns `record`.
-  std::vector<Variable>& read_fields(TrackedRecord& record);
+  // Layouts that differ only in modifiers and domains share a variant, so those are arbitrary.
+  std::vector<Variable>& read_fields(TrackedRecord& record) { return select_layout(record, false); }
+  // As read_fields(), with the right modifiers and domains.
+  std::vector<Variable>& read_declared_fields(TrackedRecord& record) {
+    return select_layout(record, true);
+  }
   // True if the current statement has read a layout that it may never see at run time.
   bool is_layout_uncertain() const { return is_layout_uncertain_; }
   // True if the reads so far give the current statement several variants.
@@ -76,11 +81,12 @@ class RecordTracker {
  private:
   struct Selection {
     const TrackedRecord* record = nullptr;
-    std::vector<int> candidates;  // Layout numbers.
-    std::size_t index = 0;        // In `candidates`.
+    std::vector<std::vector<int>> candidates;  // The layout numbers of each variant.
+    std::size_t index = 0;                     // In `candidates`.
   };
 
   static Expression make_condition(const Selection& selection);
+  std::vector<Variable>& select_layout(TrackedRecord& record, bool needs_declarations);
   std::vector<int> list_layouts(const TrackedRecord& record) const;
   void apply_selection(const Selection& selection);
 

@@ -46,6 +46,20 @@ const std::vector<ScopeColumn>& VariableScope::list_columns(Variable& variable) 
   return columns;
 }
 
+const Variable* VariableScope::find_owner(const Expression& parameter) {
+  const auto find_field = [&](const std::vector<Variable>& fields) {
+    const auto field = std::ranges::find(fields, parameter, &Variable::value);
+    return field != fields.end() ? &*field : nullptr;
+  };
+  for (const Variable& variable : variables) {
+    if (variable.value == parameter) return &variable;
+    if (const Variable* field = find_field(variable.fields)) return field;
+    if (variable.record != nullptr && std::ranges::any_of(variable.record->layouts, find_field))
+      return find_field(variable.record->tracker->read_declared_fields(*variable.record));
+  }
+  return nullptr;
+}
+
 Variable* VariableScope::find_reference(const PgQuery__ColumnRef& reference) {
   std::vector<std::string> name;
   for (const Node* field : NodeList(reference.fields, reference.n_fields)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <list>
 #include <memory>
 #include <optional>
@@ -26,6 +27,11 @@ struct Variable {
     cursor,  // Its fields hold the row that was last fetched.
   };
 
+  // Returns the type to which an assignment converts.
+  Type get_declared_type() const {
+    return modifier < 0 ? value.type : Type(value.type.id, modifier);
+  }
+
   // These are for a variable that is no scalar.
   std::vector<Variable>& read_fields();
   [[noreturn]] void throw_missing_field(std::string_view field_name) const;
@@ -47,6 +53,7 @@ struct Variable {
   std::shared_ptr<const UserType> domain;           // Only one that restricts_values().
   const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
+  std::int32_t modifier = -1;                       // Of a record's field, whose `value` has none.
 };
 
 struct UncheckedRecord {
@@ -60,6 +67,9 @@ struct VariableScope {
   Variable* find_variable(std::span<const std::string> name);
   // As find_variable(), and ignores a final ".*".
   Variable* find_reference(const PgQuery__ColumnRef& reference);
+  // Returns the scalar or field whose value is `parameter`, with its modifier and domain, or
+  // nullptr.
+  const Variable* find_owner(const Expression& parameter);
   // Returns the fields of a variable that is read as a whole.
   const std::vector<Variable>& read_record(Variable& variable) const;
   // As read_record(), but a record that no path assigns has one NULL column.

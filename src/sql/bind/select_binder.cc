@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/bind/declared_types.h"
 #include "sql/bind/from_binder.h"
 #include "sql/bind/grouping.h"
 #include "sql/bind/window.h"
@@ -34,7 +35,8 @@ class SelectBinder {
     scope_ = std::move(from.scope);
     query_.node = std::move(from.node);
     ExpressionBinder binder = make_output_binder("SELECT");
-    bind_targets(binder, {node_.target_list, node_.n_target_list}, query_);
+    const std::vector<const Node*> sources =
+        bind_targets(binder, {node_.target_list, node_.n_target_list}, query_);
     Conditions conditions = bind_conditions(node_.where_clause, {"WHERE", true});
     having_ = bind_conditions(node_.having_clause, {"HAVING", true, &aggregation_});
     bind_order();
@@ -48,7 +50,9 @@ class SelectBinder {
     if (is_aggregate()) add_grouping();
     query_.node = compute_windows(context_, std::move(query_.node), std::move(window_calls_));
     if (!expands_sets_last()) expand_sets();
-    return finish_query();
+    BoundQuery query = finish_query();
+    restore_casts(context_, sources, query);
+    return query;
   }
 
   BoundQuery bind_result_clauses(BoundQuery query) {
@@ -341,7 +345,9 @@ BoundQuery bind_result_clauses(BindContext& context, const PgQuery__SelectStmt& 
   return SelectBinder(context, node).bind_result_clauses(std::move(query));
 }
 
-void bind_targets(ExpressionBinder& binder, NodeList targets, BoundQuery& query) {
+std::vector<const Node*> bind_targets(ExpressionBinder& binder, NodeList targets,
+                                      BoundQuery& query) {
+  std::vector<const Node*> sources;
   for (const Node* node : targets) {
     const PgQuery__ResTarget& target = *node->res_target;
     if (const std::vector<ScopeColumn>* star_columns = binder.find_star_columns(*target.val)) {
@@ -354,7 +360,9 @@ void bind_targets(ExpressionBinder& binder, NodeList targets, BoundQuery& query)
       query.names.push_back(is_set(target.name) ? target.name : get_column_name(*target.val));
     }
     check_target_count(query.names.size());
+    sources.resize(query.names.size(), target.val);
   }
+  return sources;
 }
 
 }  // namespace interlock::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/bind/declared_types.h"
 #include "sql/bind/default_binder.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/from_binder.h"
@@ -206,7 +207,8 @@ class WriteBinder {
   BoundQuery bind_returning(NodeList targets) {
     ExpressionBinder binder = make_binder(scope_, "RETURNING");
     BoundQuery query;
-    bind_targets(binder, targets, query);
+    const std::vector<const Node*> sources = bind_targets(binder, targets, query);
+    restore_casts(context_, sources, query);
     for (Expression& output : query.outputs) output = binder.resolve_unknown(std::move(output));
     return query;
   }

@@ -342,7 +342,10 @@ OperatorPointer PlanCompiler::compile_join(const LogicalNode& node, const Demand
                                         .placed_scan_count = right_summary.scans.size()});
     configure_lookup(plan, demand.may_stop_early);
     if (demand.may_stop_early && has_side_effects(left)) {
-      plan.first_chunk_size = plan.max_chunk_size = 1;
+      plan.first_chunk_size = 1;
+      if (summarize(left).has_side_effects) plan.max_chunk_size = 1;
+      plan.uses_chunk_sizer = true;
+      plan.row_bound = demand.row_bound;
     }
     right_demand.may_stop_early = true;
   }

@@ -4,8 +4,10 @@
 
 #include <deque>
 
+#include "sql/operators/chunk_sizer.h"
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/key_table.h"
+#include "sql/operators/row_operators.h"
 #include "sql/operators/spool.h"
 #include "sql/types/key_encoding.h"
 
@@ -254,7 +256,13 @@ class LookupJoin final : public Operator {
     return Continuation::more_rounds;
   }
 
-  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+  bool produce_rows(Frame& frame, RowConsumer output_consumer) const override {
+    std::uint64_t output_row_count = 0;
+    const auto consumer = [&] {
+      ++output_row_count;
+      return output_consumer();
+    };
+    ChunkSizer sizer(get_row_bound(frame, plan_.row_bound));
     Spool chunk(frame);
     std::size_t chunk_size = plan_.first_chunk_size;
     std::size_t left_row_count = 0;
@@ -285,7 +293,10 @@ class LookupJoin final : public Operator {
         return false;
       }
       chunk.clear();
-      chunk_size = std::min(plan_.max_chunk_size, 4 * chunk_size);
+      chunk_size = std::min(plan_.max_chunk_size,
+                            plan_.uses_chunk_sizer
+                                ? sizer.compute_next_size(left_row_count, output_row_count)
+                                : 4 * chunk_size);
       frame.load_columns(plan_.left_columns, last_row);
       return true;
     };

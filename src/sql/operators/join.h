@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "sql/operators/operator.h"
@@ -42,6 +43,9 @@ struct JoinPlan {
   std::shared_ptr<const KeyLookup> lookup;
   std::size_t first_chunk_size = 1;
   std::size_t max_chunk_size = 1;
+  // A ChunkSizer chooses the sizes after the first, for this Demand::row_bound.
+  bool uses_chunk_sizer = false;
+  std::optional<ColumnId> row_bound;
   // After this many left rows, it tries whether all of `right` is cheaper to read.
   std::size_t first_scan_attempt = 0;
 };

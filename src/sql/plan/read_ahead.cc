@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/operators/chunk_sizer.h"
 #include "sql/operators/row_operators.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
@@ -22,11 +23,17 @@ class ReadAhead final : public UnaryOperator {
     std::uint64_t chunk_size = plan_.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
     if (plan_.row_bound)
       chunk_size = std::min(get_row_bound(frame, plan_.row_bound), max_chunk_size);
+    if (plan_.uses_chunk_sizer) chunk_size = 1;
+    ChunkSizer sizer(get_row_bound(frame, plan_.row_bound));
+    std::uint64_t row_count = 0;
     Spool chunk(frame);
     const bool should_continue = input_->run(frame, [&] {
       chunk.add_row(plan_.columns);
       if (chunk.get_record_count() < chunk_size) return true;
-      chunk_size = std::min(4 * chunk_size, max_chunk_size);
+      row_count += chunk.get_record_count();
+      chunk_size = std::min(
+          plan_.uses_chunk_sizer ? sizer.compute_next_size(row_count, row_count) : 4 * chunk_size,
+          max_chunk_size);
       return produce_chunk(Execution::from(frame), chunk, consumer);
     });
     return should_continue && produce_chunk(Execution::from(frame), chunk, consumer);

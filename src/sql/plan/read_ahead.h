@@ -13,6 +13,7 @@ struct ReadAheadPlan {
   std::function<void(Frame&)> probe;
   std::optional<ColumnId> row_bound;
   bool may_stop_early = false;
+  bool uses_chunk_sizer = false;
 };
 
 // Returns the rows of `input` unchanged, after it has made the reads that its consumer will need

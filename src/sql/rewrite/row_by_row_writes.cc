@@ -39,6 +39,31 @@ bool depends_on_write(const LogicalPlan& plan, const LogicalNode& inner, const L
          find_action_tables(plan, inner).contains(table.id);
 }
 
+// True if both are INSERTs into one table that store the same rows, or fail, in either order.
+bool are_commuting_inserts(const LogicalNode& first, const LogicalNode& second) {
+  const auto* left = first.get_if<logical::Insert>();
+  const auto* right = second.get_if<logical::Insert>();
+  return left != nullptr && right != nullptr && left->table->id == right->table->id &&
+         left->conflict_action == ConflictAction::fail &&
+         right->conflict_action == ConflictAction::fail &&
+         std::ranges::count(left->table->foreign_keys, left->table->id, &ForeignKey::parent_id) ==
+             0;
+}
+
+bool has_exception_handler(const LogicalNode& node) {
+  const auto* call = node.get_if<logical::Call>();
+  if (call == nullptr || !call->procedure) return false;
+  bool is_found = false;
+  procedure::visit_steps(call->procedure->block, [&](const procedure::Step& step) {
+    is_found |= step.kind == procedure::StepKind::block && !step.alternatives.empty();
+  });
+  return is_found;
+}
+
+// Whether a routine's INSERT depends on another one if are_commuting_inserts(). Their order shows
+// only in the values of sequences, which does not justify WriteMode::streaming and its rounds.
+enum class InsertOrder : std::uint8_t { kept, ignored };
+
 bool inserts_single_row(const LogicalNode& write) {
   const auto* insert = write.get_if<logical::Insert>();
   return insert != nullptr && write.inputs.empty() && insert->templates.size() == 1;
@@ -47,7 +72,8 @@ bool inserts_single_row(const LogicalNode& write) {
 // Chooses the mode of one write.
 class ModeSelector {
  public:
-  ModeSelector(LogicalPlan& plan, LogicalNode& write) : plan_(plan), write_(write) {}
+  ModeSelector(LogicalPlan& plan, LogicalNode& write, InsertOrder insert_order = InsertOrder::kept)
+      : plan_(plan), write_(write), insert_order_(insert_order) {}
 
   // `mode` is the least that the write gets.
   void set_mode(LogicalNode& statement, WriteMode mode) {
@@ -117,16 +143,27 @@ class ModeSelector {
   }
 
   // True if `tree` calls a VOLATILE routine that depends on the write.
-  bool contains_dependent_call(LogicalNode& tree) { return contains_dependent_call(tree, write_); }
+  bool contains_dependent_call(LogicalNode& tree) {
+    return contains_dependent_call(tree, write_, insert_order_);
+  }
 
-  bool contains_dependent_call(LogicalNode& tree, const LogicalNode& write) {
+  bool contains_dependent_call(LogicalNode& tree, const LogicalNode& write,
+                               InsertOrder insert_order) {
     bool is_found = false;
     visit_tree_and_subqueries(plan_, tree, [&](LogicalNode& node) {
       const auto* call = node.get_if<logical::Call>();
       if (is_found || call == nullptr || !call->is_volatile) return;
+      bool has_commuting_insert = false;
+      bool has_handler = false;  // It can observe a duplicate key.
       visit_tree_and_subqueries(plan_, node, [&](const LogicalNode& inner) {
-        is_found = is_found || depends_on_write(plan_, inner, write);
+        has_handler = has_handler || has_exception_handler(inner);
+        if (insert_order == InsertOrder::ignored && are_commuting_inserts(inner, write)) {
+          has_commuting_insert = true;
+        } else {
+          is_found = is_found || depends_on_write(plan_, inner, write);
+        }
       });
+      is_found = is_found || (has_commuting_insert && has_handler);
     });
     return is_found;
   }
@@ -137,7 +174,7 @@ class ModeSelector {
     bool is_found = false;
     visit_tree_and_subqueries(plan_, writer, [&](const LogicalNode& node) {
       is_found = is_found || (&node != &write_ && find_written_table(node) != nullptr &&
-                              contains_dependent_call(reader, node));
+                              contains_dependent_call(reader, node, InsertOrder::ignored));
     });
     return is_found;
   }
@@ -228,6 +265,7 @@ class ModeSelector {
 
   LogicalPlan& plan_;
   LogicalNode& write_;
+  InsertOrder insert_order_;
 };
 
 // Finds the writing WITH queries whose rows must be written one at a time, as they are read: a
@@ -257,11 +295,12 @@ class InterleavingFinder {
   void find_readers(LogicalNode& with, LogicalNode& write) {
     visit_tree_and_subqueries(plan_, with.inputs[1], [&](LogicalNode& node) {
       if (node.inputs.empty()) return;
-      bool is_dependent = ModeSelector(plan_, write).has_dependent_call(node);
+      bool is_dependent = ModeSelector(plan_, write, InsertOrder::ignored).has_dependent_call(node);
       const bool is_write = find_written_table(node) != nullptr;
       if (is_write) {
         visit_statement_nodes(with.inputs[0], [&](LogicalNode& member) {
-          is_dependent = is_dependent || ModeSelector(plan_, node).has_dependent_call(member);
+          is_dependent = is_dependent ||
+                         ModeSelector(plan_, node, InsertOrder::ignored).has_dependent_call(member);
         });
       }
       if (!is_dependent) return;

@@ -1,0 +1,70 @@
+"""A WITH query with side effects takes no round for each row, unless a routine can tell."""
+
+import re
+
+import pytest
+
+from support import BY_SITE, assert_script_results, fetch_value
+
+NUMBERED = ("WITH s AS MATERIALIZED "
+            "(SELECT site, id, nextval('numbers') AS number FROM seats WHERE site = 2) ")
+CHANGED = "WITH s AS (UPDATE seats SET n = n + 1 WHERE site = 2 RETURNING site, id) "
+FARE = "(SELECT n FROM fares WHERE (site, id) = (s.site, s.id))"
+
+
+def create_tables(start_cluster):
+    connection = start_cluster(2).connect(1)
+    connection.execute(f"""
+        CREATE SEQUENCE numbers;
+        CREATE TABLE seats (site integer, id integer, n integer, PRIMARY KEY (site, id)) {BY_SITE};
+        CREATE TABLE fares (site integer, id integer, n integer, PRIMARY KEY (site, id)) {BY_SITE};
+        CREATE TABLE audit (site integer, id integer) {BY_SITE};
+        CREATE FUNCTION audit_seat() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO audit VALUES (NEW.site, NEW.id); RETURN NEW; END';
+        CREATE FUNCTION add_entry(id integer) RETURNS integer LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO audit VALUES (2, id); RETURN id; END';
+        CREATE TRIGGER audit_seat BEFORE UPDATE ON seats
+          FOR EACH ROW EXECUTE FUNCTION audit_seat()""")
+    for table in ("seats", "fares"):
+        connection.execute(f"INSERT INTO {table} SELECT 2, k, k FROM generate_series(1, 300) k")
+    return connection
+
+
+def test_round_count_is_independent_of_row_count(start_cluster):
+    connection = create_tables(start_cluster)
+    round_counts = {}
+    for statement in (
+            CHANGED + "INSERT INTO audit SELECT * FROM s",
+            "UPDATE seats SET n = n + 1 WHERE site = 2 RETURNING add_entry(id)",
+            "WITH s AS (INSERT INTO audit SELECT site, id FROM seats RETURNING id) "
+            "SELECT add_entry(id) FROM s",
+            NUMBERED + "SELECT * FROM s JOIN fares USING (site, id) LIMIT 1000",
+            NUMBERED + "SELECT * FROM s JOIN fares USING (site, id) WHERE n + number < 0 LIMIT 1",
+            NUMBERED + f"SELECT number, {FARE} FROM s LIMIT 1000",
+            NUMBERED + f"SELECT number FROM s WHERE {FARE} < 0 LIMIT 1"):
+        plan = "\n".join(line for line, in connection.execute("EXPLAIN ANALYZE " + statement))
+        round_counts[statement] = len(re.findall(r"^Round \d+", plan, re.M))
+    assert all(0 < count < 20 for count in round_counts.values()), str(round_counts)
+    assert fetch_value(connection, "SELECT count(*) FROM audit") == 1800
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT number FROM s JOIN fares USING (site, id) LIMIT 40",
+    f"SELECT number, {FARE} FROM s LIMIT 40",
+    pytest.param(f"SELECT number FROM s WHERE {FARE} > 0 LIMIT 40", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="BUG-190: the last chunk exceeds the LIMIT"))])
+def test_limit_ends_side_effects(start_cluster, query):
+    connection = create_tables(start_cluster)
+    assert len(connection.execute(NUMBERED + query).fetchall()) == 40
+    assert fetch_value(connection, "SELECT currval('numbers')") == 40
+
+
+def test_handler_sees_duplicates_in_row_order(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE TABLE tickets (id integer PRIMARY KEY)
+CREATE FUNCTION try_insert(id integer) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO tickets VALUES (id); RAISE division_by_zero;
+  EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE = '22012'; END $$
+WITH added AS (INSERT INTO tickets VALUES (1), (2) RETURNING id) SELECT try_insert(2) FROM added
+-- expected: t / f
+""")
