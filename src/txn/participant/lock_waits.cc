@@ -164,6 +164,14 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
     if (!std::exchange(wait.has_priority_timeout, true)) {
       wait.timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
     }
+    // In a cycle of table lockers, all but the highest rank must abort well before it.
+    if (holds_locks && context_.now >= wait.start_time + wait.timeout / 2 &&
+        std::ranges::any_of(list_blockers(branch.id), [&](TransactionId blocker) {
+          return table_lockers_.contains(blocker) &&
+                 outranks(*find_branch(branches_, blocker), branch);
+        })) {
+      return {};
+    }
     round.has_stalled = holds_locks && context_.now >= wait.start_time + wait.timeout;
     return std::min(wait.start_time + wait.timeout, context_.now + rank_check_interval);
   }

@@ -1,6 +1,9 @@
 // Statements that lock a whole table at every site, beside bookings, in virtual time.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
+
 #include "simulation/scripted_cluster.h"
 
 namespace interlock::simulation {
@@ -75,6 +78,43 @@ INSTANTIATE_TEST_SUITE_P(
                                      "UPDATE wagons SET note = ''",
                                      "DELETE FROM wagons WHERE note = 'scrapped'"),
                      testing::Values(50, 400, 5000)));
+
+Task<> repeat_transaction(SqlClient& client, std::vector<std::string> statements,
+                          int& commit_count) {
+  while (true) {
+    bool is_success = true;
+    for (std::size_t index = 0; is_success && index < statements.size(); ++index) {
+      const Response response = co_await client.execute_query(statements[index]);
+      is_success = response.is_success();
+    }
+    commit_count += is_success ? 1 : 0;
+    if (!is_success) co_await client.execute_query("ROLLBACK");
+  }
+}
+
+class TableLockerCycleTest : public testing::TestWithParam<const char*> {};
+
+// Each client locks the table at its own site first, so they begin in a cycle.
+TEST_P(TableLockerCycleTest, EveryClientCommits) {
+  std::array<int, 8> commit_counts{};
+  ScriptedCluster cluster{1, make_healthy_scenario(commit_counts.size(), 1, 100ms)};
+  cluster.run_setup("CREATE TABLE holds (site integer, owner integer) WITH (site_column = 'site')");
+  std::vector<SqlClient*> clients;
+  for (int site = 1; site <= std::ssize(commit_counts); ++site)
+    cluster.run_query(*clients.emplace_back(&cluster.add_client(site)), "TABLE holds");
+  for (int site = 1; site <= std::ssize(commit_counts); ++site) {
+    cluster.start_task(
+        repeat_transaction(*clients[site - 1],
+                           {"BEGIN", fmt::format(fmt::runtime(GetParam()), site),
+                            fmt::format("INSERT INTO holds VALUES ({0}, {0})", site), "COMMIT"},
+                           commit_counts[site - 1]));
+  }
+  cluster.get_context().loop.run_for(20s);
+  EXPECT_GE(std::ranges::min(commit_counts), 5) << testing::PrintToString(commit_counts);
+}
+
+INSTANTIATE_TEST_SUITE_P(Statements, TableLockerCycleTest,
+                         testing::Values("LOCK TABLE holds", "DELETE FROM holds WHERE owner = {}"));
 
 }  // namespace
 }  // namespace interlock::simulation
