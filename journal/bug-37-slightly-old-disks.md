@@ -19,13 +19,13 @@ acceptance, and stopped sending its term starts.
 
 **Without another site.** A site serves after 2.5 s if no other one answers, because it must survive a restart during a partition. That served old disks too.
 A data directory now records the inode and birth time of its `identity` file, which a copy does not keep. A site whose nodes all run on copies serves only once every other site has accepted it.
-The mark is on disk, so a restart does not clear it. One node with its original files does, because Raft then elects a log that is at least as new.
+The mark is on disk, so a restart does not clear it. An empty node that meets a copy stores the mark too: an independent tester (a model) showed that its restart otherwise verified the others. One node with its original files does, because Raft then elects a log that is at least as new.
 
 **Many leaders.** Term starts beyond 32 are dropped only while every other site accepts the leader. Otherwise the oldest 1,023 stay.
 
 **What remains, and why.** Compare two runs. In one, a site stops, and restarts during a partition. In the other it stops at the same state, runs and commits, is rolled back to a snapshot of
 its volumes, and restarts during a partition. Its nodes read the same bytes and inodes, and receive the same messages, so they act alike. Serving is wrong in the second run. Waiting makes
-a site's availability depend on the others after every restart. No rule gives both, without state outside the volumes. For the same reason, a loss that no other site has logged is invisible.
+a site's availability depend on the others after every restart. No rule gives both, without state outside the volumes, so serving is a choice between two promises. An independent reviewer (a model) confirmed that. Copies made under 0.3.0 are not detected. For the same reason, a loss that no other site has logged is invisible.
 
 **Cost.** About 12 bytes in an entry for each site whose position has advanced, and up to 800 bytes in the `lineage` record of every 2 s.
 A site that was moved by copying its files needs all other sites once, or a forced recovery.

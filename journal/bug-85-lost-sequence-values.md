@@ -17,9 +17,9 @@ Before the site serves clients, each of its counters repeats a `setval()` that a
 An eighth of a small sequence is few values, and one with `CYCLE` skips none. So where the skip is below 4 million, the counter first passes the furthest value in each integer column that the
 sequence fills or belongs to.
 
-A value that is in no such column can still repeat, if more than the skipped share was lost, and that cannot be fixed. `nextval()` is acknowledged once its own site has logged it, also during a partition.
+A value that is in no such column can still repeat, if more than the skipped share was lost. `nextval()` is acknowledged once its own site has logged it, also during a partition.
 So two runs that drew different numbers of values leave the same state on every surviving disk, and only ending the sequence is safe in both. Logging each refill at a second site would stop `nextval()`,
-and with it local inserts, in a partition.
+and with it local inserts, in a partition. An independent reviewer (a model) noted that ending a small sequence without `CYCLE`, until `setval()`, would replace the wrong value by an error. That has not been tried.
 
 ## Cost
 

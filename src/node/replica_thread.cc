@@ -102,8 +102,10 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       serialization_workers_(serialization_thread_count) {
   site::ReplicaOptions replica_options =
       make_replica_options(options, settings, views_, mirror_thread_.get_service());
-  if (directory_.is_copy())
-    replica_options.on_copy_verified = [this] { directory_.record_inode(); };
+  replica_options.is_unverified_copy = directory_.is_copy();
+  replica_options.on_copy_state_changed = [this](bool is_copy) {
+    directory_.mark_as_copy(is_copy);
+  };
   replica_ = site::create_replica(replica_options, *log_store_, *row_store_, *executor_, *this);
 }
 

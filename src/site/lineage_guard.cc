@@ -91,9 +91,8 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
       state_(state),
       log_event_(std::move(log_event)),
       peers_(options.site_count),
-      is_accepted_(options.site_count == 1) {
-  if (!options.on_copy_verified) return;
-  is_unverified_copy_ = true;
+      is_accepted_(options.site_count == 1),
+      is_unverified_copy_(options.is_unverified_copy) {
   if (options.site_count == 1 || options.is_recovery_forced) verify_copy();
 }
 
@@ -107,14 +106,14 @@ std::string LineageGuard::describe_refusal() const {
 }
 
 void LineageGuard::verify_copy() {
-  if (!std::exchange(is_unverified_copy_, false)) return;
-  if (options_.on_copy_verified) options_.on_copy_verified();
+  if (std::exchange(is_unverified_copy_, false)) options_.on_copy_state_changed(false);
 }
 
 // Raft protects a site of which any node has its original files. An empty node gets a copy's data.
 void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp) {
   if (stamp.is_unverified_copy()) {
-    if (get_origin() == 0) is_unverified_copy_ = true;
+    if (get_origin() == 0 && !std::exchange(is_unverified_copy_, true))
+      options_.on_copy_state_changed(true);
   } else if (stamp.origin() != 0) {
     verify_copy();
   }

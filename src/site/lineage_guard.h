@@ -30,7 +30,8 @@ class LineageGuard {
     SiteId site_count = 0;
     NodeId node_count = 0;
     std::uint64_t seed = 0;
-    std::function<void()> on_copy_verified;  // As in ReplicaOptions.
+    bool is_unverified_copy = false;  // These two are as in ReplicaOptions.
+    std::function<void(bool)> on_copy_state_changed;
     bool is_recovery_forced = false;
   };
 
@@ -113,7 +114,7 @@ class LineageGuard {
   Term applied_term_ = 0;
   LogIndex applied_index_;
   bool is_accepted_;
-  bool is_unverified_copy_ = false;
+  bool is_unverified_copy_;
   txn::SiteMask accepting_sites_ = 0;
   txn::SiteMask refusing_sites_ = 0;
   std::string problem_;

@@ -54,7 +54,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                             options.node_counts.size(), options.supported_version),
         lineage_guard_({options.address, static_cast<SiteId>(options.node_counts.size()),
                         options.node_counts[options.address.site - 1], options.seed,
-                        options.on_copy_verified, options.raft.force_recovery},
+                        options.is_unverified_copy, options.on_copy_state_changed,
+                        options.raft.force_recovery},
                        state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
             options.raft, {options.address.node, options.node_counts[options.address.site - 1]},

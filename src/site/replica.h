@@ -49,10 +49,10 @@ struct ReplicaOptions {
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
-  std::uint64_t seed = 0;  // Must differ after every restart.
-  // Set if the node's files are copies, which may be old. It runs once they are known to be
-  // current.
-  std::function<void()> on_copy_verified;
+  std::uint64_t seed = 0;           // Must differ after every restart.
+  bool is_unverified_copy = false;  // The node's files are copies, which may be old.
+  // Must make the new value durable.
+  std::function<void(bool is_unverified_copy)> on_copy_state_changed = [](bool) {};
 };
 
 // What a replica needs from its process. No method calls back into the replica before returning.

@@ -173,15 +173,15 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
     check_no_stores(path_);
     write_identity(path_, identity);
   }
-  if (!fs::exists(path_ / inode_name)) record_inode();
+  if (!fs::exists(path_ / inode_name)) mark_as_copy(false);
 }
 
 bool DataDirectory::is_copy() const {
   return read_file(path_ / inode_name) != describe_inode(path_ / identity_name);
 }
 
-void DataDirectory::record_inode() const {
-  replace_file(path_ / inode_name, describe_inode(path_ / identity_name));
+void DataDirectory::mark_as_copy(bool is_copy) const {
+  replace_file(path_ / inode_name, is_copy ? "" : describe_inode(path_ / identity_name));
 }
 
 std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,

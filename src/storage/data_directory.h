@@ -56,8 +56,8 @@ class DataDirectory {
 
   // True if the files are copies of those that a node last opened, which may have advanced since.
   bool is_copy() const;
-  // Makes is_copy() false for these files.
-  void record_inode() const;
+  // Sets the result of is_copy() for these files.
+  void mark_as_copy(bool is_copy) const;
 
   std::filesystem::path get_log_path() const;
   std::filesystem::path get_rows_path() const;

@@ -1,6 +1,7 @@
 """A site of one node serves every row or none after it loses a file, and destroys no other file."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -128,3 +129,14 @@ def test_commit_is_not_acknowledged_before_the_log_end_is_durable(start_cluster,
     with inject_fault(cluster.pids[1, 1], "log-writer", "fdatasync", "error=EIO",
                       tmp_path / "trace", [cluster.get_data_directory(1, 1) / "log" / "end"]):
         assert try_statement(connection, "INSERT INTO bookings VALUES (-1)") != SUCCESS
+
+
+def test_log_end_is_synced_after_it_is_written(start_cluster, tmp_path):
+    cluster = create_bookings(start_cluster)
+    with inject_fault(cluster.pids[1, 1], "log-writer", "fdatasync,pwrite64", "delay_enter=1",
+                      tmp_path / "trace", [cluster.get_data_directory(1, 1) / "log" / "end"]):
+        for _ in range(2):
+            cluster.connect().execute("INSERT INTO bookings SELECT min(id) - 1 FROM bookings")
+        cluster.stop_node(1)
+    calls = re.findall(r"(pwrite64|fdatasync)\(", (tmp_path / "trace").read_text())
+    assert calls[-2:] == ["pwrite64", "fdatasync"]

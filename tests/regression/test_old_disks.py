@@ -175,3 +175,28 @@ def test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down(start_
     roll_back_disks(cluster)
     if count_rows_without_site_1(cluster) == 0:
         pytest.fail("site 2 serves without its acknowledged row")
+
+
+def test_rebuilt_node_does_not_verify_old_copies(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True, settings=["raft.checkpoint_entries=100"])
+    create_legs(cluster)
+    connection = cluster.connect(2)
+    for _ in range(300):  # The site gets a checkpoint.
+        connection.execute("INSERT INTO legs VALUES (2, 0); DELETE FROM legs WHERE site = 2")
+    kill_site(cluster, 2)
+    for node in (1, 2):
+        shutil.copytree(cluster.get_data_directory(2, node), cluster.directory / f"old{node}")
+    start_site(cluster, 2)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    for node in (1, 2, 3):
+        shutil.rmtree(cluster.get_data_directory(2, node))
+    for node in (1, 2):
+        shutil.move(cluster.directory / f"old{node}", cluster.get_data_directory(2, node))
+    start_site(cluster, 2)
+    sql = "SELECT count(*) FROM legs WHERE site = 2"
+    assert cluster.poll_query(sql, site=2, timeout_s=12) is None, "served before the restart"
+    cluster.stop_node(2, 3)
+    cluster.start_node(2, 3)
+    assert cluster.poll_query(sql, site=2, timeout_s=12) is None
