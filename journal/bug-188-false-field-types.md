@@ -16,3 +16,5 @@ A field's variable has the base type. Only an assignment to the field, or a copy
 **Cost.** Binding parses a called routine's definition once more if a record receives its result.
 
 **Tests.** `tests/regression/test_record_field_types.py`.
+
+**Failed attempt.** Casts were first kept in any statement that calls a routine, which hid a cast's domain from `CREATE TABLE AS`.

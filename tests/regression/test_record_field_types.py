@@ -109,6 +109,12 @@ CASES = {
         "i := ROW(1, 1, '', '', j.weight, NULL)"))
     + make_case("SELECT 1, 1, '', '', weight::integer, NULL INTO i FROM find_item(9)",
                 "ERROR 23502"),
+    "cast_beside_routine": """
+CREATE TABLE copies AS SELECT get_base(), id::amount AS total FROM items
+SELECT domain_name FROM information_schema.columns
+  WHERE (table_schema, table_name, column_name) = (current_schema(), 'copies', 'total')
+-- expected: amount
+""",
     "many_records": make_many_records_case(),
 }
 

@@ -215,7 +215,12 @@ DeclaredType DeclaredTypeFinder::find_result_type(const logical::Call& call, Col
 
 void restore_casts(const BindContext& context, std::span<const Node* const> sources,
                    BoundQuery& query) {
-  for (std::size_t index = 0; context.shared->has_routine && index < sources.size(); ++index) {
+  // In the statement itself, a cast would hide an output from trace_column_origins().
+  const auto is_routine = [](std::string_view name) {
+    return name.starts_with("routine ") || name == "DO block";
+  };
+  if (std::ranges::none_of(context.enclosing_objects, is_routine)) return;
+  for (std::size_t index = 0; index < sources.size(); ++index) {
     restore_cast(context, query.node, *sources[index], query.outputs[index]);
   }
 }
