@@ -99,10 +99,11 @@ void ClientStream::update_input_memory() {
 }
 
 // Makes room for the partial frame at `offset`, which counts from read_offset_. If the node lacks
-// the memory, leaves a complete frame without a body, and returns the size of that body.
+// the memory, leaves a complete frame with only the first byte of its body, and returns the size of
+// the whole body. That byte tells whether a Parse replaces the unnamed statement.
 std::size_t ClientStream::reserve_or_discard_frame(std::size_t offset) {
   const std::size_t body_offset = read_offset_ + offset + 1 + length_size;
-  if (input_.size() < body_offset) return 0;
+  if (input_.size() <= body_offset) return 0;
   const std::size_t body_size =
       MessageReader(std::string_view(input_).substr(body_offset - length_size)).read_uint32() -
       length_size;
@@ -115,8 +116,10 @@ std::size_t ClientStream::reserve_or_discard_frame(std::size_t offset) {
     return 0;
   }
   discard_count_ = end_offset - input_.size();
+  const char first_byte = input_[body_offset];
   input_.resize(body_offset - length_size);
-  input_.append(length_size - 1, '\0').push_back(length_size);
+  input_.append(length_size - 1, '\0').push_back(length_size + 1);
+  input_.push_back(first_byte);
   return body_size;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
@@ -69,7 +70,10 @@ class CommandProcessor final : private sql::SessionClient {
     // Its parameter and column types are those of the plan at Parse.
     std::shared_ptr<const sql::Statement> plan;
     std::optional<MemoryReservation> memory;  // Toward the connection's limit on named objects.
-    std::shared_ptr<MemoryReservation> node_memory;  // Null for a small unnamed statement.
+    std::shared_ptr<MemoryReservation> script_memory;  // Likewise; see reserve_script().
+    // Of its plan or `source`, and of its parse tree. Null for a small unnamed statement.
+    std::shared_ptr<MemoryReservation> node_memory;
+    std::shared_ptr<MemoryReservation> node_tree_memory;
     std::unique_ptr<StatementSource> source;
     // The zone of its literals, until `statement` has been replaced by one that fixes it.
     std::optional<sql::TimeZone> time_zone;
@@ -163,6 +167,9 @@ class CommandProcessor final : private sql::SessionClient {
   MemoryReservation reserve_node_memory(std::string_view subject, std::size_t byte_count,
                                         bool is_named) const;
   void reserve_statement(PreparedStatement& prepared, bool is_named);
+  // A statement keeps the parse tree of its whole script. Counts `byte_count` toward the limit on
+  // named objects, once for all statements of `tree`.
+  std::shared_ptr<MemoryReservation> reserve_script(const void* tree, std::size_t byte_count);
   void reserve_portal(Portal& portal, bool is_named);
   // Runs `work`, and reserves what it leaves allocated until the batch ends.
   void run_with_batch_memory(absl::FunctionRef<void()> work);
@@ -182,6 +189,7 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> continue_portal(Portal& portal, std::string_view name, std::size_t row_limit);
   Task<> start_portal(Portal& portal, std::size_t row_limit);
   Task<> start_portal_after(Task<> planning, Portal& portal, std::size_t row_limit);
+  Task<> start_planned_portal(Portal& portal, std::size_t row_limit);
   Task<> open_portal_cursor(Portal& portal, std::string_view name);
   void write_portal_page(Portal& portal, ResultPage& page);
   void write_portal_rows(const Portal& portal, sql::RowPage rows);
@@ -221,6 +229,8 @@ class CommandProcessor final : private sql::SessionClient {
 
   ClientStream& stream_;
   MemoryBudget named_object_memory_{std::size_t{1} << 30};
+  // By parse tree. Each reservation erases its entry.
+  absl::flat_hash_map<const void*, std::weak_ptr<MemoryReservation>> script_reservations_;
   std::size_t batch_byte_count_ = 0;  // Of run_with_batch_memory().
   MemoryReservation batch_memory_;    // Those bytes, unless they are few.
   UndoableMap<PreparedStatement> statements_;

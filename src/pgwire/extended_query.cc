@@ -142,6 +142,9 @@ Task<> CommandProcessor::run_messages() {
     const Message message = stream_.get_batch()[next_step_++];
     const MessageReader reader(message.body);
     begin_step();
+    // Whatever makes this Parse fail, a later Bind must not find the previous unnamed statement.
+    if (message.type == frontend::parse && message.body.starts_with('\0'))
+      statements_.assign("", nullptr);
     if (message.type == frontend::parse || message.type == frontend::bind)
       stream_.check_message(message);
     if (session_.needs_catalog_check() && uses_catalog(message)) co_await check_catalog();
@@ -224,11 +227,7 @@ bool CommandProcessor::uses_catalog(const Message& message) {
 void CommandProcessor::parse_statement(MessageReader reader) {
   const ParseMessage message = read_parse_message(reader);
   const std::string_view name = message.name;
-  if (name.empty()) {
-    statements_.assign(name, nullptr);  // Even if this Parse fails.
-  } else {
-    check_new_statement(name);
-  }
+  if (!name.empty()) check_new_statement(name);
   add_statement(name, get_cached_statement(session_, message));
   write_empty_message(deferred_output_, Backend::parse_complete);
 }
@@ -402,6 +401,10 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
 Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
   if (Task<> planning = session_.run_planning_step([this, &portal] { revalidate_portal(portal); }))
     return start_portal_after(std::move(planning), portal, row_limit);
+  return start_planned_portal(portal, row_limit);
+}
+
+Task<> CommandProcessor::start_planned_portal(Portal& portal, std::size_t row_limit) {
   sql::CachedStatement& statement = *portal.prepared->statement;
   begin_call(statement);
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
@@ -423,7 +426,7 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
 Task<> CommandProcessor::start_portal_after(Task<> planning, Portal& portal,
                                             std::size_t row_limit) {
   co_await planning;
-  co_await start_portal(portal, row_limit);
+  co_await start_planned_portal(portal, row_limit);
 }
 
 void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {

@@ -54,14 +54,11 @@ Task<> CommandProcessor::run_query() {
       parameters.clear();
       run_with_batch_memory([&] { bound = &bind_query_statement(index, parameters); });
     };
-    bool is_bound =
-        get_statement_bytes(index) <= max_unsliced_bytes && session_.try_short_step(step);
-    while (!is_bound) {
-      const std::uint64_t catalog_version = session_.get_catalog()->get_version();
+    if (get_statement_bytes(index) > max_unsliced_bytes || !session_.try_short_step(step)) {
+      // The session keeps the step's catalog, so the parameters have the types of the plan that
+      // runs.
       Task<> sliced = session_.run_large_step(step);
       co_await sliced;
-      // The parameters must have the types of the plan that runs.
-      is_bound = session_.get_catalog()->get_version() == catalog_version;
     }
     sql::CachedStatement& statement = *bound;
     begin_call(statement);

@@ -8,6 +8,7 @@
 #include "kv/query_meter.h"
 #include "pgwire/command_processor.h"
 #include "pgwire/connection_memory.h"
+#include "sql/parse/parse_tree.h"
 
 namespace interlock::pgwire {
 
@@ -33,17 +34,55 @@ MemoryReservation CommandProcessor::reserve_node_memory(std::string_view subject
 
 void CommandProcessor::reserve_statement(PreparedStatement& prepared, bool is_named) {
   sql::CachedStatement& statement = *prepared.statement;
-  const std::size_t byte_count = statement.get_memory_bytes();
-  if (!is_named && byte_count <= guaranteed_connection_bytes) return prepared.node_memory.reset();
-  std::shared_ptr<MemoryReservation> node_memory = statement.get_shared_memory().lock();
-  if (!node_memory) {
-    node_memory = std::make_shared<MemoryReservation>(
-        reserve_node_memory("the statement", byte_count, is_named));
-    statement.get_shared_memory() = node_memory;
+  const sql::ParsedStatement& parsed = statement.get_parsed();
+  const std::size_t plan_bytes = statement.get_plan_bytes();
+  if (!is_named && parsed.owned_bytes + plan_bytes <= guaranteed_connection_bytes) {
+    prepared.node_memory.reset();
+    prepared.node_tree_memory.reset();
+    return;
   }
-  if (is_named && (!prepared.memory || prepared.memory->get_size() < byte_count))
-    prepared.memory = reserve_named_object(byte_count);
-  prepared.node_memory = std::move(node_memory);
+  // The node's budget counts each plan and each tree once, however many statements keep it.
+  const auto* tree = static_cast<const sql::ParseTree*>(parsed.owner.get());
+  std::shared_ptr<MemoryReservation> plan_memory = statement.get_shared_memory().lock();
+  std::shared_ptr<MemoryReservation> tree_memory =
+      tree != nullptr ? tree->shared_memory.lock() : nullptr;
+  const bool is_new_tree = tree != nullptr && !tree_memory;
+  if (!plan_memory || is_new_tree) {
+    MemoryReservation added = reserve_node_memory(
+        "the statement", (plan_memory ? 0 : plan_bytes) + (is_new_tree ? parsed.owned_bytes : 0),
+        is_named);
+    const auto split_off = [&](std::size_t byte_count) {
+      auto part = std::make_shared<MemoryReservation>(stream_.get_memory_budget());
+      part->resize(byte_count);
+      added.resize(added.get_size() - byte_count);
+      return part;
+    };
+    if (!plan_memory) statement.get_shared_memory() = plan_memory = split_off(plan_bytes);
+    if (is_new_tree) tree->shared_memory = tree_memory = split_off(parsed.owned_bytes);
+  }
+  if (is_named) {
+    const std::size_t own_tree_bytes =
+        parsed.owned_bytes * parsed.text.size() / std::max<std::size_t>(parsed.query.size(), 1);
+    if (!prepared.script_memory && own_tree_bytes != parsed.owned_bytes)
+      prepared.script_memory = reserve_script(tree, parsed.owned_bytes - own_tree_bytes);
+    if (!prepared.memory || prepared.memory->get_size() < own_tree_bytes + plan_bytes)
+      prepared.memory = reserve_named_object(own_tree_bytes + plan_bytes);
+  }
+  prepared.node_memory = std::move(plan_memory);
+  prepared.node_tree_memory = std::move(tree_memory);
+}
+
+std::shared_ptr<MemoryReservation> CommandProcessor::reserve_script(const void* tree,
+                                                                    std::size_t byte_count) {
+  if (const auto entry = script_reservations_.find(tree); entry != script_reservations_.end())
+    return entry->second.lock();
+  std::shared_ptr<MemoryReservation> memory(new MemoryReservation(reserve_named_object(byte_count)),
+                                            [this, tree](MemoryReservation* released) {
+                                              script_reservations_.erase(tree);
+                                              delete released;
+                                            });
+  script_reservations_.emplace(tree, memory);
+  return memory;
 }
 
 void CommandProcessor::reserve_portal(Portal& portal, bool is_named) {
@@ -89,6 +128,8 @@ void CommandProcessor::release_batch_memory() {
   unnamed->plan = sql::make_description_only(unnamed->get_description());
   unnamed->statement.reset();
   unnamed->memory.reset();
+  unnamed->script_memory.reset();
+  unnamed->node_tree_memory.reset();
   unnamed->node_memory = std::make_shared<MemoryReservation>(stream_.get_memory_budget());
   unnamed->node_memory->resize(unnamed->source->text.size());
 }

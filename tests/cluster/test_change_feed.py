@@ -276,9 +276,12 @@ def test_initial_scan_survives_truncation_or_starts_again(small_cluster, has_res
             small_cluster.run_command("restart", site=1, node=1)
         changes = [change for line in itertools.takewhile(lambda line: "cursor" not in line, lines)
                    for change in line["changes"]]
-    if not has_restart:
-        assert {change["operation"] for change in changes} == {"upsert"}
-        assert changes[-1]["row"]["id"] == "5000"
-        return
+        if not has_restart:
+            assert summarize_changes(changes) == [
+                ("upsert", {"id": str(number), "body": "x" * 1000}) for number in range(1, 5001)]
+            transaction = next(line for line in lines if "changes" in line)
+            assert summarize_changes(transaction["changes"]) == [
+                ("define", None), ("truncate", None), ("upsert", {"id": "0", "body": "new"})]
+            return
     assert summarize_changes(changes[-3:]) == [
         ("drop", None), ("define", None), ("upsert", {"id": "0", "body": "new"})]

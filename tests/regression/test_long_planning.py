@@ -1,8 +1,11 @@
 """A statement that takes long to prepare can be ended, and lets its thread's other sessions run."""
 
+import contextlib
+import threading
+
 import pytest
 
-from support import fetch_value, start_call, try_statement
+from support import SUCCESS, fetch_value, format_result, start_call, try_statement
 
 QUERY_CANCELED = "57014"
 
@@ -96,3 +99,61 @@ def test_sliced_utility_statements_have_their_results(cluster):
     while not totals.done():
         assert fetch_value(other, "SELECT 1") == 1
     assert totals.result() == [70] * 4
+
+
+SLOW_QUERY = f"SELECT sum(n) FROM ({' UNION ALL '.join(['TABLE matches'] * 20)}) m"
+
+
+@contextlib.contextmanager
+def repeat_schema_change(cluster, change):
+    """Creates the view of SLOW_QUERY, and then runs `change` in a loop."""
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE scratch (); CREATE VIEW matches AS {make_query(1000)}")
+    is_stopped = threading.Event()
+
+    def change_schema():
+        while not is_stopped.wait(0.02):
+            try_statement(connection, change)
+
+    changes = start_call(change_schema)
+    try:
+        yield
+    finally:
+        is_stopped.set()
+        changes.result()
+
+
+@pytest.mark.parametrize("change", ["TRUNCATE scratch", "CREATE TABLE other (); DROP TABLE other"],
+                         ids=["truncate", "create"])
+def test_slow_planning_ends_beside_unrelated_schema_changes(cluster, change):
+    connection = cluster.connect()
+    client, query = connection.pgconn, SLOW_QUERY.encode()
+    with repeat_schema_change(cluster, change):
+        assert format_result(client.exec_(query)) == "140"
+        assert format_result(client.exec_params(query, [])) == "140"
+        client.prepare(b"report", query)
+        assert format_result(client.exec_prepared(b"report", [])) == "140"
+        assert fetch_value(connection, "EXECUTE report") == 140
+        assert format_result(client.exec_(b"BEGIN; TABLE numbers; " + query)) == "140"
+        connection.execute(f"COMMIT; BEGIN; DECLARE report CURSOR FOR {SLOW_QUERY}")
+        assert fetch_value(connection, "FETCH report") == 140
+        connection.execute("COMMIT")
+        with connection.cursor().copy(f"COPY ({SLOW_QUERY}) TO STDOUT") as copy:
+            assert b"".join(copy) == b"140\n"
+
+
+def test_statement_after_slow_planning_sees_schema_changes(cluster):
+    connection, other = cluster.connect(), cluster.connect()
+    connection.execute(f"CREATE VIEW matches AS {make_query(1000)}")
+    script = f"BEGIN; CREATE TABLE notes (); PREPARE report AS {SLOW_QUERY}; COMMIT; TABLE notes"
+    assert try_statement(connection, script) == SUCCESS
+    connection.execute(f"BEGIN; PREPARE second_report AS {SLOW_QUERY}")
+    other.execute("CREATE OR REPLACE VIEW matches AS SELECT 1 AS n")
+    assert fetch_value(connection, "EXECUTE second_report") == 20
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="BUG-220: each attempt finds that the catalog has changed")
+def test_slow_schema_change_ends_beside_unrelated_schema_changes(cluster):
+    with repeat_schema_change(cluster, "TRUNCATE scratch"):
+        assert try_statement(cluster.connect(), f"CREATE VIEW report AS {SLOW_QUERY}") == SUCCESS

@@ -72,11 +72,12 @@ def test_lock_of_read_only_transaction_ends_with_savepoint_and_connection(start_
     other.execute("DROP TABLE notes")
 
 
-def test_schema_change_behind_a_dump_blocks_nobody(start_cluster):
+@pytest.mark.parametrize("modes", ["READ ONLY", "READ ONLY DEFERRABLE"])
+def test_schema_change_behind_a_dump_blocks_nobody(start_cluster, modes):
     cluster = start_cluster(2)
     dump, client = cluster.connect(), cluster.connect(2)
     dump.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
-    dump.execute("BEGIN READ ONLY DEFERRABLE")
+    dump.execute(f"BEGIN {modes}")
     dump.execute(LOCK_NOTES)
     change = start_call(try_statement, cluster.connect(2),
                         "SET lock_timeout = '20s'; ALTER TABLE notes ADD body text")

@@ -16,14 +16,10 @@
 #include "sql/parse/large_parse.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/nodes.h"
+#include "sql/parse/parse_tree.h"
 
 namespace interlock::sql {
 namespace {
-
-struct ParseTree {
-  std::string query;
-  std::pmr::monotonic_buffer_resource arena;
-};
 
 struct SerializedTree {
   explicit SerializedTree(const std::string& query)

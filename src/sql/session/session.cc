@@ -90,6 +90,7 @@ Task<> Session::check_catalog() {
   if (!check.is_usable) throw Error(*check.error);
   in_doubt_error_ = check.error ? std::make_unique<Error>(std::move(*check.error)) : nullptr;
   marked_catalog_ = std::move(check.marked_catalog);
+  step_catalog_.reset();
   is_catalog_checked_ = true;
 }
 
@@ -162,6 +163,7 @@ bool Session::try_short_step(absl::FunctionRef<void()> step) {
 }
 
 Task<> Session::run_large_step(std::function<void()> step) {
+  step_catalog_ = get_shared_catalog();
   is_in_large_step_ = true;
   const absl::Cleanup end_step = [this] { is_in_large_step_ = false; };
   Task<> task = scheduler_.wait_for_task(run_sliced_step(engine_, std::move(step)), has_deadline());
@@ -298,6 +300,7 @@ void Session::end_batch() {
   is_single_query_ = false;
   in_doubt_error_.reset();
   marked_catalog_.reset();
+  step_catalog_.reset();
   repeat_count_ = 0;
 }
 
@@ -383,6 +386,7 @@ Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
   const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;
   if (load.error && !is_sufficient) throw Error(*load.error);
   if (!load.error) marked_catalog_.reset();
+  step_catalog_.reset();
 }
 
 Task<> Session::refresh_catalog_once() {

@@ -93,7 +93,10 @@ class Session {
   // Error.
   Task<> check_catalog();
   // Call it for each batch, and for each wait whose end may tell the client of a schema change.
-  void expire_catalog_check() { is_catalog_checked_ = false; }
+  void expire_catalog_check() {
+    is_catalog_checked_ = false;
+    step_catalog_.reset();
+  }
   // True if the last check met a change that is in doubt, which the catalog may lack.
   bool is_catalog_in_doubt() const { return in_doubt_error_ != nullptr; }
   // As get_catalog(), but a long read keeps its definitions. See TransactionState::pin_catalog().
@@ -102,7 +105,9 @@ class Session {
   const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
 
   // Runs `step`, which prepares a large statement or converts large parameters, without blocking
-  // other sessions. See run_sliced_step().
+  // other sessions. See run_sliced_step(). The session keeps the catalog of the step's start until
+  // its next round, check, refresh or batch, so that other sessions' schema changes cannot outdate
+  // the step's plan before it starts to run. Its rounds detect the changes that concern it.
   Task<> run_large_step(std::function<void()> step);
   // Runs `step` at once. Returns false if its planning took too long and ended it: the caller
   // must then repeat it with run_large_step().
@@ -217,6 +222,7 @@ class Session {
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }
   const std::shared_ptr<const Catalog>& get_shared_catalog() const {
+    if (step_catalog_) return step_catalog_;
     return marked_catalog_ ? marked_catalog_ : engine_.catalog_cache.get_catalog();
   }
   void end_batch();
@@ -248,6 +254,7 @@ class Session {
   bool is_catalog_checked_ = false;
   std::unique_ptr<Error> in_doubt_error_;          // Of this batch's last check.
   std::shared_ptr<const Catalog> marked_catalog_;  // Likewise; see Catalog::mark_in_doubt().
+  std::shared_ptr<const Catalog> step_catalog_;    // See run_large_step().
   SessionChanges changes_;
   int repeat_count_ = 0;  // Of this batch.
   // The last result of get_catalog(), and what it was derived from.

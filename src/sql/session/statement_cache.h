@@ -64,8 +64,8 @@ class CachedStatement {
   StatementTotalsCache& get_totals_cache() { return totals_cache_; }
 
   const std::vector<Type>& get_declared_types() const { return declared_types_; }
-  // Returns the size of its parse tree and its latest plan.
-  std::size_t get_memory_bytes() const { return parsed_.owned_bytes + plan_bytes_; }
+  // Returns the size of its latest plan.
+  std::size_t get_plan_bytes() const { return plan_bytes_; }
   // The reservation of those bytes, which the connections that keep this statement share. A new
   // plan has none.
   std::weak_ptr<MemoryReservation>& get_shared_memory() { return shared_memory_; }
