@@ -152,8 +152,13 @@ def test_statement_after_slow_planning_sees_schema_changes(cluster):
     assert fetch_value(connection, "EXECUTE second_report") == 20
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="BUG-220: each attempt finds that the catalog has changed")
-def test_slow_schema_change_ends_beside_unrelated_schema_changes(cluster):
+@pytest.mark.parametrize("site_count", [1, 2])
+def test_slow_schema_change_ends_beside_unrelated_schema_changes(start_cluster, site_count):
+    """Like a quick change, it can lose each race for the catalog's lock, so the client retries."""
+    cluster = start_cluster(site_count, settings=["node.gateway_threads=1"])
+    connection = cluster.connect(site_count)
+    connection.execute("CREATE TABLE numbers (n integer); INSERT INTO numbers VALUES (7)")
     with repeat_schema_change(cluster, "TRUNCATE scratch"):
-        assert try_statement(cluster.connect(), f"CREATE VIEW report AS {SLOW_QUERY}") == SUCCESS
+        for sql in (f"CREATE VIEW totals AS {SLOW_QUERY}", f"CREATE TABLE copies AS {SLOW_QUERY}"):
+            assert any(try_statement(connection, sql) == SUCCESS for _ in range(10)), sql
+    assert fetch_value(connection, "TABLE totals INTERSECT TABLE copies") == 140

@@ -22,6 +22,8 @@ namespace interlock::sql {
 namespace {
 
 constexpr int max_repeat_count = 5;
+// After this many repetitions, a schema change may take a round trip to lock the catalog first.
+constexpr int contended_repeat_count = 2;
 constexpr kv::Work max_planning_work = 5s;
 constexpr kv::Work max_short_planning_work = 50ms;
 
@@ -262,7 +264,8 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   co_await refresh_catalog(InDoubtChange::fail);
   std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, *this);
   if (!plan) {
-    plan = prepare_schema_statement(parsed, make_schema_environment(*this));
+    plan = prepare_schema_statement(parsed, make_schema_environment(*this),
+                                    repeat_count_ >= contended_repeat_count);
     if (!plan) throw_unsupported(describe_node(*parsed.node));
     if (!is_checked_by_ownership(*parsed.node))
       authorization_.check_superuser(plan->get_description().command);
