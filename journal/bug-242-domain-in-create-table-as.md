@@ -14,3 +14,5 @@ have such a NULL gets the domain without `NOT NULL`, since the statement would o
 grouping sets has its base type, and so has a function's result whose domain has only a default.
 
 **Tests.** `tests/regression/test_column_origins.py`.
+
+An independent tester (a model) then found two false errors, which are fixed: 23502 for a copy of a table that an outer join had filled, and 23514 for the default of `lag()`.

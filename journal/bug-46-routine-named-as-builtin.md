@@ -14,9 +14,8 @@ text. Otherwise the routine takes each call whose arguments it accepts, and the 
 prefers the built-in function for equal signatures. That rule was rejected, because it would still change results in an
 upgrade.
 
-A new routine with such a name was refused, so a dump that had one did not restore (42723). From cluster version 4 it is accepted, and
-marked `is_newer_than_builtin`. It gets PostgreSQL's rule: the better match wins, and the built-in function wins a tie. Giving it
-the older routine's rule would have let its creator replace `lower(text)` for every user. A restored routine counts as new.
+Such a routine can be replaced and dropped. A new one with such a name is still refused, so restoring a SQL dump of it
+fails with 42723.
 
 ## Cost
 
@@ -26,4 +25,10 @@ The arguments of a call with both candidates are bound twice. `public.lower(...)
 
 `tests/regression/test_upgraded_routines.py`, on data that 0.2.0 wrote. It replaces a version that needed that release's
 executable.
-`test_builtin_names.py` compares new routines with PostgreSQL.
+`routine_named_as_builtin` in `test_open_sql_differences.py` shows the refusal, and is expected to fail.
+
+## Failed attempt
+
+Commit da215e7 accepted such a routine, and gave it each call that it matched better than the built-in function. An independent tester (a model) then
+captured calls inside another user's `SECURITY DEFINER` routine: PostgreSQL has exact overloads, such as `quote_literal(text)`, where Interlock has wider ones. A view's
+`public.gen_random_uuid()` was captured too, and 12 nested calls got 54001. That is worse than the refusal, so it was undone. A fix needs PostgreSQL's list of overloads.

@@ -96,3 +96,14 @@ def test_create_table_as_keeps_domain_of_grouping_set(connections):
     actual, expected = connections
     query = "SELECT name FROM source GROUP BY ROLLUP (name)"
     assert list_created_types(actual, query) == list_created_types(expected, query)
+
+
+def test_created_table_accepts_values_that_are_outside_the_domain(connections):
+    for connection in connections:
+        assert_script_results(connection, """
+CREATE TABLE report AS SELECT quantity FROM generate_series(1, 2) id LEFT JOIN source USING (id)
+CREATE TABLE report_copy AS TABLE report
+CREATE TABLE earlier AS SELECT lag(quantity, 1, -5) OVER () AS quantity FROM source
+SELECT count(*), (TABLE earlier) FROM report_copy
+-- expected: 2 | -5
+""")

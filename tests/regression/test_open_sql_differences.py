@@ -6,6 +6,11 @@ from support import assert_script_results
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
+    "routine_named_as_builtin": ("BUG-46: a new routine cannot have a built-in's name", """
+CREATE FUNCTION age(built date) RETURNS integer RETURN 1
+SELECT differences.age(DATE '2000-01-01')
+-- expected: 1
+"""),
     "function_beside_upsert_of_key": ("BUG-06: the UPDATE skips the row", """
 CREATE TABLE wagons (id integer PRIMARY KEY, n integer)
 INSERT INTO wagons VALUES (1, 0), (2, 0)

@@ -54,45 +54,6 @@ PgQuery__FuncCall omit_void_arguments(const BindContext& context, PgQuery__FuncC
   return call;
 }
 
-bool is_aggregate_call(std::string_view name, std::span<const TypeId> argument_types) {
-  AggregateCall call{name};
-  for (const TypeId type : argument_types) call.arguments.push_back(make_constant({}, type));
-  try {
-    plan_aggregate(std::move(call));
-    return true;
-  } catch (const Error& error) {
-    if (error.code != error_code::undefined_function) throw;
-    return false;
-  }
-}
-
-// True if a call with `argument_types`, which `routine` accepts, is of the built-in function
-// `name`. As in PostgreSQL, the better match wins, and pg_catalog wins a tie.
-bool prefers_builtin(const BindContext& context, std::string_view name, const Routine& routine,
-                     std::span<const TypeId> argument_types) {
-  if (const SessionFunction* function =
-          context.system_objects.find_function(name, argument_types.size())) {
-    return std::ranges::equal(
-        argument_types, function->argument_types, [](TypeId argument, Type parameter) {
-          return parameter.id == TypeId::any || parameter.is_object_reference() ||
-                 can_cast(argument, parameter.id, CastContext::implicit);
-        });
-  }
-  if (is_aggregate_function(name)) return is_aggregate_call(name, argument_types);
-  const std::span<const BuiltinFunction> overloads = get_overloads(name);
-  if (overloads.empty()) return true;  // The binder resolves its arguments.
-  std::vector<BuiltinFunction> candidates(overloads.begin(), overloads.end());
-  BuiltinFunction own{};
-  for (const RoutineParameter& parameter : routine.parameters) {
-    if (own.parameter_types.size() < argument_types.size())
-      own.parameter_types.push_back(parameter.type.id);
-  }
-  if (std::ranges::count(candidates, own.parameter_types, &BuiltinFunction::parameter_types) != 0)
-    return true;
-  candidates.push_back(std::move(own));
-  return &resolve_function(name, argument_types, candidates) != &candidates.back();
-}
-
 }  // namespace
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
@@ -137,7 +98,10 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
   const NameBindings* bindings = context_.stored_bindings;
   const bool is_unrecorded = bindings != nullptr && !bindings->routines.contains(routine->name);
   if (!is_builtin_name(context_, name, call.n_args)) return true;
+  // Anyone can create this routine, so its default arguments must not let it take the call.
+  if (!is_builtin_name(context_, name, routine->parameters.size())) return false;
 
+  // The routine is older than the built-in function, and keeps the calls that it can take.
   if (call.agg_star != 0 || call.agg_distinct != 0 || call.n_agg_order != 0 ||
       call.agg_filter != nullptr || is_unrecorded) {
     return false;
@@ -151,24 +115,16 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
   if (clause.window_calls != nullptr) clause.window_calls = &window_calls;
   if (clause.set_returning_calls != nullptr) clause.set_returning_calls = &set_returning_calls;
   ExpressionBinder binder(context_, scope_, clause);
-  std::vector<TypeId> types;
-  for (std::size_t index = 0; index < matched->inputs.size(); ++index) {
-    const Node* argument = matched->inputs[index];
-    context_.budget.count_statement();
-    if (argument == nullptr) continue;
-    if (argument->node_case == PG_QUERY__NODE__NODE_ROW_EXPR ||
-        find_whole_row(*argument) != nullptr || find_record_columns(*argument) != nullptr)
-      return false;
-    types.push_back(binder.bind_expression(*argument).type.id);
-    if (!can_cast(types.back(), routine->parameters[index].type.id, CastContext::implicit))
-      return false;
-  }
-  // A routine that is older than the built-in function keeps the calls that it can take.
-  if (!routine->header || !routine->header->is_newer_than_builtin) return true;
-  if (std::ranges::count(NodeList(call.args, call.n_args), PG_QUERY__NODE__NODE_NAMED_ARG_EXPR,
-                         &Node::node_case) != 0)
-    return name != "make_interval";  // No other built-in function has named parameters.
-  return !prefers_builtin(context_, name, *routine, types);
+  return std::ranges::equal(matched->inputs, routine->parameters,
+                            [&](const Node* argument, const RoutineParameter& parameter) {
+                              context_.budget.count_statement();
+                              return argument == nullptr ||
+                                     (argument->node_case != PG_QUERY__NODE__NODE_ROW_EXPR &&
+                                      find_whole_row(*argument) == nullptr &&
+                                      find_record_columns(*argument) == nullptr &&
+                                      can_cast(binder.bind_expression(*argument).type.id,
+                                               parameter.type.id, CastContext::implicit));
+                            });
 }
 
 Expression ExpressionBinder::use_only_column(BoundQuery source) {

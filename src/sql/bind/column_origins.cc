@@ -108,7 +108,8 @@ class OriginTracer {
         get_object_oid(context_.catalog, {.kind = ObjectClass::table, .table = &table});
     for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
       set_origin(source.first_column + position,
-                 {oid, position + 1, table.columns[position].domain_name});
+                 {oid, position + 1, table.columns[position].domain_name,
+                  !table.columns[position].is_not_null});
     }
   }
 
@@ -154,9 +155,11 @@ class OriginTracer {
   void trace_operation(const logical::Window& window, const LogicalNode&) {
     for (const logical::WindowFunction& function : window.functions) {
       if (function.kind < logical::WindowFunctionKind::lag) continue;
+      std::vector<ColumnOrigin> choices = {trace_expression(function.arguments.front())};
+      if (function.arguments.size() == 3)  // The last is the default of lag() or lead().
+        choices.push_back(trace_expression(function.arguments.back()));
       set_origin(function.result,
-                 {.domain_name = trace_expression(function.arguments.front()).domain_name,
-                  .may_be_missing = true});
+                 {.domain_name = merge_origins(choices).domain_name, .may_be_missing = true});
     }
   }
 

@@ -345,10 +345,10 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
   const std::string& name = signature.name;
   std::string stored_name =
       context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
-  const std::shared_ptr<const Routine> existing = context.catalog.find_routine(stored_name);
-  header.is_newer_than_builtin = existing != nullptr
-                                     ? existing->header && existing->header->is_newer_than_builtin
-                                     : is_builtin_name(context, name, signature.parameters.size());
+  if (is_builtin_name(context, name, signature.parameters.size()) &&
+      context.catalog.find_routine(stored_name) == nullptr) {
+    throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
+  }
   for (const Node* value : signature.defaults) {
     if (value == nullptr) continue;
     visit_messages(value->base, [](const ProtobufCMessage& message) {

@@ -421,7 +421,6 @@ std::string encode_routine(const Routine& routine) {
   if (routine.header) {
     proto::RoutineHeader& header = *encoded.mutable_header();
     encode_name_bindings(routine.header->bindings, *header.mutable_bindings());
-    header.set_is_newer_than_builtin(routine.header->is_newer_than_builtin);
     for (const Type type : routine.header->result_types)
       encode_type(type, *header.add_result_types());
     for (const std::string& name : routine.header->domain_names) header.add_domain_names(name);
@@ -438,7 +437,6 @@ Routine decode_routine(std::string_view row) {
   if (encoded.has_bindings()) routine.bindings = decode_name_bindings(encoded.bindings());
   if (encoded.has_header()) {
     routine.header = {decode_name_bindings(encoded.header().bindings())};
-    routine.header->is_newer_than_builtin = encoded.header().is_newer_than_builtin();
     for (const proto::Type& type : encoded.header().result_types())
       routine.header->result_types.push_back(decode_type(type));
     for (const std::string& name : encoded.header().domain_names())

@@ -233,8 +233,6 @@ struct RoutineHeader {
   // Of each input parameter and then each of `result_types`: the stored name of its domain, if that
   // has constraints or a modifier. Empty if none has.
   std::vector<std::string> domain_names;
-  // A built-in function had its name, and keeps the calls that it matches at least as well.
-  bool is_newer_than_builtin = false;
 };
 
 // A SQL function or procedure. The gateway parses `definition` again to plan a call.

@@ -273,12 +273,6 @@ Task<> create_routine(SchemaContext& context) {
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);
   if (context.get_session().get_cluster_version() < ClusterVersion::v4) {
-    if (routine.header->is_newer_than_builtin) {
-      throw_error(error_code::duplicate_function,
-                  "\"{}\" is the name of a built-in function, which a routine can have only once "
-                  "every node is upgraded",
-                  routine.name);
-    }
     const auto has_checks = [&](const std::string& name) {
       return !name.empty() && has_constraints(*context.get_catalog().find_type(name));
     };

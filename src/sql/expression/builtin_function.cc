@@ -89,12 +89,11 @@ void narrow_by_unknown_argument(Candidates& candidates, std::size_t index) {
 }
 
 // A binary operator's unknown argument is first assumed to have the type of the other.
-const BuiltinFunction* find_exact_match(std::string_view name, std::vector<TypeId> types,
-                                        std::span<const BuiltinFunction> overloads) {
+const BuiltinFunction* find_exact_match(std::string_view name, std::vector<TypeId> types) {
   if (is_operator(name) && types.size() == 2) {
     std::ranges::replace(types, TypeId::unknown, TypeId{types[types[0] == TypeId::unknown]});
   }
-  for (const BuiltinFunction& function : overloads) {
+  for (const BuiltinFunction& function : get_overloads(name)) {
     if (function.parameter_types == types) return &function;
   }
   return nullptr;
@@ -149,14 +148,7 @@ const BuiltinFunction* find_function_by_signature(std::string_view signature) {
 
 const BuiltinFunction& resolve_function(std::string_view name,
                                         std::span<const TypeId> argument_types) {
-  return resolve_function(name, argument_types, get_overloads(name));
-}
-
-const BuiltinFunction& resolve_function(std::string_view name,
-                                        std::span<const TypeId> argument_types,
-                                        std::span<const BuiltinFunction> overloads) {
-  if (const auto* match =
-          find_exact_match(name, {argument_types.begin(), argument_types.end()}, overloads)) {
+  if (const auto* match = find_exact_match(name, {argument_types.begin(), argument_types.end()})) {
     return *match;
   }
   const auto is_convertible = [](TypeId argument, TypeId parameter) {
@@ -166,7 +158,7 @@ const BuiltinFunction& resolve_function(std::string_view name,
     return can_cast(argument, parameter, CastContext::implicit);
   };
   Candidates candidates;
-  for (const BuiltinFunction& function : overloads) {
+  for (const BuiltinFunction& function : get_overloads(name)) {
     if (function.accepts_argument_count(argument_types.size()) &&
         count_matches(function, argument_types, is_convertible) == argument_types.size()) {
       candidates.push_back(&function);

@@ -111,9 +111,6 @@ const BuiltinFunction* find_function_by_signature(std::string_view signature);
 // Chooses the overload as PostgreSQL does. Throws Error if there is none, or no single best.
 const BuiltinFunction& resolve_function(std::string_view name,
                                         std::span<const TypeId> argument_types);
-const BuiltinFunction& resolve_function(std::string_view name,
-                                        std::span<const TypeId> argument_types,
-                                        std::span<const BuiltinFunction> overloads);
 [[noreturn]] void throw_undefined_function(std::string_view name,
                                            std::span<const TypeId> argument_types);
 
