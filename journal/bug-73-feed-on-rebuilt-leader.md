@@ -14,7 +14,7 @@ The copy starts 64 entries early, because each restart turns the first stored en
 
 **Cost.** A rebuild also transfers the retained log, up to `raft.reader_log_mib`, before the node counts toward a majority.
 
-**What remains.** A node that restarts during this transfer continues from its snapshot, and lacks the earlier log.
+**What remains.** A node that restarts during this transfer continues from its snapshot, and lacks the earlier log. `Replication.RestartedNodeContinuesABackfill` expects that failure.
 
 **Tests.** `tests/regression/test_feed_retention.py`, for a feed and an archive; `Replication.SnapshotReceiverGetsTheEntriesThatReadersNeed`,
 `Replication.NextLeaderContinuesABackfill` and `RandomFaults.SiteStaysSafeWhileLogsBackfill`.

@@ -93,15 +93,20 @@ LogIndex Follower::find_hint_index(LogIndex previous_index) const {
 
 void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
   if (is_installing_snapshot()) return;
-  // A new transfer means that this leader lacks the entries that the backfill needs.
-  if (chunk.transfer_id() > session_.transfer_id) node_.log.cancel_backfill();
+  // A new transfer means that this leader lacks the entries that the backfill needs. It usually has
+  // those after the installed snapshot, and the next snapshot's backfill would fail alike.
+  if (chunk.transfer_id() > session_.transfer_id && node_.log.is_backfilling()) {
+    node_.log.cancel_backfill();
+    session_.rejected_transfer_id = chunk.transfer_id();
+  }
   if (!has_divergent_history()) {
     if (node_.log.contains({chunk.snapshot_term(), chunk.snapshot_index()})) {
       session_.matched_index = std::max<LogIndex>(session_.matched_index, chunk.snapshot_index());
       session_.is_response_due = true;
       return;
     }
-    if (chunk.snapshot_index() <= node_.commit_index) {
+    if (chunk.snapshot_index() <= node_.commit_index ||
+        chunk.transfer_id() == session_.rejected_transfer_id) {
       return reject_snapshot(chunk.snapshot_index(),
                              std::min(node_.commit_index, node_.log.get_last_index()));
     }

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -275,6 +276,40 @@ TEST(Replication, SnapshotReceiverGetsTheEntriesThatReadersNeed) {
   site.wait_for_convergence();
   EXPECT_LE(site.get_process(3).log->get_log().get_base_index(), site.history.needed_index);
   EXPECT_EQ(site.get_process(3).get_applied_count(), 401);
+}
+
+// Expected to fail, as the remainder of BUG-73.
+TEST(Replication, RestartedNodeContinuesABackfill) {
+  TestSite site(3, create_small_options());
+  start_backfill(site);
+  site.start_node(3);
+  site.wait_for_convergence();
+  const LogIndex base_index = site.get_process(3).log->get_log().get_base_index();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(base_index, site.history.needed_index), "base_index");
+}
+
+TEST(Replication, FailedBackfillNeedsNoSecondSnapshot) {
+  TestSite site(3, create_small_options());
+  site.wait_for_convergence();
+  site.isolate_node(3);
+  site.run_for(2s);
+  site.commit_entries(100);
+  const NodeId leader = site.find_leader();
+  site.history.needed_index = site.get_status(leader).applied_index;
+  site.commit_entries(200);
+  site.heal_network();
+  ASSERT_TRUE(site.run_until([&] { return site.get_process(3).disk.is_installing(); }));
+  const LogIndex snapshot_index = site.get_status(leader).applied_index;
+  site.get_process(3).are_rows_stalled = true;
+  site.history.needed_index = snapshot_index;
+  site.commit_entries(50);
+  ASSERT_GT(site.get_process(leader).log->get_log().get_base_index(), 100);
+  site.get_process(3).are_rows_stalled = false;
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(3).applied_index >= snapshot_index; }));
+  ASSERT_TRUE(site.run_until([&] {
+    EXPECT_FALSE(site.get_process(3).disk.is_installing());
+    return site.get_process(3).get_applied_count() == 350;
+  }));
 }
 
 TEST(Replication, NextLeaderContinuesABackfill) {
