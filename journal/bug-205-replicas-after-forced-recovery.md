@@ -8,7 +8,7 @@
 
 **Fix.** Before the site serves, it compares each replicated table and its indexes with the site that confirmed its catalog, and writes the differences. No write of such a table can commit meanwhile.
 
-**What remains.** If that site is being recovered at the same time, and has lost writes too, both can still differ from a third.
+**What remains.** See `bug-210-replica-source-awaits-repair.md`, which also corrected the choice of that site.
 
 **Cost.** A forced recovery reads every replicated table over the WAN.
 

@@ -28,7 +28,7 @@ its volumes, and restarts during a partition. Its nodes read the same bytes and 
 a site's availability depend on the others after every restart. No rule gives both, without state outside the volumes, so serving is a choice between two promises. An independent reviewer (a model) confirmed that. Copies made under 0.3.0 are not detected. For the same reason, a loss that no other site has logged is invisible.
 
 **Cost.** About 12 bytes in an entry for each site whose position has advanced, and up to 800 bytes in the `lineage` record of every 2 s.
-A site that was moved by copying its files needs all other sites once, or a forced recovery.
+A site that was moved by copying its files needs all other sites once, or the deletion of its `inode` files.
 
 **Tests.** `test_slightly_old_disk_is_refused_after_a_restart_of_all_sites` in `tests/regression/test_log_damage.py`; `test_old_disks.py`.
 There, `test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down` shows the remainder, and is expected to fail.

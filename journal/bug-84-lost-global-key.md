@@ -28,3 +28,4 @@ With a million rows at two sites, four clients inserting and a busy machine, the
 ## Tests
 
 `test_repaired_global_key_has_all_rows` in tests/regression/test_forced_recovery_repair.py, and the four tests of global keys in test_forced_recovery_rows.py.
+`test_global_key_finds_rows_while_a_site_is_missing` there shows the remainder, and is expected to fail.

@@ -13,7 +13,7 @@ have the later names.
 
 **Cost.** Such a copy must be made again.
 
-**Tests.** tests/unit/cli/change_encoder_test.cc.
+**Tests.** tests/unit/cli/change_encoder_test.cc. `test_feed_resumes_across_a_truncation_at_cluster_version_2` in tests/regression/test_feed_resume.py is expected to fail.
 
 **Why it cannot resume.** Take two clusters of version 2 whose table had different column names at the cursor, and was then renamed to the same one.
 The change logs only the new descriptor, and overwrites the old one. The cursor has only positions, and the log before it may be truncated. So both give the

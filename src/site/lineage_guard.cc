@@ -100,8 +100,8 @@ std::string LineageGuard::describe_refusal() const {
   if (refusing_sites_ != 0) return problem_;
   return fmt::format(
       "the data directories of site {0} are copies, which may be old. It serves once all other "
-      "sites have accepted them. To serve without that, restart the nodes of site {0}, one of them "
-      "with --force-recovery",
+      "sites have accepted them. If they are current, delete the file \"inode\" in each, and "
+      "restart the nodes of site {0}",
       options_.address.site);
 }
 
@@ -120,9 +120,10 @@ void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp) {
 }
 
 Term LineageGuard::get_repair_term() const {
-  return leadership_ && leadership_->forced_recovery_term > leadership_->earlier_release_term
+  if (!leadership_) return {};
+  return leadership_->forced_recovery_term > leadership_->earlier_release_term
              ? leadership_->forced_recovery_term
-             : Term{};
+             : Term{state_.get_lineage().repair_term()};
 }
 
 void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint now) {
@@ -313,6 +314,7 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   proto::SiteLineage lineage;
   lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
   lineage.set_earlier_release_term(leadership_->earlier_release_term);
+  lineage.set_repair_term(get_repair_term());
   const std::uint64_t site_id = state_.get_lineage().site_id();
   lineage.set_site_id(site_id != 0 ? site_id : options_.seed | 1);
   for (SiteId site = 1; site <= options_.site_count; ++site) {
@@ -367,7 +369,10 @@ std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerpri
   if (!parse_message(state, message)) {
     throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
   }
+  // The state may be from between a forced recovery and its repair. Its rows tell.
+  const std::uint64_t repair_term = message.lineage().repair_term();
   message.clear_lineage();
+  message.mutable_lineage()->set_repair_term(repair_term);
   message.clear_log_readers();  // They follow the history that ends here.
   // The bit keeps it apart from bootstrap_origin, and from 0.
   message.mutable_lineage()->set_backup_fingerprint(backup_fingerprint | 2);

@@ -4,9 +4,13 @@ import contextlib
 import json
 import subprocess
 
+import pytest
+
 import support
+from local_cluster import REPOSITORY
 from support import BY_SITE, fetch_value, wait_until
 from test_forced_recovery_repair import force_recovery, is_repaired
+from test_stored_releases import open_data_directories
 
 
 @contextlib.contextmanager
@@ -45,3 +49,13 @@ def test_feed_has_whole_transaction_whose_decision_was_lost(start_cluster):
     assert wait_until(lambda: is_repaired(cluster), 60)
     assert fetch_value(connection, "SELECT count(*) FROM wagons") == 2
     assert [change["site"] for change in fetch_first_changes(cluster, cursor)] == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-91: cluster version 2 stored no earlier definitions")
+def test_feed_resumes_across_a_truncation_at_cluster_version_2(create_cluster):
+    """`tools/write_release_fixture truncated_feed/0.3.0-e16a5e8` wrote the fixture."""
+    fixture = REPOSITORY / "tests" / "fixtures" / "truncated_feed" / "0.3.0-e16a5e8"
+    cluster = open_data_directories(create_cluster, fixture)
+    if not fetch_first_changes(cluster, (fixture / "cursor.txt").read_text().strip()):
+        pytest.fail("the feed ends before the truncation")

@@ -52,6 +52,28 @@ def force_recovery(cluster, survivor):
     cluster.run_local("restart", "--site", 2, "--node", survivor, "--force-recovery")
 
 
+def commit_statement(connection, sql):
+    assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 120)
+
+
+@contextlib.contextmanager
+def replace_with_old_disks(cluster, sites, forced_sites=None):
+    """The one-node `sites` lose the block's commits. They, or `forced_sites`, are then forced to
+    recover."""
+    for site in sites:
+        cluster.run_local("kill", "--site", site)
+        shutil.copytree(cluster.directory / f"site{site}-node1", cluster.directory / f"old{site}")
+        cluster.run_local("restart", "--site", site)
+    yield
+    for site in forced_sites or sites:
+        cluster.run_local("kill", "--site", site)
+    for site in sites:
+        shutil.rmtree(cluster.directory / f"site{site}-node1")
+        shutil.move(cluster.directory / f"old{site}", cluster.directory / f"site{site}-node1")
+    for site in forced_sites or sites:
+        cluster.run_local("restart", "--site", site, "--force-recovery")
+
+
 @is_lost_cases
 @pytest.mark.parametrize("action", [
     "ALTER weight TYPE numeric(10, 2)", "ADD token uuid DEFAULT gen_random_uuid()",

@@ -8,7 +8,8 @@ import pytest
 from local_cluster import REPOSITORY
 from support import (BY_SITE, SUCCESS, assert_script_results, fetch_value, insert_series,
                      try_statement, wait_until)
-from test_forced_recovery_repair import create_wagons, force_recovery_after
+from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
+                                         replace_with_old_disks)
 from test_stored_releases import install_data_directories
 
 
@@ -66,6 +67,26 @@ def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
     assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
     cluster.run_local("restart", "--site", 3)
     assert wait_until(lambda: count_found_rows() == 40, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-84: a global key lacks entries until every site is reachable")
+def test_global_key_finds_rows_while_a_site_is_missing(start_cluster):
+    cluster = start_cluster(3, 1)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
+    commit_statement(connection, "INSERT INTO wagons VALUES (2, NULL)")
+    commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
+    with replace_with_old_disks(cluster, [2]):
+        commit_statement(connection, "INSERT INTO wagons SELECT 1, n FROM generate_series(1, 40) n "
+                         "ON CONFLICT DO NOTHING")
+        cluster.run_local("kill", "--site", 3)
+    commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
+    connection = cluster.connect(2)
+    for code in range(1, 41):
+        with contextlib.suppress(psycopg.OperationalError):
+            if not connection.execute(f"SELECT FROM wagons WHERE code = {code}").rowcount:
+                pytest.fail(f"the row with code={code} is missing")
 
 
 def test_replicated_copies_are_equal_after_forced_recovery(start_cluster):

@@ -200,3 +200,14 @@ def test_rebuilt_node_does_not_verify_old_copies(start_cluster):
     cluster.stop_node(2, 3)
     cluster.start_node(2, 3)
     assert cluster.poll_query(sql, site=2, timeout_s=12) is None
+
+
+def test_current_copies_serve_alone_without_their_inode_files(start_cluster):
+    cluster = start_cluster(2, is_manual=True)
+    create_legs(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (2, 1)", site=2, timeout_s=60)
+    kill_site(cluster, 2)
+    for directory, old_directory in list_disks(cluster):
+        shutil.copytree(directory, old_directory, ignore=shutil.ignore_patterns("inode"))
+    roll_back_disks(cluster)
+    assert count_rows_without_site_1(cluster) == 1

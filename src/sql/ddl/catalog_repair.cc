@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -108,6 +110,9 @@ struct RowRepair {
   SiteId site = 0;
   std::optional<Table> recovered;     // The site's rows from before a rewrite.
   const Index* global_key = nullptr;  // Set if its entries are missing, at any site.
+  // The table that keeps the site's rows, if they have a dropped column. With `recovered` it takes
+  // over that key space after the conversion. Otherwise it gets a copy of the rows.
+  std::optional<Table> retained;
 
   RepairFailures::key_type get_failure_key() const {
     return {global_key != nullptr ? get_entry_table_id(*global_key) : table->id, site};
@@ -150,12 +155,67 @@ std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
   return repairs;
 }
 
+bool has_dropped_column(const Table& table, const Table& stale) {
+  return !std::ranges::equal(stale.columns, table.columns | std::views::take(stale.columns.size()),
+                             {}, &Column::is_hidden, &Column::is_hidden);
+}
+
+Task<bool> has_stored_rows(JobContext& context, const Table& table, SiteId site) {
+  proto::Operation scan = make_scan_operation(get_key_range(table.get_primary_key().key_space));
+  scan.set_page_bytes(1);
+  SiteOperations reads;
+  reads.push_back({site, std::move(scan)});
+  const OperationResults results = co_await context.run_transaction(std::move(reads));
+  co_return !decode_scanned_rows(results.front()).empty();
+}
+
+// A lost transaction may have copied rows or values before their source was dropped or truncated.
+// No repair can repeat that copy, so none may discard the source. Adds a table for each such source
+// to `change` or to `repairs`, and returns messages for the log.
+Task<std::vector<std::string>> retain_dropped_rows(JobContext& context, const Catalog& catalog,
+                                                   SiteId site, const Catalog& newest,
+                                                   CatalogChange& change,
+                                                   std::vector<RowRepair>& repairs) {
+  std::vector<std::string> messages;
+  Environment& environment = context.get_environment();
+  for (const auto& entry : catalog.get_tables()) {
+    const Table& stale = *entry.second;
+    const std::shared_ptr<const Table> table = newest.find_table_by_id(stale.id);
+    const bool is_dropped =
+        table == nullptr || is_truncated_since(*table, stale) || has_dropped_column(*table, stale);
+    if (stale.is_internal() || !is_dropped) continue;
+    if (!co_await has_stored_rows(context, stale, site)) continue;
+    Table retained = make_recovered_table(newest, stale, site, environment);
+    messages.push_back(fmt::format(
+        R"(site {} lost a DROP, TRUNCATE or DROP COLUMN of table "{}". Its earlier rows are in table "{}")",
+        site, stale.name, retained.name));
+    const auto conversion = std::ranges::find_if(repairs, [&](const RowRepair& repair) {
+      return repair.recovered && repair.table->id == stale.id && repair.site == site;
+    });
+    if (conversion != repairs.end()) {
+      conversion->retained = std::move(retained);
+      continue;
+    }
+    KeySpace& key_space = retained.indexes.front().key_space;
+    if (table != nullptr && table->get_primary_key().key_space == key_space) {
+      key_space = make_key_space(environment.draw_random_bits());
+      repairs.push_back({.table = table, .site = site, .retained = retained});
+    }
+    change.put_table(retained);
+  }
+  co_return messages;
+}
+
 // `catalog` has the recovered tables. `current_site` has lost no schema change.
 Task<> run_row_repair(JobTransaction& transaction, const Catalog& catalog, const RowRepair& repair,
                       SiteId current_site) {
   const Table& table = *catalog.find_table(repair.table->name);
   if (repair.recovered) {
     co_await repeat_rewrites(transaction, catalog, *repair.recovered, table);
+  } else if (repair.retained) {
+    kv::KeyRange range = get_key_range(table.get_primary_key().key_space);
+    for (bool has_rows = true; has_rows;)
+      has_rows = co_await copy_recovered_page(transaction, range, *repair.retained);
   } else if (repair.global_key != nullptr) {
     co_await repair_entry_table(transaction, catalog, table, *repair.global_key);
   } else {
@@ -167,17 +227,22 @@ Task<> run_row_repair(JobTransaction& transaction, const Catalog& catalog, const
   }
 }
 
-// Applies `completion` to the catalogs of `version`, drops `converted_tables`, and commits.
+// Applies `completion` to the catalogs of `version`, drops the recovered tables of `conversions`,
+// and commits.
 Task<> commit_conversions(JobTransaction& transaction, std::uint64_t version,
-                          CatalogChange completion, std::vector<const Table*> converted_tables) {
-  for (const Table* table : converted_tables) completion.drop_table(*table);
+                          CatalogChange completion, std::vector<const RowRepair*> conversions) {
+  for (const RowRepair* repair : conversions) {
+    completion.drop_table(*repair->recovered);
+    if (repair->retained) completion.put_table(*repair->retained);
+  }
   completion.version = version;
   SiteOperations completions;
   for (SiteId site = 1; site <= transaction.get_site_count(); ++site) {
     // Another site may have to keep its rows of the same key space.
     completion.dropped_ranges.clear();
-    for (const Table* table : converted_tables) {
-      if (table->fixed_site == site) completion.drop_key_space(table->get_primary_key().key_space);
+    for (const RowRepair* repair : conversions) {
+      if (repair->site == site && !repair->retained)
+        completion.drop_key_space(repair->recovered->get_primary_key().key_space);
     }
     completions.push_back({site, make_catalog_change_operation(version, completion)});
   }
@@ -193,8 +258,16 @@ Table make_conversion_target(const Table& table, Environment& environment) {
 }
 
 // Runs a repair that did not fit the transaction that repaired the catalogs. A rewrite fitted one
-// transaction, and a replicated table takes several.
+// transaction, and a copy takes several.
 Task<> run_deferred_repair(RepairContext& context, const RowRepair& repair, SiteId current_site) {
+  if (repair.retained && !repair.recovered) {
+    kv::KeyRange range = get_key_range(repair.table->get_primary_key().key_space);
+    Task<> copy = commit_pages(context, [&](JobTransaction& transaction) {
+      return copy_recovered_page(transaction, range, *repair.retained);
+    });
+    co_await copy;
+    co_return;
+  }
   if (repair.table->is_replicated) {
     co_await copy_replica(context, *repair.table, current_site, repair.site);
     co_return;
@@ -216,10 +289,10 @@ Task<> run_deferred_repair(RepairContext& context, const RowRepair& repair, Site
   co_await run_row_repair(*transaction, started, repair, current_site);
   CatalogChange completion;
   completion.put_table(*table);
-  std::vector<const Table*> converted_tables;
-  if (repair.recovered) converted_tables.push_back(&*repair.recovered);
+  std::vector<const RowRepair*> conversions;
+  if (repair.recovered) conversions.push_back(&repair);
   Task<> commit = commit_conversions(*transaction, start.version, std::move(completion),
-                                     std::move(converted_tables));
+                                     std::move(conversions));
   co_await commit;
 }
 
@@ -229,6 +302,9 @@ std::string describe_failure(const RowRepair& repair, const RepairFailure& failu
         R"(could not convert the rows of table "{}" at site {} ({}). They are in table "{}")",
         repair.table->name, repair.site, failure.message, repair.recovered->name);
   }
+  if (repair.retained)
+    return fmt::format(R"(could not copy all rows of table "{}" at site {} into table "{}" ({}))",
+                       repair.table->name, repair.site, repair.retained->name, failure.message);
   if (repair.global_key != nullptr)
     return fmt::format(R"(could not rebuild the global key "{}" ({}). Drop it and create it again)",
                        repair.global_key->name, failure.message);
@@ -257,7 +333,13 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
   Environment& environment = context.get_environment();
   CatalogChange rebuild = restart_index_builds(sites, newest.catalog, environment);
   const Catalog final_catalog = newest.catalog.apply_change(rebuild);
-  const std::vector<RowRepair> repairs = list_row_repairs(sites, final_catalog, environment);
+  std::vector<RowRepair> repairs = list_row_repairs(sites, final_catalog, environment);
+  std::vector<std::string> retention_messages;
+  for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+    Task<std::vector<std::string>> retention = retain_dropped_rows(
+        context, sites[site - 1].catalog, site, final_catalog, rebuild, repairs);
+    std::ranges::move(co_await retention, std::back_inserter(retention_messages));
+  }
   CatalogChange completion;
   for (const RowRepair& repair : repairs) {
     if (!repair.recovered) continue;
@@ -286,10 +368,11 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
     co_return messages;
   messages.push_back(fmt::format("repaired the catalog of site {}, which had lost a schema change",
                                  fmt::join(stale_sites, ", ")));
+  std::ranges::move(retention_messages, std::back_inserter(messages));
   const auto current_site = static_cast<SiteId>(&newest - sites.data() + 1);
   const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
   co_await transaction->run_operations(std::move(changes), Continuation::more_rounds);
-  std::vector<const Table*> converted_tables;
+  std::vector<const RowRepair*> conversions;
   for (const RowRepair& repair : repairs) {
     RepairFailure& failure = failures[repair.get_failure_key()];
     if (failure.is_deferred || failure.is_final()) continue;
@@ -303,10 +386,10 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
       }
       throw;
     }
-    if (repair.recovered) converted_tables.push_back(&*repair.recovered);
+    if (repair.recovered) conversions.push_back(&repair);
   }
   Task<> commit = commit_conversions(*transaction, rebuild.version, std::move(completion),
-                                     std::move(converted_tables));
+                                     std::move(conversions));
   co_await commit;
 
   for (const RowRepair& repair : repairs) {

@@ -83,6 +83,39 @@ Expression make_explicit(Expression value) {
   return value;
 }
 
+// Returns the writes that make the first rows of `range` at `destination` equal those at `source`,
+// and removes those rows from `range`. Returns nullopt if neither site has any.
+Task<std::optional<std::string>> compare_replica_page(JobTransaction& transaction,
+                                                      kv::KeyRange& range, SiteId source,
+                                                      SiteId destination) {
+  proto::Operation scan = make_scan_operation(range);
+  scan.set_page_bytes(replica_page_bytes);
+  SiteOperations scans;
+  for (const SiteId site : {source, destination}) scans.push_back({site, scan});
+  const OperationResults pages =
+      co_await transaction.run_operations(std::move(scans), Continuation::more_rounds);
+  const std::vector<KeyValue> source_rows = decode_scanned_rows(pages[0]);
+  const std::vector<KeyValue> destination_rows = decode_scanned_rows(pages[1]);
+  if (source_rows.empty() && destination_rows.empty()) co_return std::nullopt;
+  std::string end = range.end;  // Of the keys that both pages cover.
+  for (const std::vector<KeyValue>* rows : {&source_rows, &destination_rows}) {
+    if (!rows->empty()) end = std::min(end, rows->back().key + '\0');
+  }
+  std::map<std::string_view, kv::Write> differences;
+  for (const auto& [key, row] : source_rows) differences[key] = {kv::WriteKind::put, key, row};
+  for (const auto& [key, row] : destination_rows) {
+    const auto [difference, is_extra] =
+        differences.try_emplace(key, kv::Write{kv::WriteKind::erase, key, {}});
+    if (!is_extra && difference->second.value == row) differences.erase(difference);
+  }
+  std::string writes;
+  for (const auto& [key, write] : differences) {
+    if (key < end) kv::append_write(writes, write);
+  }
+  range.begin = std::move(end);
+  co_return writes;
+}
+
 }  // namespace
 
 Table make_recovered_table(const Catalog& catalog, const Table& stale, SiteId site,
@@ -99,6 +132,24 @@ Table make_recovered_table(const Catalog& catalog, const Table& stale, SiteId si
     }
   }
   return recovered;
+}
+
+Task<bool> copy_recovered_page(JobTransaction& transaction, kv::KeyRange& range,
+                               const Table& recovered) {
+  proto::Operation scan = make_scan_operation(range);
+  scan.set_page_bytes(replica_page_bytes);
+  Task<proto::OperationResult> read =
+      transaction.run_operation(recovered.fixed_site, std::move(scan));
+  std::vector<KeyValue> rows = decode_scanned_rows(co_await read);
+  if (rows.empty()) co_return false;
+  std::string next_key = rows.back().key + '\0';
+  const std::string prefix = get_key_range(recovered.get_primary_key().key_space).begin;
+  for (KeyValue& row : rows) row.key.replace(0, prefix.size(), prefix);
+  Task<proto::OperationResult> write =
+      transaction.run_operation(recovered.fixed_site, make_put_operation(rows));
+  co_await write;
+  range.begin = std::move(next_key);
+  co_return true;
 }
 
 Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, const Table& recovered,
@@ -162,48 +213,44 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
 
 Task<bool> copy_replica_page(JobTransaction& transaction, kv::KeyRange& range, SiteId source,
                              SiteId destination) {
-  proto::Operation scan = make_scan_operation(range);
-  scan.set_page_bytes(replica_page_bytes);
-  SiteOperations scans;
-  for (const SiteId site : {source, destination}) scans.push_back({site, scan});
-  const OperationResults pages =
-      co_await transaction.run_operations(std::move(scans), Continuation::more_rounds);
-  const std::vector<KeyValue> source_rows = decode_scanned_rows(pages[0]);
-  const std::vector<KeyValue> destination_rows = decode_scanned_rows(pages[1]);
-  if (source_rows.empty() && destination_rows.empty()) co_return false;
-  std::string end = range.end;  // Of the keys that both pages cover.
-  for (const std::vector<KeyValue>* rows : {&source_rows, &destination_rows}) {
-    if (!rows->empty()) end = std::min(end, rows->back().key + '\0');
-  }
-  std::map<std::string_view, kv::Write> differences;
-  for (const auto& [key, row] : source_rows) differences[key] = {kv::WriteKind::put, key, row};
-  for (const auto& [key, row] : destination_rows) {
-    const auto [difference, is_extra] =
-        differences.try_emplace(key, kv::Write{kv::WriteKind::erase, key, {}});
-    if (!is_extra && difference->second.value == row) differences.erase(difference);
-  }
-  std::string writes;
-  for (const auto& [key, write] : differences) {
-    if (key < end) kv::append_write(writes, write);
-  }
-  if (!writes.empty()) {
+  const std::optional<std::string> writes =
+      co_await compare_replica_page(transaction, range, source, destination);
+  if (writes && !writes->empty()) {
     Task<proto::OperationResult> copy =
-        transaction.run_operation(destination, make_replication_operation(writes));
+        transaction.run_operation(destination, make_replication_operation(*writes));
     co_await copy;
   }
-  range.begin = std::move(end);
-  co_return true;
+  co_return writes.has_value();
+}
+
+Task<> commit_pages(RepairContext& context, std::function<Task<bool>(JobTransaction&)> copy_page) {
+  for (bool has_rows = true; has_rows;) {
+    const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+    for (int page_count = 0; has_rows && page_count < max_transaction_page_count; ++page_count)
+      has_rows = co_await copy_page(*transaction);
+    co_await transaction->commit_writes();
+  }
 }
 
 Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination) {
   for (const Index& index : table.indexes) {
     kv::KeyRange range = get_key_range(index.key_space);
-    for (bool has_rows = true; has_rows;) {
-      const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
-      for (int page_count = 0; has_rows && page_count < max_transaction_page_count; ++page_count)
-        has_rows = co_await copy_replica_page(*transaction, range, source, destination);
-      co_await transaction->commit_writes();
-    }
+    Task<> copy = commit_pages(context, [&](JobTransaction& transaction) {
+      return copy_replica_page(transaction, range, source, destination);
+    });
+    co_await copy;
+  }
+}
+
+Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteId site,
+                               SiteId other_site) {
+  kv::KeyRange range = get_key_range(table.get_primary_key().key_space);
+  for (;;) {
+    const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+    const std::optional<std::string> writes =
+        co_await compare_replica_page(*transaction, range, site, other_site);
+    co_await transaction->commit_writes();
+    if (!writes || !writes->empty()) co_return !writes.has_value();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "sql/ddl/catalog_repair.h"
@@ -12,6 +13,11 @@ namespace interlock::sql {
 Table make_recovered_table(const Catalog& catalog, const Table& stale, SiteId site,
                            Environment& environment);
 
+// Copies the first rows of `range`, at the site of `recovered`, into that table, and removes them
+// from `range`. Returns false if it has none.
+Task<bool> copy_recovered_page(JobTransaction& transaction, kv::KeyRange& range,
+                               const Table& recovered);
+
 // Converts the rows of `recovered`, a table of `catalog`, as the rewrites of `table` did. Omits
 // those that the rewrites moved to other sites.
 Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, const Table& recovered,
@@ -22,8 +28,14 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
 Task<bool> copy_replica_page(JobTransaction& transaction, kv::KeyRange& range, SiteId source,
                              SiteId destination);
 
-// The same for all of `table` and its indexes, in transactions of bounded size.
+// Calls `copy_page` until it returns false, in transactions of bounded size.
+Task<> commit_pages(RepairContext& context, std::function<Task<bool>(JobTransaction&)> copy_page);
+
+// As copy_replica_page(), for all of `table` and its indexes, in transactions of bounded size.
 Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination);
+
+Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteId site,
+                               SiteId other_site);
 
 // Makes the entries of the global key `index` match the rows. It writes only the differences.
 Task<> repair_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,

@@ -1,6 +1,8 @@
 #include "sql/ddl/schema_context.h"
 
 #include <algorithm>
+#include <set>
+#include <string>
 
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_history.h"
@@ -62,6 +64,19 @@ void check_version_2_rows(const CatalogChange& change) {
       if (column.default_value) visit_nodes(*column.default_value, check_node);
     }
   }
+}
+
+// The tables that keep the rows of several sites after a forced recovery share a key space, and a
+// change drops its ranges at every site. So only the last of them may drop it.
+void keep_shared_key_spaces(const Catalog& catalog, CatalogChange& change) {
+  if (change.dropped_ranges.empty()) return;
+  std::set<std::string> prefixes;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (!change.writes.contains(make_table_key(table->id)))
+      prefixes.insert(get_key_range(table->get_primary_key().key_space).begin);
+  }
+  std::erase_if(change.dropped_ranges,
+                [&](const kv::KeyRange& range) { return prefixes.contains(range.begin); });
 }
 
 }  // namespace
@@ -156,6 +171,7 @@ bool SchemaContext::check_new_relation(std::string_view name, bool allows_existi
 }
 
 Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
+  keep_shared_key_spaces(*catalog_, change);
   SiteOperations operations = co_await build_change_operations(change);
   Catalog after = catalog_->apply_change(change);
   co_await run_checks_of_removed_keys(*this, after);

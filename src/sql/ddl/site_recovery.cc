@@ -18,6 +18,13 @@ namespace {
 // Its row has the term of the last forced recovery after which the site has compared its rows.
 std::string make_comparison_key() { return make_recovery_key() + 'r'; }
 
+// Its row has SiteRecovery::divergent_tables_.
+std::string make_divergence_key() { return make_recovery_key() + 'd'; }
+
+std::string get_key_prefix(const Table& table) {
+  return get_key_range(table.get_primary_key().key_space).begin;
+}
+
 // Returns the other sites that have `catalog`, or none if any has another. Every site has prepared
 // each committed change, so any other one can tell. The check waits for a change that is in doubt.
 Task<std::vector<SiteId>> list_confirming_sites(JobContext& context, const Catalog& catalog) {
@@ -61,10 +68,12 @@ Task<> SiteRecovery::advance_recovery() {
   if (!is_compared) {
     const std::vector<SiteId> sites = co_await list_confirming_sites(context_, catalog);
     if (sites.empty()) co_return;
-    witness = sites.front();
-    if (!is_serving && !co_await copy_replicas(catalog, witness)) co_return;
-    if (std::cmp_equal(sites.size() + 1, context_.get_site_count().get_value()))
-      is_compared = co_await compare_rows(catalog, witness);
+    const bool has_all_sites =
+        std::cmp_equal(sites.size() + 1, context_.get_site_count().get_value());
+    const std::vector<Source> sources = co_await list_sources(sites);
+    if (!sources.empty()) witness = sources.front().site;
+    if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
+    if (has_all_sites) is_compared = co_await compare_rows(catalog, witness);
   }
   if (is_serving && !is_compared) co_return;
 
@@ -73,11 +82,37 @@ Task<> SiteRecovery::advance_recovery() {
     Task<> skip = skip_lost_values(*transaction, list_sequences(catalog, context_.get_site_count()),
                                    home_site, witness);
     co_await skip;
+    const KeyValue divergence{make_divergence_key(), divergent_tables_};
+    Task<proto::OperationResult> recording =
+        transaction->run_operation(home_site, make_put_operation({divergence}));
+    co_await recording;
     co_await record_term(*transaction, make_recovery_key());
   }
   if (is_compared) co_await record_term(*transaction, make_comparison_key());
   co_await transaction->commit_writes();
   is_finished_ = is_compared;
+}
+
+// A site that awaits its own repair may have lost what this one has, so nothing is copied from it.
+Task<std::vector<SiteRecovery::Source>> SiteRecovery::list_sources(
+    const std::vector<SiteId>& sites) {
+  proto::Operation read =
+      make_unlocked_scan_operation({make_divergence_key(), make_divergence_key() + '\0'});
+  read.set_refuses_waits(true);
+  std::vector<SiteOperations> reads;
+  for (const SiteId site : sites) reads.emplace_back().push_back({site, read});
+  const RoundResults results = co_await context_.run_transactions(std::move(reads));
+  std::vector<Source> sources;
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    const Result<OperationResults>& result = results[index];
+    if (result.has_value()) {
+      const std::vector<KeyValue> rows = decode_scanned_rows(result->front());
+      sources.push_back({sites[index], rows.empty() ? "" : rows.front().value});
+    } else if (result.error().code != error_code::lock_not_available) {
+      throw result.error();
+    }
+  }
+  co_return sources;
 }
 
 Task<bool> SiteRecovery::is_recorded(std::string key) {
@@ -128,18 +163,42 @@ Task<bool> SiteRecovery::compare_rows(const Catalog& catalog, SiteId other_site)
   co_return is_complete;
 }
 
-// A write commits at every copy, so another site has all that this one has lost. None commits until
-// this site serves.
-Task<bool> SiteRecovery::copy_replicas(const Catalog& catalog, SiteId other_site) {
+// A write commits at every copy, so a source has all that this site has lost. None commits until
+// this site serves. Without a source, any copy may be the only one with a write, so all stay.
+Task<bool> SiteRecovery::repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
+                                         bool has_all_sites) {
   for (const auto& entry : catalog.get_tables()) {
     const Table& table = *entry.second;
     if (!table.is_replicated) continue;
+    const auto source = std::ranges::find_if(sources, [&](const Source& candidate) {
+      return candidate.divergent_tables.find(get_key_prefix(table)) == std::string::npos;
+    });
+    if (source == sources.end() && !has_all_sites) co_return false;
     Task<bool> step = run_step(
         table.id, fmt::format(R"(the copy of the replicated table "{}")", table.name),
-        [&] { return copy_replica(context_, table, other_site, context_.get_home_site()); });
+        [&] {
+          return source == sources.end()
+                     ? compare_replicas(table)
+                     : copy_replica(context_, table, source->site, context_.get_home_site());
+        },
+        /*is_required=*/true);
     if (!co_await step) co_return false;
   }
   co_return true;
+}
+
+Task<> SiteRecovery::compare_replicas(const Table& table) {
+  const SiteId home_site = context_.get_home_site();
+  for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
+    if (site == home_site) continue;
+    if (co_await have_equal_replicas(context_, table, home_site, site)) continue;
+    divergent_tables_ += get_key_prefix(table);
+    log_event_(fmt::format(
+        R"(the copies of the replicated table "{}" differ at sites {} and {}, and every site had a )"
+        "forced recovery. Save the rows of each site, then truncate the table and fill it again",
+        table.name, home_site, site));
+    co_return;
+  }
 }
 
 Task<> SiteRecovery::commit_work(std::function<Task<>(JobTransaction&)> work) {
@@ -150,12 +209,13 @@ Task<> SiteRecovery::commit_work(std::function<Task<>(JobTransaction&)> work) {
 }
 
 Task<bool> SiteRecovery::run_step(std::uint64_t id, std::string description,
-                                  std::function<Task<>()> step) {
+                                  std::function<Task<>()> step, bool is_required) {
   if (finished_ids_.contains(id)) co_return true;
   try {
     Task<> work = step();
     co_await work;
   } catch (const Error& error) {
+    if (is_required && is_transient_failure(error)) co_return false;
     RepairFailure& failure = failures_[{id, context_.get_home_site()}];
     failure.record_error(error);
     if (!failure.is_final()) co_return false;

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "sql/ddl/catalog_repair.h"
 
@@ -29,14 +30,25 @@ class SiteRecovery {
   bool is_finished() const { return is_finished_; }
 
  private:
+  // Another site that does not await a repair of its own.
+  struct Source {
+    SiteId site = 0;
+    std::string divergent_tables;  // As `divergent_tables_`, of its last recovery.
+  };
+
+  Task<std::vector<Source>> list_sources(const std::vector<SiteId>& sites);
   Task<bool> is_recorded(std::string key);
   Task<> record_term(JobTransaction& transaction, std::string key);
   // Returns false if a step is left for a later call.
   Task<bool> compare_rows(const Catalog& catalog, SiteId other_site);
-  Task<bool> copy_replicas(const Catalog& catalog, SiteId other_site);
+  Task<bool> repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
+                             bool has_all_sites);
+  Task<> compare_replicas(const Table& table);
   Task<> commit_work(std::function<Task<>(JobTransaction&)> work);
-  // Runs `step` unless the object `id` is done. Returns false if it should be tried again.
-  Task<bool> run_step(std::uint64_t id, std::string description, std::function<Task<>()> step);
+  // Runs `step` unless the object `id` is done. Returns false if it should be tried again. If
+  // `is_required`, no number of transient failures ends it.
+  Task<bool> run_step(std::uint64_t id, std::string description, std::function<Task<>()> step,
+                      bool is_required = false);
 
   RepairContext& context_;
   const std::uint64_t term_;
@@ -44,6 +56,8 @@ class SiteRecovery {
   bool is_finished_;
   RepairFailures failures_;
   std::set<std::uint64_t> finished_ids_;  // Of tables and sequences.
+  // The concatenated key prefixes of the replicated tables whose copies differ, and had no source.
+  std::string divergent_tables_;
 };
 
 }  // namespace interlock::sql

@@ -40,6 +40,13 @@ const proto::LoggedLocks& parse_locks(const kv::SealedWrites& sealed, proto::Log
   return locks;
 }
 
+// With such an operation, another site's repair asks whether this site awaits its own.
+bool refuses_waits(const proto::Execute& request) {
+  proto::Part part;
+  return parse_message(request.part(), part) &&
+         std::ranges::any_of(part.operations(), &proto::Operation::refuses_waits);
+}
+
 }  // namespace
 
 Participant::Participant(LeaderContext& context, const kv::RowReader& store,
@@ -117,8 +124,10 @@ void Participant::receive_execute(proto::Execute request) {
       send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
       return;
     }
-    if (!request.is_maintenance() && context_.awaits_repair()) {
-      send_abort_reply(id, round_number, make_unrepaired_error(context_.site));
+    if (context_.awaits_repair() && (!request.is_maintenance() || refuses_waits(request))) {
+      Error error = make_unrepaired_error(context_.site);
+      if (request.is_maintenance()) error.code = error_code::lock_not_available;
+      send_abort_reply(id, round_number, error);
       return;
     }
     branch = (branches_[id] = std::make_unique<Branch>()).get();

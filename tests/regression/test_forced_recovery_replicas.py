@@ -1,0 +1,60 @@
+"""The repair of a replicated table copies only from a site that has lost nothing."""
+
+import contextlib
+
+import psycopg
+import pytest
+
+from support import BY_SITE, fetch_value, wait_until
+from test_forced_recovery_repair import commit_statement, replace_with_old_disks
+
+
+def create_fares(start_cluster, site_count):
+    """Returns a cluster of one-node sites, and a connection to its last site."""
+    cluster = start_cluster(site_count, 1)
+    connection = cluster.connect(site_count)
+    connection.execute(f"CREATE TABLE wagons (site int NOT NULL) {BY_SITE}")
+    connection.execute("CREATE TABLE fares (id int PRIMARY KEY) WITH (replicated = true)")
+    return cluster, connection
+
+
+def wait_until_repaired(cluster, site):
+    def try_insert():
+        with contextlib.suppress(psycopg.Error), cluster.connect(site) as connection:
+            return connection.execute(f"INSERT INTO wagons VALUES ({site})")
+
+    assert wait_until(try_insert, 120)
+
+
+def count_fares(cluster, site_count):
+    sites = range(1, site_count + 1)
+    for site in sites:
+        wait_until_repaired(cluster, site)
+    return [fetch_value(cluster.connect(site), "SELECT count(*) FROM fares") for site in sites]
+
+
+def lose_fare_at_site_1(start_cluster, site_count):
+    """Forces sites 1 and 2 to recover together. Returns the cluster."""
+    cluster, connection = create_fares(start_cluster, site_count)
+    with replace_with_old_disks(cluster, [1], forced_sites=[2, 1]):
+        commit_statement(connection, "INSERT INTO fares VALUES (1) ON CONFLICT DO NOTHING")
+        wait_until_repaired(cluster, 2)
+    return cluster
+
+
+def test_two_forced_sites_copy_from_the_third(start_cluster):
+    assert count_fares(lose_fare_at_site_1(start_cluster, 3), 3) == [1, 1, 1]
+
+
+def test_complete_copy_survives_if_all_sites_are_forced(start_cluster):
+    cluster = lose_fare_at_site_1(start_cluster, 2)
+    assert count_fares(cluster, 2)[1] == 1
+    commit_statement(cluster.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (1)")
+    assert count_fares(cluster, 2) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-210: if all sites are forced, none is known to have a complete copy")
+def test_copies_are_equal_if_all_sites_are_forced(start_cluster):
+    if count_fares(lose_fare_at_site_1(start_cluster, 2), 2) != [1, 1]:
+        pytest.fail("the copies differ")

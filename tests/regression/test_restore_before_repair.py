@@ -1,0 +1,66 @@
+"""A site that is restored to a time between a loss and its repair serves only after that repair."""
+
+import contextlib
+import subprocess
+
+import psycopg
+
+from port_reservation import reserve_ports
+from support import BY_SITE, EXECUTABLE, LocalCluster, fetch_value, run_interlock, wait_until
+from test_forced_recovery_repair import create_wagons, force_recovery_after, is_repaired
+
+
+@contextlib.contextmanager
+def run_archiver(cluster, directory):
+    """Archives at least until both sites have passed the end of the block."""
+    connection = cluster.connect()
+
+    def wait_for_archive():
+        start_time = fetch_value(connection, "SELECT now()")
+        assert wait_until(lambda: 2 == fetch_value(connection, f"""
+            SELECT count(DISTINCT site) FROM interlock_log_readers
+            WHERE kind = 'archive' AND lag_ms > idle_ms AND now() - lag_ms * interval '1 ms'
+                  > timestamptz '{start_time}' + interval '0.5 s'"""), 120)
+
+    with subprocess.Popen([EXECUTABLE, "archive", "--url", cluster.get_url(), "--output-dir",
+                           directory]) as archiver:
+        try:
+            wait_for_archive()
+            yield
+            wait_for_archive()
+        finally:
+            archiver.kill()
+
+
+def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
+    cluster, connection = create_wagons(start_cluster)
+    connection.execute(f"CREATE TABLE holds (site int NOT NULL, id int) {BY_SITE}")
+    connection.execute("CREATE TABLE fares (id int PRIMARY KEY) WITH (replicated = true)")
+    archive, backup = tmp_path / "archive", tmp_path / "backup"
+    with run_archiver(cluster, archive):
+        run_interlock("backup", "--url", cluster.get_url(), "--output-dir", backup)
+    with force_recovery_after(cluster, is_lost=True):
+        connection.execute("TRUNCATE holds")
+        connection.execute("INSERT INTO fares VALUES (1)")
+        restore_time = fetch_value(connection, "SELECT now() + interval '0.5 s'").isoformat()
+    with run_archiver(cluster, archive):
+        pass
+
+    with reserve_ports(7) as base_port:
+        restored = LocalCluster(tmp_path / "restored", base_port, 2, 1)
+
+        def try_insert():
+            with contextlib.suppress(psycopg.Error), restored.connect(2) as connection:
+                return connection.execute("INSERT INTO holds VALUES (2, 9)")
+
+        try:
+            restored.run_local("up", "--restore", backup, "--archive", archive, "--to-time",
+                               restore_time, "--sites", 2, "--nodes-per-site", 1, "--rtt-ms", "1:1",
+                               "--base-port", base_port)
+            assert wait_until(try_insert, 120)
+            assert wait_until(lambda: is_repaired(restored), 120)
+            connection = restored.connect(2)
+            assert connection.execute("SELECT DISTINCT id FROM holds").fetchall() == [(9,)]
+            assert connection.execute("TABLE fares").fetchall() == [(1,)]
+        finally:
+            restored.close()
