@@ -32,6 +32,16 @@ bool outranks(const Branch& first, const Branch& second) {
   return std::pair(first.rank, first.id) < std::pair(second.rank, second.id);
 }
 
+// A table locker wins its deadlocks with older retries, except with these, which would starve.
+bool is_starving_beside(const Branch& branch, const Branch& locker) {
+  constexpr Duration min_age_difference = 3s;
+  const std::uint64_t rank_difference = static_cast<std::uint64_t>(min_age_difference.count())
+                                        << rank_time_shift;
+  return get_rank_class(branch.rank) == get_rank_class(locker.rank) &&
+         static_cast<std::uint64_t>(branch.rank) + rank_difference <
+             static_cast<std::uint64_t>(locker.rank);
+}
+
 }  // namespace
 
 LockWaits::LockWaits(LeaderContext& context, const BranchMap& branches,
@@ -164,12 +174,15 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
     if (!std::exchange(wait.has_priority_timeout, true)) {
       wait.timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
     }
-    // In a cycle of table lockers, all but the highest rank must abort well before it.
+    // In a cycle with a table locker of higher rank or a starving retry, it must abort well before
+    // that one.
+    const auto must_win = [&](TransactionId id) {
+      const Branch& blocker = *find_branch(branches_, id);
+      return table_lockers_.contains(id) ? outranks(blocker, branch)
+                                         : is_starving_beside(blocker, branch);
+    };
     if (holds_locks && context_.now >= wait.start_time + wait.timeout / 2 &&
-        std::ranges::any_of(list_blockers(branch.id), [&](TransactionId blocker) {
-          return table_lockers_.contains(blocker) &&
-                 outranks(*find_branch(branches_, blocker), branch);
-        })) {
+        std::ranges::any_of(list_blockers(branch.id), must_win)) {
       return {};
     }
     round.has_stalled = holds_locks && context_.now >= wait.start_time + wait.timeout;
@@ -303,9 +316,13 @@ void LockWaits::expire_waits_for_table_lockers() {
               std::ranges::count(blockers, locker_id) != 0);
     };
     if (std::ranges::none_of(table_lockers_, may_be_held_up)) {
-      if (std::ranges::find_first_of(blockers, table_lockers_) == blockers.end()) continue;
+      const auto is_winning_locker = [&](TransactionId blocker) {
+        return table_lockers_.contains(blocker) &&
+               !is_starving_beside(*branch, *find_branch(branches_, blocker));
+      };
+      if (std::ranges::none_of(blockers, is_winning_locker)) continue;
       // An older retry would outlast the locker in a deadlock. Its next attempt waits for this lock
-      // without holding others, and keeps its rank, so it does not starve.
+      // without holding others, and keeps its rank.
       branch->round->has_stalled = true;
     }
     expire_wait(*branch);

@@ -116,5 +116,39 @@ TEST_P(TableLockerCycleTest, EveryClientCommits) {
 INSTANTIATE_TEST_SUITE_P(Statements, TableLockerCycleTest,
                          testing::Values("LOCK TABLE holds", "DELETE FROM holds WHERE owner = {}"));
 
+// The parameter is the number of table lockers.
+class BookingBesideLockersTest : public testing::TestWithParam<int> {};
+
+TEST_P(BookingBesideLockersTest, EveryClientCommits) {
+  std::vector<int> commit_counts(1 + GetParam());
+  ScriptedCluster cluster{1, make_healthy_scenario(5, 1, 100ms)};
+  cluster.run_setup(
+      "CREATE TABLE counters (site integer, id integer, amount integer, PRIMARY KEY (site, id)) "
+      "WITH (site_column = 'site')");
+  cluster.run_setup(
+      "INSERT INTO counters SELECT site, id, 0 FROM generate_series(1, 5) site, generate_series(1, "
+      "2) id");
+  const auto format_update = [](int site, int id) {
+    return fmt::format(
+        "UPDATE counters SET amount = amount + 1 WHERE site = {} AND id = {} RETURNING amount",
+        site, id);
+  };
+  const auto start_client = [&](int site, std::vector<std::string> statements, int& commit_count) {
+    SqlClient& client = cluster.add_client(site);
+    cluster.run_query(client, "SELECT 1");
+    cluster.start_task(repeat_transaction(client, std::move(statements), commit_count));
+  };
+  for (int index = 1; index <= GetParam(); ++index) {
+    start_client(6 - index, {"BEGIN", "LOCK TABLE counters", format_update(6 - index, 1), "COMMIT"},
+                 commit_counts[index]);
+  }
+  cluster.get_context().loop.run_for(3s);
+  start_client(1, {"BEGIN", format_update(1, 2), format_update(3, 2), "COMMIT"}, commit_counts[0]);
+  cluster.get_context().loop.run_for(60s);
+  EXPECT_GE(std::ranges::min(commit_counts), 4) << testing::PrintToString(commit_counts);
+}
+
+INSTANTIATE_TEST_SUITE_P(LockerCounts, BookingBesideLockersTest, testing::Values(1, 5));
+
 }  // namespace
 }  // namespace interlock::simulation

@@ -1,0 +1,13 @@
+# BUG-235: a looping table locker starved a booking of two sites
+
+**Found by** an independent tester (a model). Release 0.3.0 has it too; the fix of [BUG-233](bug-233-table-locker-livelock.md) made it more likely, because lockers now make progress.
+
+**How it showed.** Beside one client that repeated `LOCK TABLE`, a booking that updated rows at two sites had no commit in 64 attempts.
+
+**Cause.** Even an older retry timed out behind a table locker, because its next attempt would wait for that lock first. With two such locks, it then timed out at the other.
+
+**Fix.** A retry that is 3 s older than the locker keeps waiting, and the locker aborts after half of its timeout. A smaller difference would make a locker lose its first attempt to ordinary retries.
+
+**Not covered.** A schema change outranks every retry, so a client that repeats schema changes of a table without a pause may still starve such a booking. That was not tested.
+
+**Test.** `BookingBesideLockersTest` in `tests/unit/simulation/table_lock_test.cc`.
