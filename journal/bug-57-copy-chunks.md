@@ -19,3 +19,5 @@ trigger, so a large COPY into a table with an UPDATE trigger got 53200.
 took the same time as before (one run each).
 
 **Tests** (in `tests/regression`). `test_copy_statement.py`, `test_copy_chunks.py`, and the tests of COPY in `test_session_semantics.py`.
+
+An independent tester (a model) found that a `bytea` column still lost it. It is kept there too.
