@@ -53,6 +53,9 @@ On real processes, 400 clients booked two of 60 mirrored rows at 3 sites, on an 
 and 54 to 66 s with an identity key or new connections. The likely cause, which was not traced, is that the clients' pauses of 1 to 2 s count only in part, or end a weak match.
 With 400 clients on 60 rows of 2 sites in the simulation, the four kinds took at most 6.9 to 9.6 s.
 
+An independent reviewer (a model) checked the doubled bound. In 550 seeds with generated keys, no transfer exceeded even the earlier one, and `progress_no_pattern_age` still failed 10 of 40.
+The earlier bound applies to half of the seeds, so CI runs twice as many.
+
 **Cost.** 8 bytes a statement to the leader, about 12 hash lookups a statement while the site has recent aborts, and two tables of at most 6 MiB a node.
 `simulate_tuning scale=0.1 seconds=40 warmup=15 seed=101 mode=off`, which has no cost for that CPU time. Commits/s, and in brackets the slowest booking in seconds:
 

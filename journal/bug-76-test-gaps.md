@@ -31,7 +31,7 @@ Of the defects that random seeds catch, the latest were `history_during_replay` 
 
 ## Open
 
-- CI runs 100 seeds with progress clients, against a failure rate of 1 in 3,500.
+- CI runs 200 seeds with progress clients, against a failure rate of 1 in 3,500.
 - CI does not run the SQL suites under a sanitizer. One run by hand under ASan and UBSan, stopped after 366 of about 375 tests, had no report. ThreadSanitizer hides every race with a RocksDB frame.
 - Three tests skip themselves: without user namespaces, without `INTERLOCK_NODE_MODULES`, and without a non-loopback address.
 - The simulation has no forced recovery, real stores or threads, and its upgrades run one build on both sides.

@@ -21,9 +21,9 @@ add_test(NAME simulation_with_mirrors
          COMMAND simulate --mirrors --seeds 1:300 --require "mirror snapshots compared=100000"
                  --require "mirrors rebuilt=50" --require "mirrors switched=100")
 add_test(NAME simulation_with_progress_clients
-         COMMAND simulate --progress-clients --seeds 1:60 --require "transfers committed=1000")
+         COMMAND simulate --progress-clients --seeds 1:120 --require "transfers committed=2000")
 add_test(NAME simulation_with_mirrors_and_progress_clients
-         COMMAND simulate --mirrors --progress-clients --seeds 1:40 --require "transfers committed=500")
+         COMMAND simulate --mirrors --progress-clients --seeds 1:80 --require "transfers committed=1000")
 add_test(NAME simulation_with_column_clients
          COMMAND simulate --column-clients --seeds 1:200 --require "column transactions committed=5000"
                  --require "column snapshots checked=2000")
