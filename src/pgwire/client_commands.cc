@@ -79,7 +79,7 @@ std::shared_ptr<const sql::Statement> CommandProcessor::describe_client_command(
     if (const auto& prepared = statements_.find(node.execute_stmt->name)) {
       if (prepared->statement->get_kind() == sql::StatementKind::planned)
         revalidate_statement(*prepared);
-      source = &prepared->get_description();
+      if (prepared->plan) source = &prepared->get_description();
     }
   } else if (node.node_case == PG_QUERY__NODE__NODE_FETCH_STMT && !node.fetch_stmt->ismove) {
     if (const Portal* portal = find_portal(node.fetch_stmt->portalname)) {
@@ -138,7 +138,8 @@ void CommandProcessor::execute_prepare(const sql::ParsedStatement& parsed) {
   sql::ParsedStatement query = parsed;
   query.node = prepare.query;
   check_new_statement(prepare.name);
-  add_statement(prepare.name, std::make_shared<sql::CachedStatement>(std::move(query), types));
+  const auto statement = std::make_shared<sql::CachedStatement>(std::move(query), types);
+  add_statement(prepare.name, statement, describe_statement(*statement));
 }
 
 // The statement shares a round with those before and after it, as if it had been sent itself.

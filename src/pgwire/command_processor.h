@@ -67,7 +67,8 @@ class CommandProcessor final : private sql::SessionClient {
     const sql::StatementDescription& get_description() const { return plan->get_description(); }
 
     std::shared_ptr<sql::CachedStatement> statement;  // Null while `source` replaces it.
-    // Its parameter and column types are those of the plan at Parse.
+    // Its parameter and column types are those of the first plan. Null from a Parse that could not
+    // read the catalog until revalidate_statement().
     std::shared_ptr<const sql::Statement> plan;
     std::optional<MemoryReservation> memory;  // Toward the connection's limit on named objects.
     std::shared_ptr<MemoryReservation> script_memory;  // Likewise; see reserve_script().
@@ -178,9 +179,11 @@ class CommandProcessor final : private sql::SessionClient {
   // Defined in extended_query.cc.
   Task<> run_messages();
   bool uses_catalog(const Message& message);
-  void parse_statement(MessageReader reader);
+  bool can_defer_planning(const Error& error);
+  void parse_statement(MessageReader reader, const std::optional<Error>& catalog_error);
   void check_new_statement(std::string_view name) const;
-  void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement);
+  void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement,
+                     std::shared_ptr<const sql::Statement> plan);
   void check_new_portal(std::string_view name) const;
   void bind_portal(MessageReader reader);
   void describe_object(MessageReader reader);

@@ -147,12 +147,21 @@ Task<> CommandProcessor::run_messages() {
       statements_.assign("", nullptr);
     if (message.type == frontend::parse || message.type == frontend::bind)
       stream_.check_message(message);
-    if (session_.needs_catalog_check() && uses_catalog(message)) co_await check_catalog();
+    std::optional<Error> catalog_error;
+    if (session_.needs_catalog_check() && uses_catalog(message)) {
+      try {
+        co_await check_catalog();
+      } catch (const Error& error) {
+        if (!can_defer_planning(error)) throw;
+        catalog_error = error;
+      }
+    }
     switch (message.type) {
       case frontend::parse:
       case frontend::bind: {
         const auto step = [&] {
-          message.type == frontend::parse ? parse_statement(reader) : bind_portal(reader);
+          message.type == frontend::parse ? parse_statement(reader, catalog_error)
+                                          : bind_portal(reader);
         };
         if (message.body.size() > max_unsliced_bytes || !session_.try_short_step(step)) {
           Task<> sliced = session_.run_large_step(step);
@@ -224,11 +233,30 @@ bool CommandProcessor::uses_catalog(const Message& message) {
   }
 }
 
-void CommandProcessor::parse_statement(MessageReader reader) {
+// A client of PQprepare(), such as pgbench, retries transactions but not their preparation. So a
+// Parse that is alone in its batch survives an unreadable catalog, and its first use plans it.
+bool CommandProcessor::can_defer_planning(const Error& error) {
+  const auto& batch = stream_.get_batch();
+  return error.is_retryable() && !session_.get_scheduler().has_thrown() && batch.size() == 2 &&
+         batch.front().type == frontend::parse;
+}
+
+void CommandProcessor::parse_statement(MessageReader reader,
+                                       const std::optional<Error>& catalog_error) {
   const ParseMessage message = read_parse_message(reader);
   const std::string_view name = message.name;
   if (!name.empty()) check_new_statement(name);
-  add_statement(name, get_cached_statement(session_, message));
+  // A declared type of a user is resolved here, once.
+  if (catalog_error && std::ranges::any_of(message.type_oids, is_user_type_oid))
+    throw Error(*catalog_error);
+  std::shared_ptr<sql::CachedStatement> statement = get_cached_statement(session_, message);
+  std::shared_ptr<const sql::Statement> plan;
+  try {
+    if (!catalog_error) plan = describe_statement(*statement);
+  } catch (const Error& error) {
+    if (!can_defer_planning(error)) throw;  // It names an object whose change is in doubt.
+  }
+  add_statement(name, std::move(statement), std::move(plan));
   write_empty_message(deferred_output_, Backend::parse_complete);
 }
 
@@ -241,8 +269,8 @@ void CommandProcessor::check_new_statement(std::string_view name) const {
 }
 
 void CommandProcessor::add_statement(std::string_view name,
-                                     std::shared_ptr<sql::CachedStatement> statement) {
-  std::shared_ptr<const sql::Statement> plan = describe_statement(*statement);
+                                     std::shared_ptr<sql::CachedStatement> statement,
+                                     std::shared_ptr<const sql::Statement> plan) {
   auto prepared = std::make_shared<PreparedStatement>(std::move(statement), std::move(plan));
   prepared->time_zone = session_.get_settings().get_time_zone();
   if (!name.empty()) {
@@ -269,6 +297,11 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
           prepared.source->text, prepared.source->declared_types);
     });
     prepared.source.reset();
+  }
+  if (!prepared.plan) {
+    std::shared_ptr<const sql::Statement> plan = describe_statement(*prepared.statement);
+    reserve_statement(prepared, prepared.memory.has_value());
+    prepared.plan = std::move(plan);
   }
   if (prepared.statement->get_kind() == sql::StatementKind::client_command) {
     std::shared_ptr<const sql::Statement> plan = describe_client_command(*prepared.statement);

@@ -118,8 +118,9 @@ void CommandProcessor::release_batch_memory() {
   // again. revalidate_statement() parses the text if one does.
   const MemoryBudget& budget = stream_.get_memory_budget();
   const std::shared_ptr<PreparedStatement>& unnamed = statements_.find("");
-  if (!unnamed || !unnamed->node_memory || unnamed->source || !unnamed->time_zone ||
-      unnamed.use_count() != 1 || budget.get_used_bytes() < budget.get_limit() / 4) {
+  if (!unnamed || !unnamed->plan || !unnamed->node_memory || unnamed->source ||
+      !unnamed->time_zone || unnamed.use_count() != 1 ||
+      budget.get_used_bytes() < budget.get_limit() / 4) {
     return;
   }
   unnamed->source =
