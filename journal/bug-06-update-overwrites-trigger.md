@@ -12,11 +12,11 @@ no round. Rows have no command ids, so the gateway also logs the keys that those
 no value and a row that was deleted and inserted again. A caught exception truncates the log. If a WITH query writes the same table too, the
 write skips the keys that it has recorded.
 
-**Open.** An upsert does not report the keys that its rows had. So beside one that assigns the primary key, the write cannot tell whose
-change a missing or different row is, and skips it. `function_beside_upsert_of_key` in `test_open_sql_differences.py` is expected to fail.
-It needs the old keys in the site's result, which was not attempted.
+The first fix skipped any missing or different row beside an upsert that assigns the primary key, because it could not tell whose change that was.
+Such an upsert now reports the keys that its rows had (`reports_old_keys`), so the write skips exactly those. Before cluster version 4 no site reports them,
+and the write gets 27000 also for a row whose key the upsert has changed.
 
 **Cost.** Such a statement has one operation for each row, and reads all columns. Each logged write of a routine waits for its round.
 
-**Tests.** `routine_keeps_values` in `tests/regression/test_evaluation_order.py`, `tests/regression/test_statement_visibility.py`, `tests/regression/test_stored_rows.py` and
+**Tests.** `routine_keeps_values` and `routine_beside_upsert_of_key` in `tests/regression/test_evaluation_order.py`, `tests/regression/test_statement_visibility.py`, `tests/regression/test_stored_rows.py` and
 `tests/cluster/statements/row_by_row.sql`.

@@ -279,6 +279,35 @@ WITH u AS (INSERT INTO wagons VALUES (2, 1, 0) ON CONFLICT (site, id) DO UPDATE 
   RETURNING rewrite_wagon(2, 'change')) UPDATE wagons SET n = 9 FROM u WHERE id = 2
 -- expected: ERROR 27000
 """,
+    "routine_beside_upsert_of_key": FILL + """
+CREATE UNIQUE INDEX ON wagons (id)
+CREATE FUNCTION change_wagon(wagon integer, method text) RETURNS integer LANGUAGE plpgsql AS $$
+  BEGIN
+    UPDATE wagons SET n = n + 1 WHERE id = wagon AND method = 'update';
+    DELETE FROM wagons WHERE id = wagon AND method = 'delete';
+    RETURN wagon;
+  END $$
+WITH u AS (INSERT INTO wagons VALUES (2, 1, 0) ON CONFLICT (site, id) DO UPDATE SET id = 11
+  RETURNING change_wagon(2, 'update')) UPDATE wagons SET n = 9 FROM u WHERE id = 2
+-- expected: ERROR 27000
+WITH u AS (INSERT INTO wagons VALUES (1, 1, 0), (1, 4, 0) ON CONFLICT (id)
+  DO UPDATE SET id = wagons.id + 10 RETURNING change_wagon(3, 'delete'))
+  DELETE FROM wagons WHERE (SELECT count(*) FROM u) > 0
+-- expected: ERROR 27000
+WITH u AS (INSERT INTO wagons VALUES (1, 1, 0), (1, 4, 0), (1, 7, 0) ON CONFLICT (id)
+  DO UPDATE SET id = wagons.id + 10 RETURNING change_wagon(6, 'update'))
+  UPDATE wagons SET n = 9 WHERE id <> 6 AND (SELECT count(*) FROM u) > 0
+-- expected: UPDATE 3
+CREATE FUNCTION move_wagon() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN NEW.site := 3 - NEW.site; RETURN NEW; END'
+CREATE TRIGGER move_wagon BEFORE UPDATE ON wagons FOR EACH ROW EXECUTE FUNCTION move_wagon()
+WITH u AS (INSERT INTO wagons VALUES (1, 2, 0), (2, 3, 0) ON CONFLICT (site, id)
+  DO UPDATE SET n = 5 WHERE wagons.id = 2 RETURNING change_wagon(0, 'update'))
+  DELETE FROM wagons WHERE id < 6 AND (SELECT count(*) FROM u) > 0
+-- expected: DELETE 2
+SELECT site, id, n FROM wagons ORDER BY id
+-- expected: 2 | 2 | 5 / 1 | 6 | 3 / 1 | 7 | 0 / 2 | 11 | 0 / 1 | 14 | 0
+""",
     "clock": """
 INSERT INTO wagons SELECT k % 2 + 1, k, 0 FROM generate_series(1, 500) k
 ALTER TABLE wagons ADD updated_at timestamptz

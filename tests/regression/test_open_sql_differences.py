@@ -11,15 +11,6 @@ CREATE FUNCTION age(built date) RETURNS integer RETURN 1
 SELECT differences.age(DATE '2000-01-01')
 -- expected: 1
 """),
-    "function_beside_upsert_of_key": ("BUG-06: the UPDATE skips the row", """
-CREATE TABLE wagons (id integer PRIMARY KEY, n integer)
-INSERT INTO wagons VALUES (1, 0), (2, 0)
-CREATE FUNCTION increment_wagon() RETURNS integer LANGUAGE sql
-  AS 'UPDATE wagons SET n = n + 1 WHERE id = 2 RETURNING id'
-WITH u AS (INSERT INTO wagons VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET id = 3
-  RETURNING increment_wagon()) UPDATE wagons SET n = 9 FROM u WHERE id = 2
--- expected: ERROR 27000
-"""),
     "clock_beside_column": ("BUG-114: clock_timestamp() has one value in a site's condition", """
 CREATE TABLE slots (id integer PRIMARY KEY)
 INSERT INTO slots SELECT generate_series(1, 20000)

@@ -37,6 +37,7 @@ ChangeReporter::ChangeReporter(const Table& table, const ProgramDefinition& defi
   if (table.fixed_site == 0 && (!inserts || definition.moves_conflicting_rows) &&
       may_change(site_column))
     report_columns({&site_column, 1});
+  if (definition.reports_old_keys) report_columns(table.get_primary_key().columns);
 
   for (const Index& index : table.indexes) {
     if (!index.is_global()) continue;

@@ -55,6 +55,7 @@ void encode_definition(const ProgramDefinition& definition, proto::Program& enco
   encoded.set_conflict_action(static_cast<std::uint32_t>(definition.conflict_action));
   encoded.set_moves_conflicting_rows(definition.moves_conflicting_rows);
   encoded.set_reports_rejected_rows(definition.reports_rejected_rows);
+  encoded.set_reports_old_keys(definition.reports_old_keys);
   encoded.set_advances_clock(definition.advances_clock);
   if (definition.conflict_index_position) {
     encoded.set_conflict_index_position(*definition.conflict_index_position);
@@ -76,6 +77,7 @@ ProgramDefinition decode_definition(const proto::Program& encoded) {
       .conflict_action = static_cast<ConflictAction>(encoded.conflict_action()),
       .moves_conflicting_rows = encoded.moves_conflicting_rows(),
       .reports_rejected_rows = encoded.reports_rejected_rows(),
+      .reports_old_keys = encoded.reports_old_keys(),
       .advances_clock = encoded.advances_clock()};
   if (encoded.has_filter()) definition.filter = decode_expression(encoded.filter());
   for (const auto& output : encoded.outputs()) {

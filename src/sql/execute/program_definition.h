@@ -67,6 +67,9 @@ struct ProgramDefinition {
   // ON CONFLICT DO UPDATE reports a change without rows for each row that `filter` rejects, so the
   // changes correspond to Arguments::rows. Needs cluster version 4.
   bool reports_rejected_rows = false;
+  // ON CONFLICT DO UPDATE reports the primary key of each row that it changes
+  // (plan/written_keys.h). Needs cluster version 4.
+  bool reports_old_keys = false;
   // clock_timestamp() grows by a microsecond after each written row (plan/clock_wait.h). Needs
   // cluster version 4.
   bool advances_clock = false;

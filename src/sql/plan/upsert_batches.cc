@@ -152,6 +152,8 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
 
 void UpsertBatches::end_batch(RequestPointer request, std::span<const SiteId> sites) {
   last_request_ = std::move(request);
+  if (plan_.program.get_definition().reports_old_keys)
+    record_old_keys(execution_.wait_for(*last_request_));
   if (proposed_keys_.size() > 1) check_reassigned_keys(execution_.wait_for(*last_request_));
   if (!plan_.assigned_global_keys.empty() && last_request_->operation_count > 1)
     check_key_order(execution_.wait_for(*last_request_), sites);
@@ -223,6 +225,20 @@ void UpsertBatches::add_written_keys(const OperationResults& results) {
     }
   }
   grant_.grow(written_keys_.get_byte_count());
+}
+
+void UpsertBatches::record_old_keys(const OperationResults& results) const {
+  ChangedRow change;
+  std::string key;
+  for (const proto::OperationResult& result : results) {
+    for (std::string_view unread = result.changed_rows(); !unread.empty();) {
+      execution_.charge_row();
+      consume_changed_row(unread, change);
+      if (change.old_row.empty()) continue;
+      encode_key(plan_.program.get_table().get_primary_key(), change.old_row, key);
+      get_written_keys(execution_).add_old_key(key);
+    }
+  }
 }
 
 void UpsertBatches::check_reassigned_keys(const OperationResults& results) const {

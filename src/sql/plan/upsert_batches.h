@@ -66,6 +66,8 @@ class UpsertBatches {
   std::vector<std::optional<std::string>> list_written_keys(
       const proto::OperationResult& result) const;
   void add_written_keys(const OperationResults& results);
+  // Adds the primary keys that the updated rows had to the statement's WrittenKeys.
+  void record_old_keys(const OperationResults& results) const;
   // Fails if a row of the batch has inserted the key that an earlier one assigned at another site.
   void check_reassigned_keys(const OperationResults& results) const;
   // Fails if a row has taken a global key that only a later one has released.

@@ -53,12 +53,26 @@ bool has_trigger_that_moves_rows(const logical::Insert& insert) {
          site->value != make_column(insert.first_excluded_column + position, site->value.type);
 }
 
-ProgramDefinition define_insertion(const logical::Insert& insert) {
+// True if `write`, an Insert, may change the primary key of a row that another write of `scope`
+// verifies. That write must skip the row, and not take its absence for a routine's change.
+bool must_report_old_keys(const LogicalNode& write, const std::optional<StatementScope>& scope) {
+  return scope &&
+         may_remove_values(write, find_written_table(write)->table->get_primary_key().columns) &&
+         std::ranges::any_of(scope->list_other_writes(write), [](const LogicalNode* other) {
+           const auto* modify = other->get_if<logical::Modify>();
+           return modify != nullptr && modify->verifies_rows;
+         });
+}
+
+ProgramDefinition define_insertion(const LogicalNode& write, ClusterVersion version,
+                                   const std::optional<StatementScope>& scope) {
+  const auto& insert = *write.get_if<logical::Insert>();
   return {.kind = ProgramKind::insert,
           .assignments = insert.assignments,
           .conflict_action = insert.conflict_action,
           .conflict_index_position = insert.conflict_index_position,
-          .moves_conflicting_rows = has_trigger_that_moves_rows(insert)};
+          .moves_conflicting_rows = has_trigger_that_moves_rows(insert),
+          .reports_old_keys = version >= ClusterVersion::v4 && must_report_old_keys(write, scope)};
 }
 
 // Returns the condition that the stored row equals the one that the gateway has read.
@@ -204,7 +218,7 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
 
   const ChangeReporter reporter(
       *table->table, insert != nullptr
-                         ? define_insertion(*insert)
+                         ? define_insertion(write, version_, scope_)
                          : define_modification(*write.get_if<logical::Modify>(), {}, false));
   const WriteCompletion::TablePlan* completion = nullptr;
   if (reporter.is_needed()) {
@@ -266,7 +280,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
                                                 SubqueryExtractor& subqueries,
                                                 const WriteCompletion::TablePlan* completion) {
   const auto& insert = *node.get_if<logical::Insert>();
-  ProgramDefinition definition = define_insertion(insert);
+  ProgramDefinition definition = define_insertion(node, version_, scope_);
   if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
   definition.advances_clock = returning.advances_clock;
   definition.reports_rejected_rows =

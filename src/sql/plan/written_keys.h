@@ -53,7 +53,8 @@ class WrittenKeys {
   void add_new_key(std::string_view key) { add_key(new_keys_, key); }
   bool has_new_key(std::string_view key) const { return new_keys_.find_key(key).has_value(); }
 
-  // The primary key that a row had before a write with Modify::verifies_rows.
+  // The primary key that a row had before a write with Modify::verifies_rows, or an upsert beside
+  // one.
   void add_old_key(std::string_view key) { add_key(old_keys_, key); }
   bool has_old_key(std::string_view key) const { return old_keys_.find_key(key).has_value(); }
 

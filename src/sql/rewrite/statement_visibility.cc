@@ -82,9 +82,6 @@ class ReadHoister {
     if (writes.empty()) return;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
-      const auto* insert = node.get_if<logical::Insert>();
-      if (insert != nullptr && may_remove_values(node, insert->table->get_primary_key().columns))
-        upsert_tables_.insert(insert->table->id);
     });
     visit_node(statement, writes);
     for (; !hoisted_.empty(); hoisted_.pop_back()) {
@@ -129,9 +126,7 @@ class ReadHoister {
     const auto& modify = *write.get_if<logical::Modify>();
     if (modify.mode == logical::WriteMode::batch || own_writes_[modify.table->id] > 1)
       targets_.insert(modify.first_column);
-    // An upsert does not report the keys that its rows had before it.
-    if (modify.verifies_rows && !upsert_tables_.contains(modify.table->id))
-      verified_targets_.insert(modify.first_column);
+    if (modify.verifies_rows) verified_targets_.insert(modify.first_column);
     if (modify.mode != logical::WriteMode::batch && precedes_first_row(modify, write))
       leading_targets_.insert(modify.first_column);
   }
@@ -209,7 +204,6 @@ class ReadHoister {
   ColumnSet targets_;
   ColumnSet leading_targets_;   // Of the row-by-row writes that follow all of their own Scan.
   ColumnSet verified_targets_;  // These keep no Scan even if they are in `targets_`.
-  TableIds upsert_tables_;      // Those with an upsert that may change a primary key.
   WriteCounts own_writes_;      // Without those of routines.
   absl::flat_hash_set<std::uint32_t> visited_subqueries_;
 };
