@@ -10,11 +10,13 @@
 32nd row, leaves the clock alone. A site advances it for each row of an UPDATE or upsert ([BUG-145](bug-145-bulk-clock-update.md)).
 A volatile operand is copied for each item that has a column.
 
-**Open.** In a condition that also uses a column, the clock has one value for an operation, which is a time within the statement. Testing it at the
-gateway would read and lock every row for `expires_at < clock_timestamp()`. A microsecond for each scanned row would run seconds ahead of the real clock,
-and the site's own clock would differ from the prediction that COMMIT verifies.
+A condition that also used a column kept one value for an operation. That equals a scan that takes no time, which is a valid result unless the statement can tell.
+So `ClockConditions` leaves only a *deadline test* at the site: an order comparison with a column, which reads the clock once, at most shifted or converted, and does not use the statement's
+start time. The gateway tests any other condition with the clock, and every one in a query with a volatile call, such as `pg_sleep()`, which can delay the next row.
 
-**Cost.** A condition without a column sends the scanned rows to the gateway, unless they are selected by unique key.
+**Rejected.** Testing every such condition at the gateway would read and lock every row for `expires_at < clock_timestamp()`. A microsecond for each scanned row would run seconds ahead
+of the real clock, and the site's own clock would differ from the prediction that COMMIT verifies.
+
+**Cost.** Such a condition sends the scanned rows to the gateway, unless one row is selected by unique key. A write then locks them all, and takes a second round.
 
 **Tests.** `tests/cluster/statements/unreached.sql`, `plpgsql_state.sql`, `test_k15_*`, `test_k12_in_list_*`, and the clock tests of `tests/regression/test_evaluation_order.py`.
-`clock_beside_column` in `tests/regression/test_open_sql_differences.py` shows the remainder, and is expected to fail.

@@ -327,6 +327,28 @@ WITH u AS (UPDATE wagons SET updated_at = clock_timestamp() WHERE site = 1
   SELECT count(DISTINCT updated_at) > 10 FROM u
 -- expected: t
 """,
+    "clock_in_condition": """
+INSERT INTO wagons SELECT k % 2 + 1, k, 0 FROM generate_series(1, 20000) k
+SELECT count(*) > 0 FROM wagons WHERE clock_timestamp() + id * INTERVAL '0 s' < clock_timestamp()
+-- expected: t
+SELECT count(*) BETWEEN 1 AND 9999 FROM wagons
+  WHERE site = 1 AND extract(microseconds FROM clock_timestamp())::bigint % 2 = n
+-- expected: t
+WITH u AS (UPDATE wagons SET n = 1 WHERE clock_timestamp() + n * INTERVAL '1 s' <> clock_timestamp()
+  RETURNING id) SELECT count(*) > 0 FROM u
+-- expected: t
+DELETE FROM wagons WHERE id > 100
+ALTER TABLE wagons ADD expires_at timestamptz
+UPDATE wagons SET expires_at = now() + INTERVAL '0.2 s'
+SELECT count(slept) <= 20 FROM (SELECT pg_sleep(0.01)::text AS slept FROM wagons
+  WHERE clock_timestamp() < expires_at) s
+-- expected: t
+UPDATE wagons SET expires_at = now() + INTERVAL '0.2 s'
+WITH u AS (UPDATE wagons SET n = length(pg_sleep(0.1)::text) WHERE site = 1
+  AND id IN (2, 4, 6, 8, 10) AND clock_timestamp() < expires_at RETURNING id)
+  SELECT count(*) <= 2 FROM u
+-- expected: t
+""",
     "write_during_cursor": FILL + """
 BEGIN
 DECLARE started CURSOR FOR SELECT nextval('numbers'), id, 6 / (4 - id) FROM wagons WHERE site = 1
@@ -398,6 +420,19 @@ def test_clock_test_ends_scan(start_cluster):
     rows = connection.execute("""SELECT pg_sleep(0.01) FROM slots
         WHERE clock_timestamp() < statement_timestamp() + INTERVAL '0.5 s'""").fetchall()
     assert len(rows) <= 50
+
+
+@pytest.mark.parametrize("condition", [
+    "expires_at < clock_timestamp()",
+    "expires_at IS NULL OR clock_timestamp() - expires_at > INTERVAL '1 h'",
+    "id < extract(epoch FROM clock_timestamp()) * 1000"])
+def test_site_tests_deadline(start_cluster, condition):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE slots (id bigint PRIMARY KEY, expires_at timestamptz)")
+    connection.execute("INSERT INTO slots VALUES (1, '2000-01-01'), (1e18, '9000-01-01')")
+    plan = connection.execute(f"EXPLAIN ANALYZE DELETE FROM slots WHERE {condition}").fetchall()
+    assert sum(line.startswith("Round") for line, in plan) == 1, plan
+    assert connection.execute("SELECT id FROM slots").fetchall() == [(10 ** 18,)]
 
 
 @pytest.mark.parametrize("function", ["now", "clock_timestamp"])

@@ -11,12 +11,6 @@ CREATE FUNCTION age(built date) RETURNS integer RETURN 1
 SELECT differences.age(DATE '2000-01-01')
 -- expected: 1
 """),
-    "clock_beside_column": ("BUG-114: clock_timestamp() has one value in a site's condition", """
-CREATE TABLE slots (id integer PRIMARY KEY)
-INSERT INTO slots SELECT generate_series(1, 20000)
-SELECT count(*) > 0 FROM slots WHERE clock_timestamp() + id * INTERVAL '0 s' < clock_timestamp()
--- expected: t
-"""),
     "cursor_output_with_read": ("BUG-119: a write makes the cursor compute unfetched rows", """
 CREATE SEQUENCE numbers
 CREATE TABLE jobs (id integer PRIMARY KEY)

@@ -144,6 +144,16 @@ AccessRequest make_access_request(const logical::Scan& scan, Conditions conditio
   return request;
 }
 
+bool selects_single_row(const logical::Scan& scan, const Conditions& conditions) {
+  const AccessPath path = choose_access_path(make_access_request(scan, conditions, {}));
+  const auto is_list = [](const KeyConditionPointer& condition) {
+    return condition != nullptr && (condition->is_array || condition->values.size() > 1);
+  };
+  return path.selects_unique_keys() && path.patterns.size() == 1 &&
+         !is_list(path.patterns.front().site) &&
+         std::ranges::none_of(path.patterns.front().prefix, is_list);
+}
+
 Conditions get_scan_conditions(const LogicalNode& pipeline) {
   if (pipeline.inputs.empty()) return {};
   const auto* filter = pipeline.get_if<logical::Filter>();

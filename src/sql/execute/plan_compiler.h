@@ -79,6 +79,8 @@ class PlanCompiler {
   // As in TreeSummary, or it reads a common table that has some and is not eager.
   bool has_side_effects(const LogicalNode& node) const;
 
+  bool benefits_from_read_ahead(std::span<const Expression> expressions) const;
+
   virtual bool has_coroutines() const { return false; }  // See Frame::resume_coroutine().
   virtual bool is_for_cursor() const { return false; }
   virtual bool ends_pages(const LogicalNode& /*sort*/) const { return false; }
@@ -96,7 +98,6 @@ class PlanCompiler {
   std::shared_ptr<const SubqueryPlan> compile_subquery(const Subquery& subquery);
   std::shared_ptr<CommonTablePlan> get_table(std::uint32_t index);
   std::shared_ptr<CommonTablePlan> define_table(std::uint32_t index, const LogicalNode& owner);
-  bool benefits_from_read_ahead(std::span<const Expression> expressions) const;
 
   const LogicalPlan& plan_;
   std::uint32_t frame_size_;
@@ -118,6 +119,8 @@ bool has_skipping_scan(const LogicalPlan& plan, const LogicalNode& root);
 // Returns the request for `scan` with `conditions`, which are over the frame, and `demand`.
 AccessRequest make_access_request(const logical::Scan& scan, Conditions conditions,
                                   const Demand& demand);
+// True if `conditions`, which are over the frame, select at most one row of `scan` by a unique key.
+bool selects_single_row(const logical::Scan& scan, const Conditions& conditions);
 // Returns the conditions of the Filter directly above the Scan at the start of `pipeline`.
 Conditions get_scan_conditions(const LogicalNode& pipeline);
 

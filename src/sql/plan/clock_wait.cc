@@ -1,6 +1,5 @@
 #include "sql/plan/clock_wait.h"
 
-#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -38,19 +37,6 @@ class ClockWait final : public UnaryOperator {
 
 OperatorPointer add_clock_wait(OperatorPointer write) {
   return std::make_unique<ClockWait>(std::move(write));
-}
-
-bool is_clock_test(const logical::Scan& scan, const Expression& condition) {
-  return reads_clock(condition) && std::ranges::none_of(find_columns(condition), [&](ColumnId id) {
-           return scan.contains(id);
-         });
-}
-
-bool tests_clock_for_rows(const logical::Scan& scan, const Conditions& conditions) {
-  return std::ranges::any_of(
-             conditions,
-             [&](const Expression& condition) { return is_clock_test(scan, condition); }) &&
-         !choose_access_path(make_access_request(scan, conditions, {})).selects_unique_keys();
 }
 
 }  // namespace interlock::sql

@@ -12,9 +12,4 @@ namespace interlock::sql {
 // passed every value that the sites used. So no later statement reads an earlier time.
 OperatorPointer add_clock_wait(OperatorPointer write);
 
-// True if `condition` reads the clock and no column of `scan`, so only time can change its result.
-bool is_clock_test(const logical::Scan& scan, const Expression& condition);
-// True if `conditions` have such a test, which the gateway must make for several rows.
-bool tests_clock_for_rows(const logical::Scan& scan, const Conditions& conditions);
-
 }  // namespace interlock::sql

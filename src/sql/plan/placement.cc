@@ -9,7 +9,6 @@
 #include "sql/operators/row_operators.h"
 #include "sql/operators/row_sources.h"
 #include "sql/parse/nodes.h"
-#include "sql/plan/clock_wait.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/cursor_buffer.h"
 #include "sql/plan/gateway_operators.h"
@@ -122,6 +121,7 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
       lazy_projection_(is_for_cursor ? find_lazy_projection(plan) : nullptr),
+      clock_conditions_(plan),
       statements_{&plan.root} {}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
@@ -353,7 +353,8 @@ OperatorPointer GatewayCompiler::place_select(const LogicalNode& node, const Dem
   Conditions conditions = pipeline.get_conditions();
   // A subquery of the outputs must not run, or fail, unless there is a row.
   if (!pipeline.is_valid() || std::ranges::any_of(definition.outputs, has_subquery) ||
-      tests_clock_for_rows(*scan, conditions) || !convert_list(conditions, *scan, subqueries) ||
+      clock_conditions_.needs_gateway(*scan, conditions) ||
+      !convert_list(conditions, *scan, subqueries) ||
       !convert_list(definition.outputs, *scan, subqueries)) {
     return nullptr;
   }
@@ -412,9 +413,9 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   Conditions gateway_conditions;
   Demand input_demand = demand;
   input_demand.row_bound.reset();
-  const bool tests_clock = tests_clock_for_rows(*scan, filter->conditions);
+  const bool tests_clock = clock_conditions_.needs_gateway(*scan, filter->conditions);
   for (Expression condition : filter->conditions) {
-    const bool needs_clock = tests_clock && is_clock_test(*scan, condition);
+    const bool needs_clock = tests_clock && clock_conditions_.needs_running_clock(*scan, condition);
     if (!needs_clock && convert_expression(condition, *scan, subqueries)) {
       site_conditions.push_back(std::move(condition));
       continue;
@@ -461,8 +462,8 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
                                .aggregates = group->aggregates};
   for (const ComputedColumn& key : group->keys) definition.outputs.push_back(key.value);
   Conditions conditions = pipeline.get_conditions();
-  bool is_convertible =
-      !tests_clock_for_rows(*scan, conditions) && convert_list(conditions, *scan, subqueries);
+  bool is_convertible = !clock_conditions_.needs_gateway(*scan, conditions) &&
+                        convert_list(conditions, *scan, subqueries);
   visit_expressions(definition, [&](Expression& expression) {
     expression = pipeline.expand(std::move(expression));
     is_convertible = is_convertible && !reads_clock(expression) &&

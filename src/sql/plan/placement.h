@@ -6,6 +6,7 @@
 
 #include "base/cluster_version.h"
 #include "sql/execute/plan_compiler.h"
+#include "sql/plan/clock_conditions.h"
 #include "sql/plan/program_builder.h"
 #include "sql/plan/site_read.h"
 #include "sql/plan/statement_scope.h"
@@ -92,6 +93,7 @@ class GatewayCompiler final : public PlanCompiler {
   bool allows_paging_;
   bool is_for_cursor_;
   const LogicalNode* lazy_projection_ = nullptr;  // See cursor_buffer.h.
+  ClockConditions clock_conditions_;
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;

@@ -105,15 +105,7 @@ bool may_write_several_rows(const LogicalNode& write) {
   if (const auto* insert = write.get_if<logical::Insert>())
     return !write.inputs.empty() || insert->templates.size() > 1;
   const auto* scan = find_pipeline_source(write.inputs[0], false).get_if<logical::Scan>();
-  if (scan == nullptr) return true;
-  const Conditions conditions = get_scan_conditions(write.inputs[0]);
-  const AccessPath path = choose_access_path(make_access_request(*scan, conditions, {}));
-  return !path.selects_unique_keys() || path.patterns.size() > 1 ||
-         std::ranges::any_of(conditions, [&](const Expression& condition) {
-           return (condition.kind == ExpressionKind::in_list ||
-                   condition.kind == ExpressionKind::in_array) &&
-                  path.filter == std::nullopt;
-         });
+  return scan == nullptr || !selects_single_row(*scan, get_scan_conditions(write.inputs[0]));
 }
 
 // True if `write` reads the clock for the rows that it writes, other than in its input.
@@ -428,7 +420,8 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
                                                      returning.outputs, returning.advances_clock);
   if (definition.filter)
     conditions.push_back(pipeline.expand(*std::exchange(definition.filter, {})));
-  if (tests_clock_for_rows(*scan, conditions) || !convert_list(conditions, *scan, subqueries))
+  if (clock_conditions_.needs_gateway(*scan, conditions) ||
+      !convert_list(conditions, *scan, subqueries))
     return nullptr;
   for (Assignment& assignment : definition.assignments) {
     assignment.value = pipeline.expand(std::move(assignment.value));
