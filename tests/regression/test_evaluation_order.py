@@ -194,6 +194,41 @@ WITH added AS (INSERT INTO wagons SELECT 2, k, count_copies() FROM generate_seri
   RETURNING n) INSERT INTO copies SELECT n FROM added RETURNING n
 -- expected: 3 / 4 / 5
 """,
+    "function_after_function_in_with": FILL + """
+CREATE TABLE entries (id integer)
+CREATE TABLE trace (steps text)
+INSERT INTO trace VALUES ('')
+CREATE FUNCTION add_entry(id integer) RETURNS integer LANGUAGE sql
+  AS 'INSERT INTO entries VALUES (id) RETURNING id'
+CREATE FUNCTION count_entries() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM entries'
+CREATE FUNCTION add_step(step text) RETURNS integer LANGUAGE plpgsql
+  AS 'BEGIN UPDATE trace SET steps = steps || step; RETURN 0; END'
+WITH w AS (UPDATE wagons SET n = add_entry(id) WHERE site = 2 RETURNING id)
+  SELECT count_entries() FROM w
+-- expected: 1 / 2 / 3
+WITH w AS (UPDATE wagons SET n = count_entries() WHERE site = 2 RETURNING n)
+  SELECT add_entry(n) FROM w
+-- expected: 3 / 4 / 5
+WITH w AS (INSERT INTO wagons VALUES (1, 7, 0), (2, 8, 0) RETURNING add_entry(id))
+  SELECT count_entries() FROM w
+-- expected: 7 / 8
+WITH w AS (DELETE FROM wagons WHERE id > 6 RETURNING add_entry(id) AS id)
+  INSERT INTO trace SELECT count_entries() FROM w RETURNING steps
+-- expected: 9 / 10
+DELETE FROM trace WHERE steps <> ''
+WITH w AS (UPDATE wagons SET n = add_step('a') WHERE site = 1 RETURNING id)
+  SELECT count(add_step('b')) FROM w
+SELECT steps FROM trace
+-- expected: ababab
+CREATE FUNCTION log_wagon() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN PERFORM add_entry(NEW.id); RETURN NEW; END'
+CREATE FUNCTION get_count(id integer) RETURNS SETOF bigint LANGUAGE sql
+  AS 'SELECT count(*) FROM entries'
+CREATE TRIGGER early BEFORE UPDATE ON wagons FOR EACH ROW EXECUTE FUNCTION log_wagon()
+CREATE TRIGGER late AFTER UPDATE ON wagons FOR EACH ROW EXECUTE FUNCTION log_wagon()
+WITH w AS (UPDATE wagons SET n = 1 WHERE site = 2 RETURNING id) SELECT c FROM w, get_count(id) c
+-- expected: 11 / 12 / 13
+""",
     "error_in_suspended_query": """
 CREATE FUNCTION add_wagons(divisor integer) RETURNS text LANGUAGE plpgsql AS $$
   DECLARE result text;

@@ -21,15 +21,6 @@ INSERT INTO jobs VALUES (11)
 SELECT nextval('numbers')
 -- expected: 2
 """),
-    "function_after_function_in_with": ("BUG-192: the WITH query makes all its calls first", """
-CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id
-CREATE TABLE entries (id integer)
-CREATE FUNCTION add_entry(id integer) RETURNS integer LANGUAGE sql
-  AS 'INSERT INTO entries VALUES (id) RETURNING id'
-CREATE FUNCTION count_entries() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM entries'
-WITH w AS (UPDATE jobs SET id = add_entry(id) RETURNING id) SELECT count_entries() FROM w
--- expected: 1 / 2 / 3
-"""),
     "volatile_function_in_cursor": ("BUG-193: the function misses writes between fetches", """
 CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id
 CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE plpgsql

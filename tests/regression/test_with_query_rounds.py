@@ -48,6 +48,25 @@ def test_round_count_is_independent_of_row_count(start_cluster):
     assert fetch_value(connection, "SELECT count(*) FROM audit") == 1800
 
 
+@pytest.mark.parametrize("increment", [
+    "UPDATE totals SET n = n + 1 WHERE id = 1",
+    "INSERT INTO totals VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = totals.n + 1"])
+def test_triggers_that_share_a_counter_take_no_round_for_each_row(start_cluster, increment):
+    connection = create_tables(start_cluster)
+    connection.execute(f"""
+        DROP TRIGGER audit_seat ON seats;
+        CREATE TABLE totals (id integer PRIMARY KEY, n bigint);
+        INSERT INTO totals VALUES (1, 0);
+        CREATE FUNCTION count_row() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN {increment}; RETURN NEW; END';
+        CREATE TRIGGER count_row BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION count_row();
+        CREATE TRIGGER count_row BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION count_row()
+        """)
+    plan = connection.execute(f"EXPLAIN ANALYZE {CHANGED} INSERT INTO audit SELECT * FROM s")
+    assert 0 < sum(line.startswith("Round") for line, in plan) < 20
+    assert fetch_value(connection, "SELECT n FROM totals") == 600
+
+
 @pytest.mark.parametrize("query", [
     "SELECT number FROM s JOIN fares USING (site, id) LIMIT 40",
     f"SELECT number, {FARE} FROM s LIMIT 40",

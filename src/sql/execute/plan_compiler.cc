@@ -409,6 +409,13 @@ bool PlanCompiler::has_side_effects(const LogicalNode& node) const {
          });
 }
 
+bool PlanCompiler::reads_streaming_write(const LogicalNode& node) const {
+  return std::ranges::any_of(summarize(node).free_tables, [&](std::uint32_t index) {
+    const auto table = tables_.find(index);
+    return table != tables_.end() && table->second->is_streaming_write;
+  });
+}
+
 OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand& demand) {
   const auto& with = *node.get_if<logical::With>();
   const std::shared_ptr<CommonTablePlan> table = define_table(with.table_index, node);
@@ -424,6 +431,7 @@ OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand
   table->allows_partial_runs =
       is_recursive && !with.is_eager && is_repeatable(plan_, node.inputs[0]);
   table->has_side_effects = !with.is_eager && has_side_effects(node.inputs[0]);
+  table->is_streaming_write = with.is_eager && with.is_incremental;
   table->is_incremental =
       has_coroutines() &&
       (with.is_incremental ||

@@ -79,6 +79,8 @@ class PlanCompiler {
   // As in TreeSummary, or it reads a common table that has some and is not eager.
   bool has_side_effects(const LogicalNode& node) const;
 
+  // True if it reads a common table that writes each row as it is read (With::is_incremental).
+  bool reads_streaming_write(const LogicalNode& node) const;
   bool benefits_from_read_ahead(std::span<const Expression> expressions) const;
 
   virtual bool has_coroutines() const { return false; }  // See Frame::resume_coroutine().

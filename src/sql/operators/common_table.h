@@ -16,6 +16,7 @@ struct CommonTablePlan {
   // early computes only some rows, and runs it again for more.
   bool allows_partial_runs = false;
   bool has_side_effects = false;
+  bool is_streaming_write = false;  // It is eager and incremental.
   // A coroutine can compute one row at a time. It does so for a reference that may stop early, and
   // if `is_incremental` for every reference.
   bool allows_suspension = false;

@@ -561,6 +561,7 @@ OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
   if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
   // The calls for a row must follow the write of the row before it.
   if (has_row_by_row_write() && has_volatile_expression(input_node)) return input;
+  if (reads_streaming_write(input_node)) return input;
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early,

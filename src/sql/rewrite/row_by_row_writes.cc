@@ -5,11 +5,13 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <cstddef>
 #include <cstdint>
 #include <utility>
 #include <vector>
 
 #include "base/stack_guard.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
@@ -50,6 +52,42 @@ bool are_commuting_inserts(const LogicalNode& first, const LogicalNode& second) 
              0;
 }
 
+// True if `statement` only adds to exact numbers, by amounts and in rows that do not depend on
+// them, and returns nothing. Such statements leave the same rows in any order.
+bool is_blind_increment(const LogicalNode& statement) {
+  const TableColumns* target = find_written_table(statement);
+  if (target == nullptr) return false;
+  const auto* insert = statement.get_if<logical::Insert>();
+  const std::vector<Assignment>& assignments =
+      insert != nullptr ? insert->assignments : statement.get_if<logical::Modify>()->assignments;
+  ColumnSet counters;
+  for (const Assignment& assignment : assignments) {
+    const Expression* sum = &assignment.value;
+    if (sum->kind == ExpressionKind::cast) sum = sum->arguments.data();
+    const ColumnId counter = target->first_column + assignment.column;
+    if (sum->kind != ExpressionKind::call || sum->arguments.size() != 2 ||
+        (sum->function->name != "+" && sum->function->name != "-") ||
+        !(sum->type.is_integer() || sum->type.id == TypeId::numeric) ||
+        sum->arguments[0].kind != ExpressionKind::column || sum->arguments[0].index != counter) {
+      return false;
+    }
+    counters.insert(counter);
+  }
+  std::size_t use_count = 0;
+  bool has_other_read = false;
+  visit_tree(statement, [&](const LogicalNode& node) {
+    const auto* scan = node.get_if<logical::Scan>();
+    has_other_read |= scan != nullptr && scan->first_column != target->first_column;
+    visit_expressions(node, [&](const Expression& root) {
+      has_other_read |= has_subquery(root);
+      visit_nodes(root, [&](const Expression& part) {
+        if (part.kind == ExpressionKind::column && counters.contains(part.index)) ++use_count;
+      });
+    });
+  });
+  return !counters.empty() && use_count == counters.size() && !has_other_read;
+}
+
 bool has_exception_handler(const LogicalNode& node) {
   const auto* call = node.get_if<logical::Call>();
   if (call == nullptr || !call->procedure) return false;
@@ -68,6 +106,73 @@ bool inserts_single_row(const LogicalNode& write) {
   const auto* insert = write.get_if<logical::Insert>();
   return insert != nullptr && write.inputs.empty() && insert->templates.size() == 1;
 }
+
+// Calls `function` with a temporary node that only evaluates the subquery of `expression`.
+bool use_subquery(const Expression& expression, absl::FunctionRef<bool(LogicalNode&)> function) {
+  LogicalNode use{logical::Filter{{{.kind = expression.kind, .index = expression.index}}}};
+  return function(use);
+}
+
+// Visits `node` if it is a call, and its own subqueries.
+void visit_own_calls(LogicalNode& node, absl::FunctionRef<void(LogicalNode&)> visitor) {
+  if (node.get_if<logical::Call>() != nullptr) visitor(node);
+  visit_subquery_expressions(node, [&](const Expression& expression) {
+    use_subquery(expression, [&](LogicalNode& use) {
+      visitor(use);
+      return true;
+    });
+  });
+}
+
+// Visits the calls and subqueries of `statement`, without its AFTER triggers.
+void visit_calls(LogicalNode& statement, absl::FunctionRef<void(LogicalNode&)> visitor) {
+  visit_statement_nodes(statement, [&](LogicalNode& node) { visit_own_calls(node, visitor); });
+}
+
+// The reads and writes that the VOLATILE routines of some calls make.
+class RoutineAccesses {
+ public:
+  explicit RoutineAccesses(LogicalPlan& plan) : plan_(plan) {}
+
+  void add_call(LogicalNode& call) {
+    visit_tree_and_subqueries(plan_, call, [&](LogicalNode& node) {
+      const auto* routine = node.get_if<logical::Call>();
+      if (routine == nullptr || !routine->is_volatile) return;
+      visit_tree_and_subqueries(plan_, node, [&](const LogicalNode& inner) { add_node(inner); });
+    });
+  }
+
+  // True if the outcome of one of these depends on a write of `others`. Inserts and increments that
+  // commute do not, which saves the rounds of triggers that share an audit table or a counter.
+  bool depends_on(const RoutineAccesses& others) const {
+    return std::ranges::any_of(others.accesses_, [&](const LogicalNode* write) {
+      return find_written_table(*write) != nullptr &&
+             std::ranges::any_of(accesses_, [&](const LogicalNode* access) {
+               const bool commutes =
+                   are_commuting_inserts(*access, *write) ||
+                   (increments_.contains(access) && others.increments_.contains(write));
+               return (!commutes || has_handler_) && depends_on_write(plan_, *access, *write);
+             });
+    });
+  }
+
+ private:
+  void add_node(const LogicalNode& node) {
+    has_handler_ = has_handler_ || has_exception_handler(node);
+    if (node.get_if<logical::Scan>() != nullptr || find_written_table(node) != nullptr)
+      accesses_.insert(&node);
+    if (node.get_if<logical::Call>() == nullptr) return;
+    for (const LogicalNode& statement : node.inputs) {
+      if (is_blind_increment(statement))
+        visit_tree(statement, [&](const LogicalNode& member) { increments_.insert(&member); });
+    }
+  }
+
+  LogicalPlan& plan_;
+  absl::flat_hash_set<const LogicalNode*> accesses_;
+  absl::flat_hash_set<const LogicalNode*> increments_;  // The nodes of is_blind_increment().
+  bool has_handler_ = false;                            // It can observe a violated constraint.
+};
 
 // Chooses the mode of one write.
 class ModeSelector {
@@ -179,26 +284,6 @@ class ModeSelector {
     return is_found;
   }
 
-  // Calls `function` with a temporary node that only evaluates the subquery of `expression`.
-  static bool use_subquery(const Expression& expression,
-                           absl::FunctionRef<bool(LogicalNode&)> function) {
-    LogicalNode use{logical::Filter{{{.kind = expression.kind, .index = expression.index}}}};
-    return function(use);
-  }
-
-  // Visits the calls and subqueries of `statement`, without its AFTER triggers.
-  static void visit_calls(LogicalNode& statement, absl::FunctionRef<void(LogicalNode&)> visitor) {
-    visit_statement_nodes(statement, [&](LogicalNode& node) {
-      if (node.get_if<logical::Call>() != nullptr) visitor(node);
-      visit_subquery_expressions(node, [&](const Expression& expression) {
-        use_subquery(expression, [&](LogicalNode& use) {
-          visitor(use);
-          return true;
-        });
-      });
-    });
-  }
-
   bool has_routine_write(LogicalNode& statement, const Table& table) {
     bool is_found = false;
     visit_calls(statement, [&](LogicalNode& call) {
@@ -269,7 +354,8 @@ class ModeSelector {
 };
 
 // Finds the writing WITH queries whose rows must be written one at a time, as they are read: a
-// routine runs between two of them, and depends on that write or on the one that reads them.
+// routine runs between two of them, and depends on that write, on the one that reads them, or on
+// another such routine.
 class InterleavingFinder {
  public:
   InterleavingFinder(LogicalPlan& plan, LogicalNode& statement) : plan_(plan) {
@@ -293,9 +379,17 @@ class InterleavingFinder {
 
  private:
   void find_readers(LogicalNode& with, LogicalNode& write) {
+    RoutineAccesses source(plan_);
+    visit_calls(with.inputs[0], [&](LogicalNode& call) { source.add_call(call); });
     visit_tree_and_subqueries(plan_, with.inputs[1], [&](LogicalNode& node) {
-      if (node.inputs.empty()) return;
-      bool is_dependent = ModeSelector(plan_, write, InsertOrder::ignored).has_dependent_call(node);
+      if (node.inputs.empty() || node.get_if<logical::Call>() != nullptr) return;
+      RoutineAccesses reader(plan_);
+      const auto add_call = [&](LogicalNode& call) { reader.add_call(call); };
+      visit_own_calls(node, add_call);
+      if (node.get_if<logical::Join>() != nullptr && !find_free_columns(node.inputs[1]).empty())
+        visit_calls(node.inputs[1], add_call);
+      bool is_dependent = reader.depends_on(source) || source.depends_on(reader) ||
+                          ModeSelector(plan_, write, InsertOrder::ignored).has_dependent_call(node);
       const bool is_write = find_written_table(node) != nullptr;
       if (is_write) {
         visit_statement_nodes(with.inputs[0], [&](LogicalNode& member) {
