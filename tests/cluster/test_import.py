@@ -133,6 +133,12 @@ def test_options_settle_ambiguous_files(importer):
     assert importer.read_rows() == [(1, 1, "Köln", 1234, datetime.date(2026, 2, 1))]
 
 
+@pytest.mark.parametrize("encoding, name", [("cp1255", "חיפה"), ("cp1258", "Vinh")])
+def test_last_letter_survives_encoding_with_combining_marks(importer, encoding, name):
+    importer.run(f"site,id,route_name\n1,1,{name}".encode(encoding), f"--encoding={encoding}")
+    assert importer.read_rows()[0][2] == name
+
+
 @pytest.mark.parametrize("record, expected_message", [
     (b"1,x,R,1,", "line 5, column id: .*\"x\""),
     (b"1,,R,1,", "line 5, column id: null value"),

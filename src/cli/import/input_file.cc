@@ -30,6 +30,8 @@ std::string convert_to_utf8(std::string_view input, const std::string& encoding)
   std::size_t input_remainder = input.size();
   std::size_t output_remainder = output.size();
   iconv(converter, &input_cursor, &input_remainder, &output_cursor, &output_remainder);
+  // An encoding with combining characters holds back the last letter until this call.
+  iconv(converter, nullptr, nullptr, &output_cursor, &output_remainder);
   output.resize(output.size() - output_remainder);
   if (input_remainder > 0) {
     throw CsvError(1 + std::ranges::count(output, '\n'), "", "the text is not valid " + encoding);
