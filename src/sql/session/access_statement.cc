@@ -80,12 +80,11 @@ void check_enforceable_at_second_version(const CatalogChange& change, std::strin
 class AccessChange final : public Statement {
  public:
   AccessChange(std::string tag, ParsedStatement parsed, PrepareEnvironment environment,
-               AccessEditor& editor, Continuation continuation)
+               AccessEditor& editor)
       : parsed_(std::move(parsed)),
         environment_(std::move(environment)),
         change_(std::move(editor.get_change())),
-        later_statements_(std::move(editor.get_later_statements())),
-        continuation_(later_statements_.empty() ? continuation : Continuation::more_rounds) {
+        later_statements_(std::move(editor.get_later_statements())) {
     description_ = {.command = std::move(tag), .effect = StatementEffect::schema_change};
   }
 
@@ -93,7 +92,7 @@ class AccessChange final : public Statement {
     SchemaContext context(session, parsed_, environment_);
     if (CatalogChange change = change_; !change.writes.empty()) {
       SiteOperations operations = co_await context.build_change_operations(change);
-      co_await session.run_operations(std::move(operations), continuation_);
+      co_await session.run_operations(std::move(operations), Continuation::more_rounds);
       context.set_catalog(context.get_catalog().apply_change(change));
     }
     for (const std::string& text : later_statements_) {
@@ -111,13 +110,11 @@ class AccessChange final : public Statement {
   PrepareEnvironment environment_;
   CatalogChange change_;
   std::vector<std::string> later_statements_;
-  Continuation continuation_;
 };
 
 Task<Catalog> run_nested_statement(Session& session, StatementContext& context,
                                    ParsedStatement parsed) {
-  const std::shared_ptr<const Statement> statement =
-      prepare_access_statement(parsed, session, Continuation::more_rounds);
+  const std::shared_ptr<const Statement> statement = prepare_access_statement(parsed, session);
   Task<StatementResult> execution = statement->execute(context, {});
   co_await execution;
   co_return *session.get_catalog();
@@ -126,8 +123,7 @@ Task<Catalog> run_nested_statement(Session& session, StatementContext& context,
 }  // namespace
 
 std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement& parsed,
-                                                          Session& session,
-                                                          Continuation continuation) {
+                                                          Session& session) {
   std::optional<Command> command = find_command(*parsed.node);
   if (!command) return nullptr;
   AccessEditor editor(session);
@@ -137,7 +133,7 @@ std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement&
   }
   session.record_access_change();
   return std::make_shared<AccessChange>(std::move(command->tag), parsed,
-                                        make_schema_environment(session), editor, continuation);
+                                        make_schema_environment(session), editor);
 }
 
 PrepareEnvironment make_schema_environment(Session& session) {

@@ -100,6 +100,9 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
   });
   // Nothing may join this round, because that could disable its paging.
   if (is_paged && has_large_read_) continuation = Continuation::more_rounds;
+  // A round may come from a statement inside a schema change, which cannot tell what follows it.
+  if (get_description().effect == StatementEffect::schema_change)
+    continuation = Continuation::more_rounds;
   // check_rows() must precede the commit.
   if (continuation == Continuation::cannot_fail && get_description().returns_rows &&
       may_have_large_padding(get_description().columns))
