@@ -115,6 +115,8 @@ class RowStore : public RowReader {
   }
   // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.
   virtual bool is_overloaded() const = 0;
+  // True while the caller must delay every write, until a flush that is already due has ended.
+  virtual bool is_saturated() const { return false; }
 
   // Returns the number of rows in `range`, to within a small factor, or 0 if it is not known.
   // Unlike the other methods it is thread-safe, and may block on I/O.

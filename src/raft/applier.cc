@@ -39,7 +39,7 @@ void Applier::restore_checkpoint() {
 void Applier::apply_entries() {
   const LogIndex last_index = get_applicable_index();
   const std::uint64_t byte_limit = applied_bytes_ + max_bytes_per_call;
-  while (applied_index_ < last_index && applied_bytes_ < byte_limit) {
+  while (applied_index_ < last_index && applied_bytes_ < byte_limit && !row_store_.is_saturated()) {
     const LogEntry* entry = cursor_.fetch_entry(applied_index_ + 1);
     if (entry == nullptr) break;
     ++applied_index_;

@@ -140,8 +140,8 @@ class Driver final : public ReplicatedLog {
 
   // A follower whose row store lags leaves the entries in the log store.
   bool can_apply_entries() const {
-    return consensus_.get_role() == Role::leader ||
-           (!consensus_.is_installing_snapshot() && !row_store_.is_overloaded());
+    if (consensus_.get_role() == Role::leader) return !row_store_.is_saturated();
+    return !consensus_.is_installing_snapshot() && !row_store_.is_overloaded();
   }
 
   bool has_unreported_confirmation() const {

@@ -31,6 +31,8 @@ constexpr std::size_t merge_interval_bytes = std::size_t{1} << 20;
 // Sealed layers wait for more writes, to give larger files, until they reach one of these limits.
 constexpr std::size_t max_unscheduled_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_unscheduled_layer_count = 12;
+// However little a layer holds, each read searches it, and each version lists it.
+constexpr std::size_t max_layer_count = 128;
 
 std::size_t get_byte_count(const Lookup& lookup) {
   return lookup.key.key.size() + lookup.row.value_or("").size();
@@ -204,7 +206,13 @@ bool LayerStack::is_overloaded() const {
   for (const auto& layer : version_->layers | std::views::drop(1)) {
     backlog_bytes += layer->get_unflushed_bytes();
   }
-  return backlog_bytes > backlog_buffer_count * buffer_bytes_;
+  return backlog_bytes > backlog_buffer_count * buffer_bytes_ ||
+         version_->layers.size() > max_layer_count;
+}
+
+bool LayerStack::is_saturated() const {
+  const std::shared_lock lock(mutex_);
+  return version_->layers.size() > max_layer_count;
 }
 
 bool LayerStack::is_buffer_half_full() const {
@@ -307,7 +315,11 @@ void LayerStack::push_layers(std::shared_ptr<Layer> batch_layer) {
   if (is_buffer_full || unscheduled_bytes_ >= std::min(max_unscheduled_bytes, buffer_bytes_) ||
       unscheduled_layer_count_ >= max_unscheduled_layer_count) {
     unscheduled_bytes_ = unscheduled_layer_count_ = 0;
-    flush_thread_.add_task([this, sealed] { flush_version(*sealed); });
+    ++queued_flush_count_;
+    flush_thread_.add_task([this, sealed] {
+      // A later flush has these layers too, so a backlog takes one flush, not one for each.
+      if (--queued_flush_count_ == 0) flush_version(*sealed);
+    });
   }
   schedule_sort();
 }

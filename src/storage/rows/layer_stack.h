@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <mutex>
@@ -56,6 +57,7 @@ class LayerStack {
   // As apply_writes(), in constant time.
   void apply_as_layer(std::shared_ptr<const std::string> batch, bool is_flush_urgent = false);
   bool is_overloaded() const;
+  bool is_saturated() const;
   bool is_buffer_half_full() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
 
@@ -95,6 +97,7 @@ class LayerStack {
   WorkerThread& flush_thread_;
 
   ReadLoadMeter read_load_;
+  std::atomic<std::size_t> queued_flush_count_ = 0;
   kv::WriteTracker write_tracker_;  // Written under mutex_.
 
   mutable SpinningMutex mutex_;

@@ -158,6 +158,7 @@ class RocksdbRowStore final : public kv::RowStore {
     layers_.apply_as_layer(batch);
   }
   bool is_overloaded() const override { return layers_.is_overloaded(); }
+  bool is_saturated() const override { return layers_.is_saturated(); }
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }
 
   void save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) override {

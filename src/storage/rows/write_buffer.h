@@ -102,7 +102,7 @@ class WriteBuffer final : public Layer {
   void publish_runs();
 
   const std::size_t capacity_;
-  const std::unique_ptr<char[]> arena_;  // Its pages take memory only once they are written.
+  const std::shared_ptr<char> arena_;  // Its pages take memory only once they are written.
   std::atomic<std::size_t> written_bytes_ = 0;
   std::atomic<std::size_t> flushed_bytes_ = 0;
   std::size_t cache_offset_;

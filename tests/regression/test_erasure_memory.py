@@ -1,0 +1,20 @@
+"""TRUNCATE needs bounded memory, also when a restart replays many at once."""
+
+from support import fetch_value, wait_until
+
+MAX_RSS_MIB = 800
+
+
+def test_repeated_truncate_needs_bounded_memory(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE staging (id integer)")
+    for index in range(1000):
+        connection.execute("TRUNCATE staging")
+        connection.execute(f"INSERT INTO staging VALUES ({index})")
+        assert cluster.peak_rss_mib < MAX_RSS_MIB, f"{index=}"
+    cluster.run_local("kill", "--site", 1)
+    cluster.run_local("restart", "--site", 1)
+    assert wait_until(lambda: cluster.list_nodes()[0]["is_serving"], 60)
+    assert fetch_value(cluster.connect(), "SELECT array_agg(id) FROM staging") == [index]
+    assert cluster.peak_rss_mib < MAX_RSS_MIB
