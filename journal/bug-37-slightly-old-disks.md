@@ -18,8 +18,8 @@ evidence of its prepares. A site's state has the starts of its last 32 terms, an
 acceptance, and stopped sending its term starts.
 
 **Without another site.** A site serves after 2.5 s if no other one answers, because it must survive a restart during a partition. That served old disks too.
-A data directory now records the inode and birth time of its `identity` file, which a copy does not keep. A site whose nodes all run on copies serves only once every other site has accepted it.
-The mark is on disk, so a restart does not clear it. An empty node that meets a copy stores the mark too: an independent tester (a model) showed that its restart otherwise verified the others. One node with its original files does, because Raft then elects a log that is at least as new.
+A data directory now records the inode and change time of its `identity` file, which a copy does not keep. A site whose nodes all run on copies serves only once every other site has accepted it.
+The mark is on disk, so a restart does not clear it. An empty node that meets a copy stores the mark too: an independent tester (a model) showed that its restart otherwise verified the others. One node with its original files does, because Raft then elects a log that is at least as new, unless [the copies have had a leader](bug-301-old-disks-overwrite-current.md).
 
 **Many leaders.** Term starts beyond 32 are dropped only while every other site accepts the leader. Otherwise the oldest 1,023 stay.
 

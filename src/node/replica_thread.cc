@@ -102,9 +102,9 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       serialization_workers_(serialization_thread_count) {
   site::ReplicaOptions replica_options =
       make_replica_options(options, settings, views_, mirror_thread_.get_service());
-  replica_options.is_unverified_copy = directory_.is_copy();
-  replica_options.on_copy_state_changed = [this](bool is_copy) {
-    directory_.mark_as_copy(is_copy);
+  replica_options.copy_state = directory_.read_copy_state();
+  replica_options.on_copy_state_changed = [this](CopyState state) {
+    directory_.write_copy_state(state);
   };
   replica_ = site::create_replica(replica_options, *log_store_, *row_store_, *executor_, *this);
 }

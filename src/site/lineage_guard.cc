@@ -34,6 +34,10 @@ bool is_further(const proto::SitePosition& left, const proto::SitePosition& righ
          std::tuple(right.term(), right.applied_index());
 }
 
+bool has_original_data(const proto::LineageStamp& stamp) {
+  return !stamp.is_unverified_copy() && (stamp.origin() != 0 || stamp.has_log_entries());
+}
+
 bool have_same_leader(const proto::SitePosition& left, const proto::SitePosition& right) {
   return left.site_id() == right.site_id() && left.term() == right.term() &&
          left.leader_nonce() == right.leader_nonce();
@@ -92,8 +96,8 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
       log_event_(std::move(log_event)),
       peers_(options.site_count),
       is_accepted_(options.site_count == 1),
-      is_unverified_copy_(options.is_unverified_copy) {
-  if (options.site_count == 1 || options.is_recovery_forced) verify_copy();
+      copy_state_(options.copy_state) {
+  if (options.site_count == 1 || options.is_recovery_forced) set_copy_state(CopyState::original);
 }
 
 std::string LineageGuard::describe_refusal() const {
@@ -105,17 +109,30 @@ std::string LineageGuard::describe_refusal() const {
       options_.address.site);
 }
 
-void LineageGuard::verify_copy() {
-  if (std::exchange(is_unverified_copy_, false)) options_.on_copy_state_changed(false);
+void LineageGuard::set_copy_state(CopyState state) {
+  if (std::exchange(copy_state_, state) != state) options_.on_copy_state_changed(state);
 }
 
-// Raft protects a site of which any node has its original files. An empty node gets a copy's data.
-void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp) {
-  if (stamp.is_unverified_copy()) {
-    if (get_origin() == 0 && !std::exchange(is_unverified_copy_, true))
-      options_.on_copy_state_changed(true);
-  } else if (stamp.origin() != 0) {
-    verify_copy();
+// Raft prefers the later term, so old disks that have had a leader would overwrite the original
+// ones. The two stay apart until the other sites accept the former, or an operator forces it.
+bool LineageGuard::is_from_other_branch(const proto::LineageStamp& stamp) const {
+  if (options_.is_recovery_forced || stamp.is_recovery_forced() || is_empty()) return false;
+  if (!is_site_refused()) return stamp.has_diverged();
+  return is_copy() && refusing_sites_ != 0 && has_original_data(stamp);
+}
+
+// Until copies have had a leader, Raft protects a site of which any node has its original files.
+// An empty node gets a copy's data.
+void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp,
+                                      const raft::Status& status) {
+  if (stamp.is_recovery_forced()) return set_copy_state(CopyState::original);
+  if (!stamp.is_unverified_copy()) {
+    if (has_original_data(stamp) && copy_state_ == CopyState::copy)
+      set_copy_state(CopyState::original);
+  } else if (is_copy() || is_empty()) {
+    const bool has_diverged =
+        copy_state_ == CopyState::diverged_copy || stamp.has_diverged() || status.leader != 0;
+    set_copy_state(has_diverged ? CopyState::diverged_copy : CopyState::copy);
   }
 }
 
@@ -132,7 +149,10 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
   leadership_ = {
       status.term, status.applied_index, status.forced_recovery_term,
       lineage.term_starts().empty() ? applied_term_ : Term{lineage.earlier_release_term()}, now};
-  if (is_unverified_copy_) log_event_(describe_refusal());
+  if (is_copy()) {
+    set_copy_state(CopyState::diverged_copy);
+    log_event_(describe_refusal());
+  }
   applied_index_ = status.applied_index;
   next_record_time_ = now;
   for (Peer& peer : peers_) {
@@ -152,7 +172,11 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_site_count(options_.site_count);
   stamp.set_node_count(options_.node_count);
   stamp.set_origin(get_origin());
-  stamp.set_is_unverified_copy(is_unverified_copy_);
+  stamp.set_is_unverified_copy(is_copy());
+  stamp.set_has_diverged(copy_state_ == CopyState::diverged_copy ||
+                         (refusing_sites_ != 0 && refusal_ == proto::CONFLICT_OLD_DISKS));
+  stamp.set_has_log_entries(has_log_entries_);
+  stamp.set_is_recovery_forced(options_.is_recovery_forced);
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   if (destination == options_.address.site || !leadership_) return;
@@ -178,9 +202,18 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
     return source.site >= 1 && source.site <= options_.site_count &&
            admit_site_message(source.site, stamp, status, now);
   }
+  has_log_entries_ = status.last_index != 0;
   const proto::LineageConflict conflict = find_node_conflict(stamp);
+  if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
+    report_conflict(fmt::format("node {} runs on disks that may be old, and node {} does not. "
+                                "Start each node of this site with its current disk",
+                                stamp.has_diverged() ? source.node : options_.address.node,
+                                stamp.has_diverged() ? options_.address.node : source.node),
+                    now);
+    return false;
+  }
   if (conflict == proto::CONFLICT_NONE) {
-    compare_copy_state(stamp);
+    compare_copy_state(stamp, status);
     return true;
   }
   const bool is_count =
@@ -301,9 +334,10 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
     refusing_sites_ &= ~bit;
     accepting_sites_ |= bit;
     if (refusing_sites_ == 0 && std::cmp_equal(std::popcount(accepting_sites_) + 1, peers_.size()))
-      verify_copy();
+      set_copy_state(CopyState::original);
   } else if ((std::exchange(refusing_sites_, refusing_sites_ | bit) & bit) == 0) {
-    problem_ = describe_site_conflict(options_.address.site, source, stamp.conflict());
+    refusal_ = stamp.conflict();
+    problem_ = describe_site_conflict(options_.address.site, source, refusal_);
     log_event_(fmt::format("this site does not serve: {}", problem_));
   }
 }
@@ -354,7 +388,7 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
-  return (!is_accepted_ || is_unverified_copy_) && refusing_sites_ == 0 && leadership_ &&
+  return (!is_accepted_ || is_copy()) && refusing_sites_ == 0 && leadership_ &&
          now < leadership_->start_time + acceptance_timeout;
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/copy_state.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/peer.pb.h"
@@ -30,8 +31,8 @@ class LineageGuard {
     SiteId site_count = 0;
     NodeId node_count = 0;
     std::uint64_t seed = 0;
-    bool is_unverified_copy = false;  // These two are as in ReplicaOptions.
-    std::function<void(bool)> on_copy_state_changed;
+    CopyState copy_state = CopyState::original;  // These two are as in ReplicaOptions.
+    std::function<void(CopyState)> on_copy_state_changed;
     bool is_recovery_forced = false;
   };
 
@@ -65,7 +66,7 @@ class LineageGuard {
   bool is_awaiting_acceptance(TimePoint now) const;
   // True if another site refuses this site's data, or if that is a copy that not all other sites
   // have accepted. It must then not be served.
-  bool is_site_refused() const { return refusing_sites_ != 0 || is_unverified_copy_; }
+  bool is_site_refused() const { return refusing_sites_ != 0 || is_copy(); }
   // Requires is_site_refused(). A copy is no get_problem(), because it usually serves in a moment.
   std::string describe_refusal() const;
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
@@ -101,8 +102,11 @@ class LineageGuard {
   bool admit_site_message(SiteId source, const proto::LineageStamp& stamp,
                           const raft::Status& status, TimePoint now);
   void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
-  void compare_copy_state(const proto::LineageStamp& stamp);
-  void verify_copy();
+  bool is_copy() const { return copy_state_ != CopyState::original; }
+  bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
+  bool is_from_other_branch(const proto::LineageStamp& stamp) const;
+  void compare_copy_state(const proto::LineageStamp& stamp, const raft::Status& status);
+  void set_copy_state(CopyState state);
   void merge_logged_position(SiteId site);
   void report_conflict(const std::string& message, TimePoint now);
 
@@ -114,9 +118,11 @@ class LineageGuard {
   Term applied_term_ = 0;
   LogIndex applied_index_;
   bool is_accepted_;
-  bool is_unverified_copy_;
+  CopyState copy_state_;
+  bool has_log_entries_ = false;  // At the last message from this site.
   txn::SiteMask accepting_sites_ = 0;
   txn::SiteMask refusing_sites_ = 0;
+  proto::LineageConflict refusal_ = proto::CONFLICT_NONE;  // The latest.
   std::string problem_;
   TimePoint next_record_time_;
   TimePoint next_report_time_;

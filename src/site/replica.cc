@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "kv/error_conversion.h"
+#include "kv/site_calls.h"
 #include "site/commit_reply_cache.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
@@ -39,6 +40,16 @@ StreamKind choose_stream_kind(std::size_t byte_count) {
   return byte_count > txn::max_control_bytes ? StreamKind::bulk : StreamKind::control;
 }
 
+// A site call counts, because backups, feeds and pg_xact_status() answer from the site's data. A
+// system view describes only its running leader.
+bool starts_data_access(const proto::GatewayRequest& request) {
+  if (request.has_call()) {
+    return std::ranges::count(kv::get_system_views(), request.call().call().name(),
+                              &kv::SystemView::name) == 0;
+  }
+  return request.round().round_number() == 1 || !request.snapshot().reads().empty();
+}
+
 class ReplicaImpl final : public Replica, private raft::StateMachine {
  public:
   ReplicaImpl(const ReplicaOptions& options, raft::LogStore& log_store, kv::RowStore& row_store,
@@ -52,11 +63,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         failure_detector_(options.address.site, options.node_counts.size()),
         supported_versions_(options.address, options.node_counts[options.address.site - 1],
                             options.node_counts.size(), options.supported_version),
-        lineage_guard_({options.address, static_cast<SiteId>(options.node_counts.size()),
-                        options.node_counts[options.address.site - 1], options.seed,
-                        options.is_unverified_copy, options.on_copy_state_changed,
-                        options.raft.force_recovery},
-                       state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
+        lineage_guard_(
+            {options.address, static_cast<SiteId>(options.node_counts.size()),
+             options.node_counts[options.address.site - 1], options.seed, options.copy_state,
+             options.on_copy_state_changed, options.raft.force_recovery},
+            state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
             options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
             random_.draw_bits(), log_store, row_store, *this,
@@ -315,10 +326,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
     const bool is_refused = lineage_guard_.is_site_refused() || is_unrepaired;
     if (is_refused && request.has_position_request_number()) return;
-    if (!is_refused ||
-        (request.round().round_number() != 1 && request.snapshot().reads().empty())) {
+    if (!is_refused || !starts_data_access(request))
       return leader_->receive_gateway_request(std::move(request));
-    }
     const proto::Error error = kv::encode_error(
         lineage_guard_.is_site_refused()
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
@@ -331,9 +340,14 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       send_to_gateway(request.gateway(), reply);
     }
     if (request.has_snapshot()) return;
-    reply.mutable_round()->set_transaction_id(request.round().transaction_id());
-    reply.mutable_round()->set_round_number(1);
-    *reply.mutable_round()->mutable_error() = error;
+    if (request.has_call()) {
+      reply.mutable_call()->set_call_id(request.call().call_id());
+      *reply.mutable_call()->mutable_error() = error;
+    } else {
+      reply.mutable_round()->set_transaction_id(request.round().transaction_id());
+      reply.mutable_round()->set_round_number(1);
+      *reply.mutable_round()->mutable_error() = error;
+    }
     send_to_gateway(request.gateway(), std::move(reply));
   }
 

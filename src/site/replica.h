@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/cluster_version.h"
+#include "base/copy_state.h"
 #include "base/ids.h"
 #include "base/link_counters.h"
 #include "base/time.h"
@@ -49,10 +50,10 @@ struct ReplicaOptions {
   std::size_t worker_thread_count = 8;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
-  std::uint64_t seed = 0;           // Must differ after every restart.
-  bool is_unverified_copy = false;  // The node's files are copies, which may be old.
+  std::uint64_t seed = 0;  // Must differ after every restart.
+  CopyState copy_state = CopyState::original;
   // Must make the new value durable.
-  std::function<void(bool is_unverified_copy)> on_copy_state_changed = [](bool) {};
+  std::function<void(CopyState)> on_copy_state_changed = [](CopyState) {};
 };
 
 // What a replica needs from its process. No method calls back into the replica before returning.

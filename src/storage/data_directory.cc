@@ -26,6 +26,7 @@ constexpr std::string_view rows_name = "rows";
 constexpr std::string_view mirrors_name = "mirrors";
 constexpr std::string_view topology_name = "topology";
 constexpr std::string_view inode_name = "inode";
+constexpr std::string_view diverged_mark = "diverged\n";
 constexpr std::string_view incomplete_marker_name = "incomplete";
 constexpr std::string_view version_prefix = "format_version=";
 
@@ -173,15 +174,20 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
     check_no_stores(path_);
     write_identity(path_, identity);
   }
-  if (!fs::exists(path_ / inode_name)) mark_as_copy(false);
+  if (!fs::exists(path_ / inode_name)) write_copy_state(CopyState::original);
 }
 
-bool DataDirectory::is_copy() const {
-  return read_file(path_ / inode_name) != describe_inode(path_ / identity_name);
+CopyState DataDirectory::read_copy_state() const {
+  const std::string content = read_file(path_ / inode_name);
+  if (content == diverged_mark) return CopyState::diverged_copy;
+  return content == describe_inode(path_ / identity_name) ? CopyState::original : CopyState::copy;
 }
 
-void DataDirectory::mark_as_copy(bool is_copy) const {
-  replace_file(path_ / inode_name, is_copy ? "" : describe_inode(path_ / identity_name));
+void DataDirectory::write_copy_state(CopyState state) const {
+  replace_file(path_ / inode_name,
+               state == CopyState::original
+                   ? describe_inode(path_ / identity_name)
+                   : std::string(state == CopyState::copy ? "" : diverged_mark));
 }
 
 std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,

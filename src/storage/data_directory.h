@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/copy_state.h"
 #include "base/ids.h"
 #include "kv/row_store.h"
 #include "raft/log_store.h"
@@ -54,10 +55,9 @@ class DataDirectory {
   // rows' checkpoint together hold every entry. See LogStoreOptions for `allows_lost_end`.
   std::unique_ptr<raft::LogStore> open_log(bool allows_lost_end, PostFunction post) const;
 
-  // True if the files are copies of those that a node last opened, which may have advanced since.
-  bool is_copy() const;
-  // Sets the result of is_copy() for these files.
-  void mark_as_copy(bool is_copy) const;
+  // The files are a copy if they are not those that a node last opened.
+  CopyState read_copy_state() const;
+  void write_copy_state(CopyState state) const;
 
   std::filesystem::path get_log_path() const;
   std::filesystem::path get_rows_path() const;

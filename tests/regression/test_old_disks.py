@@ -165,14 +165,17 @@ def test_old_disks_are_refused_after_many_leaders(start_cluster):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="BUG-37: a rolled back volume serves if no other site answers")
 def test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down(start_cluster):
-    """The files keep their inodes, as they do in a snapshot of a volume."""
+    """The file `identity` keeps its inode, as it does in a snapshot of a volume."""
     cluster = start_cluster(2, is_manual=True)
     create_legs(cluster)
     copy_disks(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
     (directory, old_directory), = list_disks(cluster)
-    (directory / "identity").replace(old_directory / "identity")
-    roll_back_disks(cluster)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    for name in ("log", "rows"):
+        shutil.rmtree(directory / name)
+        (old_directory / name).rename(directory / name)
     if count_rows_without_site_1(cluster) == 0:
         pytest.fail("site 2 serves without its acknowledged row")
 
@@ -211,3 +214,33 @@ def test_current_copies_serve_alone_without_their_inode_files(start_cluster):
         shutil.copytree(directory, old_directory, ignore=shutil.ignore_patterns("inode"))
     roll_back_disks(cluster)
     assert count_rows_without_site_1(cluster) == 1
+
+
+def test_copy_over_the_original_files_is_noticed(start_cluster):
+    cluster = start_cluster(2, is_manual=True)
+    create_legs(cluster)
+    copy_disks(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    (directory, old_directory), = list_disks(cluster)
+    for name in ("log", "rows"):
+        shutil.rmtree(directory / name)
+    subprocess.run(["cp", "-a", f"{old_directory}/.", directory], check=True)
+    assert count_rows_without_site_1(cluster) is None
+
+
+@pytest.mark.parametrize("copied_nodes", [(1,), (1, 2)])
+def test_site_serves_alone_with_some_copied_nodes(start_cluster, copied_nodes):
+    cluster = start_cluster(2, 3, is_manual=True)
+    create_legs(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (2, 1)", site=2, timeout_s=60)
+    for site in (2, 1):
+        kill_site(cluster, site)
+    for node in copied_nodes:
+        directory, old_directory = list_disks(cluster)[node - 1]
+        directory.rename(old_directory)
+        shutil.copytree(old_directory, directory)
+    start_site(cluster, 2)
+    assert cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2,
+                              timeout_s=60).fetchone() == (1,)

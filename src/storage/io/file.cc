@@ -87,13 +87,12 @@ std::string read_file(const std::filesystem::path& path) {
 
 std::string describe_inode(const std::filesystem::path& path) {
   struct statx status = {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_CTIME, &status) != 0) {
     throw make_io_error(fmt::format("statx of \"{}\" failed: {}", path.native(),
                                     std::generic_category().message(errno)));
   }
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return fmt::format("inode={} birth_time={}.{:09}\n", status.stx_ino, status.stx_btime.tv_sec,
-                     status.stx_btime.tv_nsec);
+  return fmt::format("inode={} change_time={}.{:09}\n", status.stx_ino, status.stx_ctime.tv_sec,
+                     status.stx_ctime.tv_nsec);
 }
 
 void sync_directory(const std::filesystem::path& path) {

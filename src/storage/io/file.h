@@ -39,7 +39,8 @@ class File {
 
 std::string read_file(const std::filesystem::path& path);
 
-// Returns the inode number and birth time of `path`, as text. A copy of the file has others.
+// Returns the inode number and change time of `path`, as text. A copy has another change time, even
+// if it overwrites the file.
 std::string describe_inode(const std::filesystem::path& path);
 
 // Makes the creation, renaming and removal of the entries of directory `path` durable.

@@ -1,0 +1,96 @@
+"""A site on old disks gives no answer from its data, and never overwrites its current disks."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from support import EXECUTABLE, run_interlock, try_statement, wait_until
+from test_old_disks import REFUSAL, copy_disks, create_legs, kill_site, list_disks, start_site
+
+COUNT_BY_SITE = "SELECT count(*) FILTER (WHERE site = 1), count(*) FILTER (WHERE site = 2) FROM legs"
+
+
+def commit_after_copy(cluster):
+    """Returns the id of a transaction at both sites, which the copies of site 2 lack."""
+    create_legs(cluster)
+    copy_disks(cluster)
+    return cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1) "
+                              "RETURNING pg_current_xact_id()::text", 2, timeout_s=60).fetchone()[0]
+
+
+def start_on_old_disks(cluster):
+    kill_site(cluster, 2)
+    for directory, old_directory in list_disks(cluster):
+        directory.rename(directory.with_suffix(".current"))
+        old_directory.rename(directory)
+    start_site(cluster, 2)
+
+
+def has_logged(cluster, text):
+    return any(text in cluster.read_log(2, node) for node in range(1, cluster.node_count + 1))
+
+
+@pytest.mark.parametrize("mistake", ["old_disks", "bootstrap"])
+def test_refused_site_gives_no_backup_scan_or_status(start_cluster, tmp_path, mistake):
+    cluster = start_cluster(2, is_manual=True)
+    transaction_id = commit_after_copy(cluster)
+    # Site 1 has then logged a later position of site 2 than the copy has.
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
+    if mistake == "old_disks":
+        start_on_old_disks(cluster)
+    else:
+        kill_site(cluster, 2)
+        shutil.rmtree(cluster.get_data_directory(2, 1))
+        cluster.create_node(2)
+    assert wait_until(lambda: has_logged(cluster, "this site does not serve"), 60)
+
+    connection = cluster.connect(2)
+    assert try_statement(connection, f"SELECT pg_xact_status('{transaction_id}')") == "40001"
+    urls = ["--url", cluster.get_url(1), "--url", cluster.get_url(2)]
+    backup = run_interlock("backup", *urls, "--output-dir", tmp_path / "backup", check=False)
+    assert backup.returncode != 0 and "site 2" in backup.stderr
+    scan = subprocess.run(["timeout", "5", EXECUTABLE, "changes", "--initial-scan", *urls],
+                          capture_output=True, text=True)
+    assert '"cursor"' not in scan.stdout
+
+
+@pytest.mark.parametrize("is_other_site_up", [True, False])
+def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up):
+    cluster = start_cluster(2, 3, is_manual=True)
+    commit_after_copy(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
+    if not is_other_site_up:
+        kill_site(cluster, 1)
+    start_on_old_disks(cluster)
+    assert wait_until(lambda: has_logged(cluster, REFUSAL if is_other_site_up else "are copies"), 60)
+
+    for node in (1, 2, 3):
+        cluster.stop_node(2, node)
+        directory = cluster.get_data_directory(2, node)
+        shutil.rmtree(directory)
+        directory.with_suffix(".current").rename(directory)
+        cluster.start_node(2, node)
+        if node < 3:
+            assert wait_until(lambda: "disks that may be old" in cluster.read_log(2, node), 60)
+    if not is_other_site_up:
+        start_site(cluster, 1)
+    assert wait_until(cluster.is_healthy, 60)
+    assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 2)
+
+
+def test_old_disks_of_three_nodes_can_be_forced(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True)
+    commit_after_copy(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
+    start_on_old_disks(cluster)
+    assert wait_until(lambda: has_logged(cluster, REFUSAL), 60)
+
+    kill_site(cluster, 2)
+    process = subprocess.Popen(
+        [EXECUTABLE, "node", *cluster.get_node_options(2, 1), "--force-recovery"])
+    cluster.processes[2, 1], cluster.pids[2, 1] = process, process.pid
+    for node in (2, 3):
+        cluster.start_node(2, node)
+    assert wait_until(cluster.is_healthy, 60)
+    assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 0)
