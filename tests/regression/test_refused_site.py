@@ -8,7 +8,7 @@ import pytest
 from support import EXECUTABLE, run_interlock, try_statement, wait_until
 from test_old_disks import REFUSAL, copy_disks, create_legs, kill_site, list_disks, start_site
 
-COUNT_BY_SITE = "SELECT count(*) FILTER (WHERE site = 1), count(*) FILTER (WHERE site = 2) FROM legs"
+COUNT_BY_SITE = "SELECT sum((site = 1)::integer), sum((site = 2)::integer) FROM legs"
 
 
 def commit_after_copy(cluster):
@@ -63,7 +63,8 @@ def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up)
     if not is_other_site_up:
         kill_site(cluster, 1)
     start_on_old_disks(cluster)
-    assert wait_until(lambda: has_logged(cluster, REFUSAL if is_other_site_up else "are copies"), 60)
+    refusal = REFUSAL if is_other_site_up else "are copies"
+    assert wait_until(lambda: has_logged(cluster, refusal), 60)
 
     for node in (1, 2, 3):
         cluster.stop_node(2, node)
