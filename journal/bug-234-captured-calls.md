@@ -8,8 +8,16 @@
 **Cause.** The fix of [BUG-46](bug-46-routine-named-as-builtin.md) takes a routine with a built-in function's name to be older than that function. But a session function's name is
 refused only with its own number of parameters. A type's name is not refused at all, also in 0.3.0.
 
-**Fix.** A routine counts as older only if its creation would now be refused.
+**Fix.** A routine counts as older only if its creation would now be refused. Any other competes with the signatures of PostgreSQL's `pg_catalog`, by PostgreSQL's rules:
+an exact match, then a cast, then the best match, and `pg_catalog` wins a tie. The built-in functions could not stand in for that list, because they have wider overloads.
+Stored text calls a routine only if it did when it was stored.
 
-**Open.** The call that is a cast; no fix was attempted yet. PostgreSQL prefers its own function for 55 such signatures, and the routine for others, such as `name(integer)`.
+**Options rejected.** Refusing every name of a type would break `name(integer)`, which PostgreSQL gives to the routine. Giving `pg_catalog` every function that Interlock lacks would break
+substitutes for them. Ignoring those functions would let any user's `pg_reload_conf()` run in a ported `SECURITY DEFINER` routine. So a substitute works if a superuser owns it.
 
-**Tests.** `tests/regression/test_captured_calls.py`. Its case `cast` is expected to fail.
+**Deliberate differences.** A routine of 0.2.0 keeps the calls of a built-in function that came later, as BUG-46 requires. `text($1)` is a cast even beside `text(text)`, because the cast
+may be what gave the parameter its type. A stored definition that calls a routine from before this rule gives it every call that it accepts.
+
+**Cost.** The arguments of a call are bound twice if `pg_catalog` has its name and number of arguments, so about nine such calls can be nested (54001). The list has 87 kB.
+
+**Tests.** `tests/regression/test_captured_calls.py`, which compares 2,880 calls with PostgreSQL.

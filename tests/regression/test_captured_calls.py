@@ -1,16 +1,26 @@
 """A user's routine must not take another user's call of a built-in function."""
 
+import subprocess
+
 import pytest
 
-from support import SUCCESS, fetch_value, try_statement
+from local_cluster import REPOSITORY
+from support import SUCCESS, assert_script_results, fetch_value, try_statement
 
 
 @pytest.mark.parametrize("call, signature, expected", [
     ("current_setting('timezone')", "current_setting(text, int DEFAULT 0, int DEFAULT 0)", "UTC"),
     ("quote_literal('a'::text)", "quote_literal(text)", "'a'"),
-    pytest.param("text(true)", "text(boolean)", "true", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="BUG-234: a routine takes a cast's call")),
-], ids=["default_arguments", "exact_overload", "cast"])
+    ("text(true)", "text(boolean)", "true"),
+    ("text(true)", "text(boolean, int DEFAULT 0)", "true"),
+    ("text(true)", "text(int, int)", "true"),
+    ("text(5)", "text(bigint)", "5"),
+    ("text('a')", "text(text)", "a"),
+    ("* FROM text(true)", "text(boolean)", "true"),
+    ("int4(1.5)", "int4(numeric)", "2"),
+    ("lower('A'::varchar)", "lower(varchar)", "a"),
+], ids=["default_arguments", "exact_overload", "cast", "cast_with_default", "other_count",
+        "inexact_cast", "untyped_literal", "cast_in_from", "numeric_cast", "better_overload"])
 def test_security_definer_calls_builtin(start_cluster, call, signature, expected):
     connection = start_cluster().connect()
     connection.execute(f"""
@@ -21,3 +31,114 @@ def test_security_definer_calls_builtin(start_cluster, call, signature, expected
     assert try_statement(connection, f"CREATE FUNCTION {signature} RETURNS text "
                          "RETURN 'routine'") in (SUCCESS, "42723")
     assert fetch_value(connection, "SELECT run_call()") == expected
+
+
+def test_stored_text_keeps_its_cast(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE VIEW earlier AS SELECT text(true) AS a, text(5) AS b
+CREATE FUNCTION get_earlier(n text DEFAULT text(6)) RETURNS text RETURN text(5) || n
+CREATE TABLE notes (body text DEFAULT text(7))
+CREATE FUNCTION text(integer) RETURNS text RETURN 'routine'
+CREATE VIEW later AS SELECT text(true) AS a, text(5) AS b, text(5::smallint) AS c
+SELECT *, get_earlier() FROM earlier, later
+-- expected: true | 5 | true | routine | 5 | 56
+INSERT INTO notes DEFAULT VALUES RETURNING body
+-- expected: 7
+SET search_path = pg_catalog
+SELECT pg_get_viewdef('public.later'::regclass) ~ ' text.true.* public.text.5.* text.5::'
+-- expected: t
+""")
+
+
+def test_only_superuser_supplies_unsupported_function(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE USER other; GRANT CREATE ON SCHEMA public TO other
+CREATE FUNCTION run_call() RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+  AS 'BEGIN RETURN pg_reload_conf(); END'
+SET ROLE other
+CREATE FUNCTION pg_reload_conf() RETURNS text RETURN 'routine'
+SELECT run_call()
+-- expected: ERROR 42883
+SELECT public.pg_reload_conf()
+-- expected: routine
+RESET ROLE
+ALTER FUNCTION pg_reload_conf OWNER TO admin
+SELECT run_call()
+-- expected: routine
+CREATE VIEW reloads AS SELECT pg_reload_conf()
+ALTER FUNCTION pg_reload_conf OWNER TO other
+TABLE reloads
+-- expected: routine
+SELECT run_call()
+-- expected: ERROR 42883
+""")
+
+
+ARGUMENTS = ["true", "1::smallint", "1", "1::bigint", "1.5", "1.5::float8", "'1'", "'1'::text",
+             "'1'::varchar", "'1'::name", "NULL", "current_date", "now()", "ARRAY[1]", "n => 1",
+             "1, 1", "'1', 1", ""]
+PARAMETERS = ["n boolean", "n integer", "n bigint", "n numeric", "n float8", "n text", "n varchar",
+              "n date", "n integer[]", "n text, m bigint DEFAULT 0"]
+
+
+def list_routine_calls(connection, name, parameters):
+    """Returns the ARGUMENTS for which a call of `name` reaches a new routine with `parameters`."""
+    connection.execute(f"CREATE FUNCTION {name}({parameters}) RETURNS text LANGUAGE plpgsql "
+                       "AS 'BEGIN RAISE EXCEPTION ''routine''; END'")
+    calls = [arguments for arguments in ARGUMENTS
+             if try_statement(connection, f"SELECT {name}({arguments})") == "P0001"]
+    connection.execute(f"DROP FUNCTION public.{name}")
+    return calls
+
+
+@pytest.mark.parametrize("role, names", [
+    ("other", ["text", "name", "int4", "float8", "bool", "area", "path", "strip", "factorial"]),
+    ("NONE", ["quote_literal", "lower", "round", "format", "max", "cardinality", "date"]),
+])
+def test_routine_takes_same_calls_as_in_postgresql(start_cluster, postgresql, role, names):
+    with start_cluster().connect() as actual, postgresql.connect() as expected:
+        for connection in (actual, expected):
+            connection.execute("CREATE USER other; GRANT CREATE ON SCHEMA public TO other")
+            connection.execute(f"SET ROLE {role}")
+        try:
+            calls = [{(name, parameters): list_routine_calls(connection, name, parameters)
+                      for name in names for parameters in PARAMETERS}
+                     for connection in (actual, expected)]
+        finally:
+            expected.execute("RESET ROLE; DROP OWNED BY other; DROP USER other")
+    assert calls[0] == calls[1]
+
+
+def test_routine_beside_builtin_function(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE FUNCTION age(built date) RETURNS integer RETURN 1
+CREATE FUNCTION quote_literal(text) RETURNS text RETURN 'routine'
+CREATE OR REPLACE FUNCTION quote_literal(text) RETURNS text RETURN 'replaced'
+SELECT age(DATE '2000-01-01'), age(now(), now()), quote_literal('a'), public.quote_literal('a')
+-- expected: 1 | 00:00:00 | 'a' | replaced
+CREATE SEQUENCE numbers
+CREATE TABLE log (n bigint)
+CREATE FUNCTION write_log() RETURNS bigint LANGUAGE sql
+  AS $$INSERT INTO log VALUES (nextval('numbers')) RETURNING n$$
+CREATE FUNCTION name(n bigint) RETURNS bigint RETURN -n
+SELECT name(name(write_log())), name(nextval('numbers')) < 0, name(count(*))
+-- expected: 1 | t | -1
+SELECT count(*), nextval('numbers') FROM log
+-- expected: 1 | 3
+CREATE FUNCTION nextval(text) RETURNS integer RETURN 1
+-- expected: ERROR 42723
+""")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-46: only a superuser can use a built-in function's name")
+def test_ordinary_user_names_routine_as_builtin(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("CREATE USER other; GRANT CREATE ON SCHEMA public TO other")
+    connection.execute("SET ROLE other")
+    assert try_statement(connection, "CREATE FUNCTION age(date) RETURNS int RETURN 1") == SUCCESS
+
+
+def test_catalog_signatures_are_those_of_postgresql():
+    written = subprocess.check_output([REPOSITORY / "tools" / "write_catalog_signatures"])
+    assert written == (REPOSITORY / "src" / "sql" / "bind" / "catalog_signatures.inc").read_bytes()

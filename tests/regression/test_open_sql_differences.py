@@ -6,11 +6,6 @@ from support import assert_script_results
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
-    "routine_named_as_builtin": ("BUG-46: a new routine cannot have a built-in's name", """
-CREATE FUNCTION age(built date) RETURNS integer RETURN 1
-SELECT differences.age(DATE '2000-01-01')
--- expected: 1
-"""),
     "cursor_output_with_read": ("BUG-119: a write makes the cursor compute unfetched rows", """
 CREATE SEQUENCE numbers
 CREATE TABLE jobs (id integer PRIMARY KEY)

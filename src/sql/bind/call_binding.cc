@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/bind/catalog_overloads.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/text_references.h"
 #include "sql/bind/window.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
@@ -54,6 +56,21 @@ PgQuery__FuncCall omit_void_arguments(const BindContext& context, PgQuery__FuncC
   return call;
 }
 
+// True if an earlier release created `routine`, before a built-in function had its name.
+bool is_older_than_builtin(const BindContext& context, const Routine& routine) {
+  return !(routine.header && routine.header->is_catalog_overload) &&
+         is_builtin_name(context, context.catalog.split_name(routine.name).name,
+                         routine.parameters.size());
+}
+
+std::vector<const Node*> list_argument_values(const PgQuery__FuncCall& call) {
+  std::vector<const Node*> values(call.args, call.args + call.n_args);
+  for (const Node*& value : values) {
+    if (value->node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR) value = value->named_arg_expr->arg;
+  }
+  return values;
+}
+
 }  // namespace
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
@@ -87,27 +104,69 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
   const auto [schema, name] = get_qualified_name({call.funcname, call.n_funcname});
   if (is_system_schema(schema)) return false;
   if (!schema.empty() && !context_.catalog.has_schema(schema)) throw_undefined_schema(schema);
-  if (call.over != nullptr) return false;
   const std::shared_ptr<const Routine> routine =
-      context_.find_routine({call.funcname, call.n_funcname});
-  // The extension pgcrypto has this function too, so dumps name it with the extension's schema.
-  // Stored text of an earlier release may qualify any built-in function in that way.
-  if (!schema.empty())
-    return routine != nullptr || (name != "gen_random_uuid" && context_.stored_bindings == nullptr);
-  if (routine == nullptr) return false;
-  const NameBindings* bindings = context_.stored_bindings;
-  const bool is_unrecorded = bindings != nullptr && !bindings->routines.contains(routine->name);
-  if (!is_builtin_name(context_, name, call.n_args)) return true;
-  // Anyone can create this routine, so its default arguments must not let it take the call.
-  if (!is_builtin_name(context_, name, routine->parameters.size())) return false;
+      call.over == nullptr ? context_.find_routine({call.funcname, call.n_funcname}) : nullptr;
+  if (!schema.empty() && call.over == nullptr) {
+    // The extension pgcrypto has this function too, so dumps name it with the extension's schema.
+    // Stored text of an earlier release may qualify any built-in function in that way.
+    const NameBindings* bindings = context_.stored_bindings;
+    if (routine == nullptr) return name != "gen_random_uuid" && bindings == nullptr;
+    if (bindings == nullptr || bindings->routines.contains(routine->name) ||
+        is_older_than_builtin(context_, *routine)) {
+      return true;
+    }
+  }
+  if (routine != nullptr && takes_call(*routine, call)) return true;
+  if (context_.text_references != nullptr)
+    context_.text_references->builtin_calls.insert(call.location);
+  return false;
+}
 
-  // The routine is older than the built-in function, and keeps the calls that it can take.
+bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCall& call) {
+  const std::string_view name = get_function_name(call);
+  const bool is_builtin = is_builtin_name(context_, name, call.n_args);
+  if (!is_builtin && !may_be_catalog_call(name, call)) return true;
+  const NameBindings* bindings = context_.stored_bindings;
+  const bool is_recorded = bindings != nullptr && bindings->routines.contains(routine.name);
+  // Stored text keeps its meaning when a routine is created.
+  const bool may_take = bindings == nullptr || is_recorded;
+  const bool is_older = is_older_than_builtin(context_, routine);
+  const bool is_overload = routine.header && routine.header->is_catalog_overload;
+  // Anyone can create any other routine, so its default arguments must not let it take the call.
+  if (is_builtin && !(may_take && is_builtin_name(context_, name, routine.parameters.size())))
+    return false;
   if (call.agg_star != 0 || call.agg_distinct != 0 || call.n_agg_order != 0 ||
-      call.agg_filter != nullptr || is_unrecorded) {
+      call.agg_filter != nullptr) {
     return false;
   }
-  const std::optional<MatchedArguments> matched = match_arguments(*routine, call);
-  if (routine->is_procedure || !matched) return false;
+  // A superuser may supply a function of pg_catalog that does not exist here.
+  const bool is_supported = is_builtin || is_window_function(name) || find_type_by_name(name);
+  if (!is_supported &&
+      (is_recorded || RolePrivileges(context_.catalog,
+                                     get_access(context_.catalog, identify_object(routine)).owner)
+                          .is_superuser())) {
+    return true;
+  }
+  const std::optional<MatchedArguments> matched = match_arguments(routine, call);
+  if (routine.is_procedure || !matched) return false;
+  const std::vector<const Node*> values = list_argument_values(call);
+  const std::optional<std::vector<TypeId>> argument_types = find_argument_types(values);
+  if (!argument_types) return false;
+  std::vector<TypeId> parameter_types;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const auto input = std::ranges::find(matched->inputs, values[index]);
+    parameter_types.push_back(routine.parameters[input - matched->inputs.begin()].type.id);
+    if (!can_cast((*argument_types)[index], parameter_types.back(), CastContext::implicit))
+      return false;
+  }
+  // An upgrade changes neither the calls of such a routine nor the meaning of stored text.
+  if (is_older || (is_recorded && !is_overload)) return true;
+  if (!may_take) parameter_types.clear();
+  return !is_catalog_call(name, call, *argument_types, parameter_types);
+}
+
+std::optional<std::vector<TypeId>> ExpressionBinder::find_argument_types(
+    std::span<const Node* const> arguments) {
   // The arguments are bound only for their types, so the clause must not collect their calls.
   std::vector<WindowCall> window_calls;
   std::vector<LogicalNode> set_returning_calls;
@@ -115,16 +174,16 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
   if (clause.window_calls != nullptr) clause.window_calls = &window_calls;
   if (clause.set_returning_calls != nullptr) clause.set_returning_calls = &set_returning_calls;
   ExpressionBinder binder(context_, scope_, clause);
-  return std::ranges::equal(matched->inputs, routine->parameters,
-                            [&](const Node* argument, const RoutineParameter& parameter) {
-                              context_.budget.count_statement();
-                              return argument == nullptr ||
-                                     (argument->node_case != PG_QUERY__NODE__NODE_ROW_EXPR &&
-                                      find_whole_row(*argument) == nullptr &&
-                                      find_record_columns(*argument) == nullptr &&
-                                      can_cast(binder.bind_expression(*argument).type.id,
-                                               parameter.type.id, CastContext::implicit));
-                            });
+  std::vector<TypeId> types;
+  for (const Node* argument : arguments) {
+    context_.budget.count_statement();
+    if (argument->node_case == PG_QUERY__NODE__NODE_ROW_EXPR ||
+        find_whole_row(*argument) != nullptr || find_record_columns(*argument) != nullptr) {
+      return std::nullopt;
+    }
+    types.push_back(binder.bind_expression(*argument).type.id);
+  }
+  return types;
 }
 
 Expression ExpressionBinder::use_only_column(BoundQuery source) {

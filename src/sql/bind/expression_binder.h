@@ -110,6 +110,10 @@ class ExpressionBinder {
   Expression bind_call(const PgQuery__FuncCall& original_call);
   // False if `call` is of a built-in function, or of an unqualified name that does not exist.
   bool is_routine_call(const PgQuery__FuncCall& call);
+  // Decides between `routine`, which has the name in `call`, and pg_catalog.
+  bool takes_call(const Routine& routine, const PgQuery__FuncCall& call);
+  // Returns nullopt if an argument is a row, which no routine accepts.
+  std::optional<std::vector<TypeId>> find_argument_types(std::span<const Node* const> arguments);
   // Binds (call).name.
   Expression bind_result_field(const PgQuery__FuncCall& call, std::string_view name);
   // Returns the only output of a result of bind_row_source().

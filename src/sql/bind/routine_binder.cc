@@ -342,13 +342,8 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
                                 std::string_view text, bool checks_body) {
   Signature signature;
   RoutineHeader header = bind_header(context, node, nullptr, signature);
-  const std::string& name = signature.name;
   std::string stored_name =
       context.catalog.make_new_name(get_qualified_name({node.funcname, node.n_funcname}));
-  if (is_builtin_name(context, name, signature.parameters.size()) &&
-      context.catalog.find_routine(stored_name) == nullptr) {
-    throw_error(error_code::duplicate_function, "\"{}\" is the name of a built-in function", name);
-  }
   for (const Node* value : signature.defaults) {
     if (value == nullptr) continue;
     visit_messages(value->base, [](const ProtobufCMessage& message) {

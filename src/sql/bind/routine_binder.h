@@ -24,7 +24,7 @@ ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, Logi
 // Returns the logical::Call for DO.
 BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& node);
 
-// True if a new routine cannot have `name`. One that an earlier release created may have it.
+// True if a built-in function has `name`, and may take `argument_count` arguments.
 bool is_builtin_name(const BindContext& context, std::string_view name, std::size_t argument_count);
 
 // Validates CREATE FUNCTION or CREATE PROCEDURE. `text` is the statement's SQL. Without

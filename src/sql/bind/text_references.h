@@ -42,6 +42,7 @@ struct TextReferences {
       literals;  // The values of those that depend on the time or the time zone.
   std::map<int, std::string> parameters;  // The name of their routine.
   std::set<int> common_tables;
+  std::set<int> builtin_calls;  // A routine that the text calls elsewhere may have their name.
   // The constraints that ON CONFLICT names, or that let a query use a column outside GROUP BY.
   std::set<KeySpace> required_keys;
 };

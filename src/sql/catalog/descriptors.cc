@@ -424,6 +424,7 @@ std::string encode_routine(const Routine& routine) {
     for (const Type type : routine.header->result_types)
       encode_type(type, *header.add_result_types());
     for (const std::string& name : routine.header->domain_names) header.add_domain_names(name);
+    header.set_is_catalog_overload(routine.header->is_catalog_overload);
   }
   return serialize_descriptor(encoded);
 }
@@ -441,6 +442,7 @@ Routine decode_routine(std::string_view row) {
       routine.header->result_types.push_back(decode_type(type));
     for (const std::string& name : encoded.header().domain_names())
       routine.header->domain_names.push_back(name);
+    routine.header->is_catalog_overload = encoded.header().is_catalog_overload();
   }
   return routine;
 }

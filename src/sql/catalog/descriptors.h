@@ -233,6 +233,9 @@ struct RoutineHeader {
   // Of each input parameter and then each of `result_types`: the stored name of its domain, if that
   // has constraints or a modifier. Empty if none has.
   std::vector<std::string> domain_names;
+  // It was created beside a function or type of pg_catalog with its name. Unlike a routine that
+  // predates this rule, it takes only the calls that it matches better.
+  bool is_catalog_overload = false;
 };
 
 // A SQL function or procedure. The gateway parses `definition` again to plan a call.

@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/bind/catalog_overloads.h"
 #include "sql/bind/column_origins.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/object_literals.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
@@ -57,6 +59,25 @@ void add_query_columns(SchemaContext& context, const BoundQuery& query, TableEdi
     if (origins[index].may_be_missing) domain.column.is_not_null = false;
     editor.assign_domain(position, domain);
   }
+}
+
+// A routine takes other users' calls of a built-in function that it matches better, as
+// lower(varchar) does, also in SECURITY DEFINER routines. So only a superuser may create one.
+void check_routine_name(SchemaContext& context, const Routine& routine) {
+  const std::string_view name = context.get_catalog().split_name(routine.name).name;
+  if (!is_builtin_name(context.get_bind_context(), name, routine.parameters.size())) return;
+  Error error(error_code::duplicate_function,
+              fmt::format("\"{}\" is the name of a built-in function", name));
+  // Dumps qualify gen_random_uuid() with the schema of pgcrypto, and the literals in calls of
+  // sequence functions are bound before the call is resolved.
+  if (!is_catalog_name(name) || name == "gen_random_uuid" || takes_relation_name(name))
+    throw std::move(error);
+  if (context.get_session().get_cluster_version() >= ClusterVersion::v4 &&
+      RolePrivileges(context.get_catalog(), context.get_role()).is_superuser()) {
+    return;
+  }
+  error.hint = "A superuser can create such a routine, once every node is upgraded.";
+  throw std::move(error);
 }
 
 // Unless `query` is nullptr, its columns precede those of `node`.
@@ -272,6 +293,11 @@ Task<> create_routine(SchemaContext& context) {
                                             context.checks_function_bodies());
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);
+  const std::shared_ptr<const Routine> existing = context.get_catalog().find_routine(routine.name);
+  if (existing == nullptr) check_routine_name(context, routine);
+  routine.header->is_catalog_overload =
+      existing != nullptr ? existing->header && existing->header->is_catalog_overload
+                          : is_catalog_name(context.get_catalog().split_name(routine.name).name);
   if (context.get_session().get_cluster_version() < ClusterVersion::v4) {
     const auto has_checks = [&](const std::string& name) {
       return !name.empty() && has_constraints(*context.get_catalog().find_type(name));
@@ -280,7 +306,7 @@ Task<> create_routine(SchemaContext& context) {
               "a parameter or result of a domain with constraints, before every node is upgraded,");
     routine.header.reset();
   }
-  if (const auto existing = context.get_catalog().find_routine(routine.name)) {
+  if (existing != nullptr) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
                                   &RoutineParameter::type, &RoutineParameter::type),
               "overloading the name of a routine");

@@ -146,11 +146,8 @@ const BuiltinFunction* find_function_by_signature(std::string_view signature) {
   return nullptr;
 }
 
-const BuiltinFunction& resolve_function(std::string_view name,
-                                        std::span<const TypeId> argument_types) {
-  if (const auto* match = find_exact_match(name, {argument_types.begin(), argument_types.end()})) {
-    return *match;
-  }
+std::vector<const BuiltinFunction*> select_overloads(std::span<const BuiltinFunction> overloads,
+                                                     std::span<const TypeId> argument_types) {
   const auto is_convertible = [](TypeId argument, TypeId parameter) {
     if (parameter == TypeId::any || parameter == TypeId::any_element) return true;
     if (parameter == TypeId::any_array)
@@ -158,13 +155,13 @@ const BuiltinFunction& resolve_function(std::string_view name,
     return can_cast(argument, parameter, CastContext::implicit);
   };
   Candidates candidates;
-  for (const BuiltinFunction& function : get_overloads(name)) {
+  for (const BuiltinFunction& function : overloads) {
     if (function.accepts_argument_count(argument_types.size()) &&
         count_matches(function, argument_types, is_convertible) == argument_types.size()) {
       candidates.push_back(&function);
     }
   }
-  if (candidates.empty()) throw_undefined_function(name, argument_types);
+  if (candidates.empty()) return candidates;
 
   keep_most_matches(candidates, argument_types, std::equal_to());
   keep_most_matches(candidates, argument_types, [](TypeId argument, TypeId parameter) {
@@ -174,7 +171,7 @@ const BuiltinFunction& resolve_function(std::string_view name,
   for (std::size_t index = 0; index < argument_types.size(); ++index) {
     if (argument_types[index] == TypeId::unknown) narrow_by_unknown_argument(candidates, index);
   }
-  if (candidates.size() == 1) return *candidates.front();
+  if (candidates.size() == 1) return candidates;
 
   // Last, if the known arguments have one type, the unknown ones are assumed to have it too.
   std::vector<TypeId> known_types(argument_types.begin(), argument_types.end());
@@ -182,12 +179,23 @@ const BuiltinFunction& resolve_function(std::string_view name,
   if (!known_types.empty() &&
       std::ranges::count(known_types, known_types.front()) == std::ssize(known_types)) {
     known_types.resize(argument_types.size(), known_types.front());
-    std::erase_if(candidates, [&](const BuiltinFunction* function) {
-      return count_matches(*function, known_types, is_convertible) < known_types.size();
-    });
-    if (candidates.size() == 1) return *candidates.front();
+    const auto is_match = [&](const BuiltinFunction* function) {
+      return count_matches(*function, known_types, is_convertible) == known_types.size();
+    };
+    if (std::ranges::count_if(candidates, is_match) == 1)
+      return {*std::ranges::find_if(candidates, is_match)};
   }
+  return candidates;
+}
 
+const BuiltinFunction& resolve_function(std::string_view name,
+                                        std::span<const TypeId> argument_types) {
+  if (const auto* match = find_exact_match(name, {argument_types.begin(), argument_types.end()})) {
+    return *match;
+  }
+  const Candidates candidates = select_overloads(get_overloads(name), argument_types);
+  if (candidates.empty()) throw_undefined_function(name, argument_types);
+  if (candidates.size() == 1) return *candidates.front();
   const std::string call = describe_call(name, argument_types);
   Error error(error_code::ambiguous_function, is_operator(name)
                                                   ? "operator is not unique: " + call

@@ -108,6 +108,10 @@ BuiltinFunction return_set(BuiltinFunction function, std::vector<SetColumn> colu
 std::span<const BuiltinFunction> get_overloads(std::string_view name);
 const BuiltinFunction* find_function_by_signature(std::string_view signature);
 
+// Returns those of `overloads` that match best, by PostgreSQL's rules. Several mean an ambiguous
+// call.
+std::vector<const BuiltinFunction*> select_overloads(std::span<const BuiltinFunction> overloads,
+                                                     std::span<const TypeId> argument_types);
 // Chooses the overload as PostgreSQL does. Throws Error if there is none, or no single best.
 const BuiltinFunction& resolve_function(std::string_view name,
                                         std::span<const TypeId> argument_types);

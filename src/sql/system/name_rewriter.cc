@@ -105,9 +105,12 @@ class NameRewriter {
       rewrite_reference(*reference);
     for (const auto* type : list_messages<PgQuery__TypeName>(root, pg_query__type_name__descriptor))
       replace_object(NameKind::type, {type->names, type->n_names}, type->location, bindings.types);
-    for (const auto* call : list_messages<PgQuery__FuncCall>(root, pg_query__func_call__descriptor))
+    for (const auto* call :
+         list_messages<PgQuery__FuncCall>(root, pg_query__func_call__descriptor)) {
+      if (references.builtin_calls.contains(call->location)) continue;
       replace_object(NameKind::routine, {call->funcname, call->n_funcname}, call->location,
                      bindings.routines);
+    }
   }
 
   std::string rewrite_text(std::string_view part) const {
