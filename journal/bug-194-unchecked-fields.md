@@ -6,6 +6,12 @@
 
 **Cause.** A trigger's signature and a view's columns have only base types. A record's field also lacks its domain after `CASE`, `COALESCE`, `VALUES` or a window function.
 
-**Open.** No fix was tried.
+**Fix.** A trigger's signature has the domains of its table. A view's query is bound apart from the statement, once, to find those of its columns. The binder removes a cast to an operand's own type,
+so the domain after `CASE` was uncertain. Such a cast now leaves `Expression::origin_mark`, which no comparison or evaluation sees. With it, one `OriginTracer` serves records, `CREATE TABLE AS` and row descriptions.
 
-**Tests.** `domain_of_view_row` and `domain_of_trigger_row` in `tests/regression/test_open_sql_differences.py`, expected to fail.
+**Options rejected.** A node for each cast, as `CREATE TABLE AS` had, would change the plans of routines. A branch for a trigger's check would keep it from being inlined, which costs a round trip and
+refuses upserts. So that check is an expression.
+
+**Cost.** An expression node has 8 more bytes. A site of 0.3.0 that evaluates a trigger's check reports no constraint name.
+
+**Tests.** `domain_of_choices`, `view_row`, `result_of_view_type`, `trigger_row` and `upsert_with_trigger` in `tests/regression/test_record_field_types.py`.

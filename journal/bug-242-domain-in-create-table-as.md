@@ -9,9 +9,12 @@
 **Fix.** `trace_column_origins()` follows each output through the plan by PostgreSQL's rules: subqueries, views, `WITH`, grouping, and set
 operations, `CASE` or `COALESCE` whose inputs all have the domain. A cast gives the domain that it names, or none.
 
-**Remaining differences.** PostgreSQL stores an outer join's NULL in a `NOT NULL` domain, and refuses later ones. Here a column that may
-have such a NULL gets the domain without `NOT NULL`, since the statement would otherwise fail. A key of
-grouping sets has its base type, and so has a function's result whose domain has only a default.
+A key of grouping sets keeps its domain, and so does a function's result whose domain has only a default. A routine of an earlier release needs `CREATE OR REPLACE` for that.
+
+PostgreSQL stores an outer join's NULL in a `NOT NULL` domain, and refuses later ones. So such a column is nullable, and each `INSERT`, `UPDATE` and `COPY` checks a value
+that does not already have the domain. A constraint was rejected: it would refuse an update of another column of such a row.
+
+**Cost.** An increment of such a column takes no reservation.
 
 **Tests.** `tests/regression/test_column_origins.py`.
 

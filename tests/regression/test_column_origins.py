@@ -1,5 +1,6 @@
 """The domains and the source columns of a query's outputs. PostgreSQL is the control."""
 
+import psycopg
 import pytest
 
 from support import assert_script_results
@@ -90,12 +91,46 @@ def test_row_description_has_origins(connections):
         assert list_origins(actual, query) == list_origins(expected, query), query
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-242: the key of a grouping set has its base type")
-def test_create_table_as_keeps_domain_of_grouping_set(connections):
+def test_create_table_as_keeps_domains_of_grouping_sets_and_results(connections):
+    for connection in connections:
+        connection.execute("""
+            CREATE DOMAIN note AS text DEFAULT 'none';
+            CREATE FUNCTION get_note(n note) RETURNS note RETURN n;
+            CREATE FUNCTION list_quantities() RETURNS SETOF quantities
+              LANGUAGE sql AS 'TABLE quantities'""")
     actual, expected = connections
-    query = "SELECT name FROM source GROUP BY ROLLUP (name)"
-    assert list_created_types(actual, query) == list_created_types(expected, query)
+    for query in [
+            "SELECT name, quantity, id FROM source GROUP BY ROLLUP (name, quantity), CUBE (id)",
+            "SELECT quantity::integer, name::text FROM source GROUP BY ROLLUP (quantity, name)",
+            "SELECT get_note('a') AS a, 'b'::note AS b, get_note('c')::text AS c",
+            "SELECT * FROM list_quantities()",
+            "SELECT int4(quantity), id::text::note, (SELECT quantity::integer) FROM source"]:
+        assert list_created_types(actual, query) == list_created_types(expected, query), query
+
+
+def test_column_with_missing_values_refuses_new_nulls(connections):
+    statements = {
+        "INSERT INTO report VALUES (3, NULL)": "ERROR 23502",
+        "INSERT INTO report VALUES (3, 1), (4, nullif(1, 1))": "ERROR 23502",
+        "INSERT INTO report SELECT id, quantity::integer FROM report": "ERROR 23502",
+        "UPDATE report SET quantity = NULL": "ERROR 23502",
+        "UPDATE report SET quantity = quantity + 1": "ERROR 23502",
+        "INSERT INTO report VALUES (3, 0)": "ERROR 23514",
+        "INSERT INTO report VALUES (3, 1), (4, DEFAULT)": "INSERT 0 2",
+        "INSERT INTO report TABLE report": "INSERT 0 2",
+        "UPDATE report SET id = id + 1, quantity = quantity": "UPDATE 2",
+        "UPDATE report SET quantity = 7": "UPDATE 2",
+        "UPDATE report SET quantity = quantity + 1 WHERE id = 1": "UPDATE 1",
+    }
+    for connection in connections:
+        connection.execute("CREATE TABLE report AS SELECT id, quantity FROM generate_series(1, 2) "
+                           "id LEFT JOIN source USING (id); SAVEPOINT start")
+        assert_script_results(connection, "".join(
+            f"{statement}\n-- expected: {expected}\nROLLBACK TO start\n"
+            for statement, expected in statements.items()))
+        with (pytest.raises(psycopg.errors.NotNullViolation),
+              connection.cursor().copy("COPY report FROM STDIN") as copy):
+            copy.write_row((3, None))
 
 
 def test_created_table_accepts_values_that_are_outside_the_domain(connections):

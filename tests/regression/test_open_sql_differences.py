@@ -26,22 +26,6 @@ INSERT INTO jobs VALUES (4)
 FETCH counts
 -- expected: 4
 """),
-    "domain_of_view_row": ("BUG-194: the field has no domain", """
-CREATE DOMAIN positive AS integer CHECK (VALUE > 0)
-CREATE TABLE loads (weight positive)
-CREATE VIEW all_loads AS TABLE loads
-DO 'DECLARE l all_loads; BEGIN l.weight := 0; END'
--- expected: ERROR 23514
-"""),
-    "domain_of_trigger_row": ("BUG-194: only the stored row is checked", """
-CREATE DOMAIN positive AS integer CHECK (VALUE > 0)
-CREATE TABLE loads (weight positive)
-CREATE FUNCTION reset_weight() RETURNS trigger LANGUAGE plpgsql
-  AS 'BEGIN NEW.weight := 0; NEW.weight := 1; RETURN NEW; END'
-CREATE TRIGGER reset_weight BEFORE INSERT ON loads FOR EACH ROW EXECUTE FUNCTION reset_weight()
-INSERT INTO loads VALUES (1)
--- expected: ERROR 23514
-"""),
 }
 
 

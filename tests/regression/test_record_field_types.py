@@ -98,6 +98,60 @@ CASES = {
         "weight", "i.weight", "get_weight()", "(SELECT weight)"),
         "SELECT weight AS x FROM weights", "SELECT weight AS x FROM find_item(1)",
         "WITH w AS MATERIALIZED (TABLE items) SELECT DISTINCT weight AS x FROM w"),
+    "domain_of_choices": make_assignment_cases("-1", "ERROR 23514", *list_queries(
+        "coalesce(weight, i.weight)", "CASE WHEN id = 1 THEN weight ELSE get_weight() END",
+        "greatest(weight, weight)", "lag(weight) OVER ()", "(SELECT coalesce(weight, weight))"),
+        "SELECT * FROM (VALUES (i.weight), (i.weight)) v(x)",
+        "SELECT weight AS x FROM items GROUP BY ROLLUP (weight)",
+        "SELECT weight AS x FROM items FULL JOIN weights USING (weight)")
+    + make_assignment_cases("-1", "-1", *list_queries(
+        "coalesce(weight, 1)", "CASE WHEN id = 1 THEN weight END", "lag(weight, 1, 1) OVER ()",
+        "CASE WHEN id = 1 THEN int4(weight) ELSE weight END", "greatest(weight, i.weight::integer)",
+        "(SELECT coalesce(weight, weight::integer))", "(SELECT coalesce(weight::integer, weight))"),
+        "SELECT * FROM (VALUES (i.weight), (i.weight::integer)) v(x)",
+        "SELECT coalesce(weight::integer, weight) AS x FROM items GROUP BY weight",
+        "SELECT coalesce(base, weight) AS x FROM weights",
+        "UPDATE items SET price = 1 RETURNING coalesce(weight::integer, weight) AS x"),
+    "view_row": """
+CREATE VIEW nested AS SELECT coalesce(weight, weight) AS weight, base, get_weight() FROM weights
+CREATE FUNCTION list_nested() RETURNS SETOF nested LANGUAGE sql AS 'TABLE nested'
+CREATE OR REPLACE VIEW weights AS SELECT weight, base FROM list_nested()
+""" + "".join(make_case(f"DECLARE v {declaration}; BEGIN {body}; RETURN 'assigned'; END", expected)
+              for declaration, body, expected in [
+                  ("nested", "v.weight := 0", "ERROR 23514"),
+                  ("nested%ROWTYPE", "v.get_weight := NULL", "ERROR 23502"),
+                  ("nested", "v.base := 0", "assigned"),
+                  ("nested", "SELECT 0, 0, 1 INTO v", "ERROR 23514"),
+                  ("nested", "v := ROW(0, 0, 1)", "ERROR 23514"),
+                  ("nested.get_weight%TYPE := 1", "v := 0", "ERROR 23514")]),
+    "result_of_view_type": """
+CREATE FUNCTION list_weights() RETURNS SETOF weights LANGUAGE sql AS 'TABLE weights'
+""" + make_assignment_cases("-1", "ERROR 23514", "SELECT weight AS x FROM list_weights()")
+    + make_assignment_cases("-1", "-1", "SELECT base AS x FROM list_weights()"),
+    "trigger_row": """
+CREATE FUNCTION change_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+CREATE TRIGGER change_row BEFORE UPDATE ON items FOR EACH ROW EXECUTE FUNCTION change_row()
+""" + "".join(f"""
+CREATE OR REPLACE FUNCTION change_row() RETURNS trigger LANGUAGE plpgsql
+  AS $$DECLARE r record; BEGIN {body}; NEW.weight := 2; RETURN NEW; END$$
+UPDATE items SET price = 2 RETURNING weight /* {body} */
+-- expected: {expected}
+""" for body, expected in [
+        ("NEW.weight := 0", "ERROR 23514"), ("NEW.weight := NULL", "ERROR 23502"),
+        ("OLD.weight := NEW.price - 2", "ERROR 23514"), ("NEW.weight := NEW.price", "2"),
+        ("SELECT 0 INTO NEW.weight", "ERROR 23514"), ("r := NEW; r.weight := 0", "ERROR 23514"),
+        ("IF NEW.price = 3 THEN NEW.weight := 0; END IF", "2"),
+        ("BEGIN NEW.weight := 0; RETURN NULL; EXCEPTION WHEN check_violation THEN END", "2")]),
+    "upsert_with_trigger": """
+CREATE FUNCTION change_row() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN NEW.weight := NEW.price; RETURN NEW; END'
+CREATE TRIGGER change_row BEFORE INSERT OR UPDATE ON items
+  FOR EACH ROW EXECUTE FUNCTION change_row()
+INSERT INTO items VALUES (1, 3, '', '', 1) ON CONFLICT (id) DO UPDATE SET price = 4 RETURNING weight
+-- expected: 4
+""" + make_case("DECLARE name text; BEGIN UPDATE items SET price = 0; EXCEPTION WHEN others THEN "
+                "GET STACKED DIAGNOSTICS name = CONSTRAINT_NAME; RETURN name; END",
+                "positive_check"),
     "null_of_domain": "".join(make_case(f"{body}; RETURN i.weight IS NULL", "true") for body in (
         "SELECT * INTO i FROM find_item(9)", "SELECT * INTO i FROM select_item(9)",
         f"WITH w AS MATERIALIZED ({OUTER_JOIN}) SELECT * INTO i FROM w",

@@ -268,12 +268,6 @@ std::vector<ScopeColumn> BindContext::list_result_columns(const BoundQuery& call
   std::vector<ScopeColumn> columns;
   for (std::size_t index = 0; index < call.outputs.size(); ++index) {
     while (table != nullptr && table->columns[columns.size()].is_hidden) columns.emplace_back();
-    if (table != nullptr && shared->cast_domains &&
-        call.outputs[index].kind == ExpressionKind::column) {
-      shared->declared_origins[call.outputs[index].index] = {
-          .domain_name = table->columns[columns.size()].domain_name,
-          .may_be_missing = !call.node.get_if<logical::Call>()->returns_set};
-    }
     columns.push_back({call.names[index], call.outputs[index]});
   }
   if (call.row_relation.empty()) return columns;

@@ -100,10 +100,12 @@ struct PlanUnderConstruction {
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
   bool has_routine = false;
-  // The origins that the plan does not show: those of the columns of views and of routines' rows.
-  absl::flat_hash_map<ColumnId, ColumnOrigin> declared_origins;
-  // Set if the query is bound only for the domains of its columns. See mark_cast().
-  std::optional<std::vector<std::string>> cast_domains;
+  // For OriginTracer: the relation and number of each column of a view, the domains that casts
+  // name, and the columns of views whose row type is used.
+  absl::flat_hash_map<ColumnId, ColumnOrigin> view_columns;
+  std::vector<std::string> cast_domains;
+  absl::flat_hash_map<std::string, std::vector<ColumnOrigin>> traced_views;
+  bool traces_types = false;  // Those of a query outside a routine are needed. See restore_casts().
   PrivilegeCollector privileges;
   ScopePredictor scopes;
 };

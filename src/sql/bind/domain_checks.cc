@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/bind/column_origins.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
@@ -19,9 +20,9 @@ bool restricts_values(const UserType& type) {
   return has_constraints(type) || (type.is_domain && type.column.type.has_modifier());
 }
 
-std::shared_ptr<const UserType> find_domain(const Catalog& catalog, const Column& column) {
-  if (column.domain_name.empty()) return nullptr;
-  std::shared_ptr<const UserType> domain = catalog.find_type(column.domain_name);
+std::shared_ptr<const UserType> find_domain(const Catalog& catalog, std::string_view stored_name) {
+  if (stored_name.empty()) return nullptr;
+  std::shared_ptr<const UserType> domain = catalog.find_type(stored_name);
   return domain != nullptr && restricts_values(*domain) ? domain : nullptr;
 }
 
@@ -29,17 +30,9 @@ std::shared_ptr<const UserType> find_column_domain(
     const BindContext& context, const std::vector<std::string_view>& relation_names,
     std::string_view column_name) {
   const std::size_t count = relation_names.size();
-  const auto table = context.catalog.find_table(context.resolve_name(
-      NameKind::relation, {count > 1 ? relation_names[count - 2] : "", relation_names.back()}));
-  return table != nullptr ? find_column_domain(context.catalog, *table, column_name) : nullptr;
-}
-
-std::shared_ptr<const UserType> find_column_domain(const Catalog& catalog, const Table& table,
-                                                   std::string_view column_name) {
-  const auto column = std::ranges::find_if(table.columns, [&](const Column& candidate) {
-    return !candidate.is_hidden && candidate.name == column_name;
-  });
-  return column != table.columns.end() ? find_domain(catalog, *column) : nullptr;
+  const std::string relation = context.resolve_name(
+      NameKind::relation, {count > 1 ? relation_names[count - 2] : "", relation_names.back()});
+  return find_domain(context.catalog, find_column_domain_name(context, relation, column_name));
 }
 
 std::vector<DomainViolation> list_domain_violations(const UserType* domain,
@@ -64,16 +57,32 @@ std::vector<DomainViolation> list_domain_violations(const UserType* domain,
   return violations;
 }
 
-Expression make_checked_value(const UserType& domain, const Expression& value) {
-  if (!has_constraints(domain)) return value;
+Expression make_domain_check(const UserType& domain, const Expression& value) {
   std::vector<Expression> branches;
   for (auto& [condition, error] : list_domain_violations(&domain, value)) {
     branches.push_back(std::move(condition));
     branches.push_back(make_constant(Value(error.code + error.message), TypeId::text));
   }
   branches.push_back(make_constant({}, TypeId::text));
-  return make_case(
-      {make_call(raise_error_function_name, {make_case(std::move(branches))}), value, value});
+  return make_call(raise_error_function_name, {make_case(std::move(branches))});
+}
+
+bool lacks_domain_not_null(const Catalog& catalog, const Column& column) {
+  if (column.is_not_null || column.is_hidden) return false;
+  const std::shared_ptr<const UserType> domain = find_domain(catalog, column.domain_name);
+  return domain != nullptr && domain->column.is_not_null;
+}
+
+Expression require_domain_value(const Catalog& catalog, const Column& column, Expression value) {
+  if (!lacks_domain_not_null(catalog, column)) return value;
+  const Expression null = make_constant({}, value.type);
+  Expression failure = make_checked_value(*catalog.find_type(column.domain_name), null);
+  return make_coalesce(make_list(std::move(value), std::move(failure)));
+}
+
+Expression make_checked_value(const UserType& domain, const Expression& value) {
+  if (!has_constraints(domain)) return value;
+  return make_case({make_domain_check(domain, value), value, value});
 }
 
 }  // namespace interlock::sql

@@ -72,7 +72,9 @@ Expression convert_literals(Expression expression, Environment& environment) {
   rewrite_nodes(expression, [&](Expression& node) {
     if (node.kind == ExpressionKind::cast && node.arguments.front().type.id == TypeId::unknown &&
         node.arguments.front().kind == ExpressionKind::constant) {
+      const std::uint32_t mark = node.origin_mark;
       fold_constants(node, {.environment = environment});
+      node.origin_mark = mark;
     }
   });
   return expression;
@@ -306,10 +308,9 @@ Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
                             make_list(cast_expression(std::move(operand), TypeId::text_array,
                                                       CastContext::explicit_cast)));
   }
-  const std::shared_ptr<const UserType> user_type =
-      context_.shared->cast_domains ? context_.find_user_type(*cast.type_name) : nullptr;
-  return mark_cast(context_, make_cast(std::move(operand), type, CastContext::explicit_cast),
-                   user_type != nullptr && user_type->is_domain ? user_type->name : "");
+  Expression result = make_cast(std::move(operand), type, CastContext::explicit_cast);
+  result.origin_mark = get_cast_mark(context_, *cast.type_name);
+  return result;
 }
 
 Expression ExpressionBinder::bind_null_test(const PgQuery__NullTest& test) {

@@ -235,7 +235,7 @@ class FromBinder {
       const std::uint32_t oid = get_object_oid(
           context_.catalog, {ObjectClass::view, context_.catalog.split_name(view->name)});
       for (std::uint32_t number = 1; number <= query.outputs.size(); ++number) {
-        ColumnOrigin& origin = context_.shared->declared_origins[query.outputs[number - 1].index];
+        ColumnOrigin& origin = context_.shared->view_columns[query.outputs[number - 1].index];
         origin.relation_oid = oid;
         origin.column_number = number;
       }

@@ -88,7 +88,9 @@ class GroupBuilder {
       group_.keys.push_back({context_.get_plan().allocate_columns(), expression});
       for (GroupingSet& set : aggregation_.sets) set.push_back(index);
     }
+    const std::uint32_t mark = expression.origin_mark;
     expression = make_column(group_.keys[index].id, expression.type);
+    expression.origin_mark = mark;
   }
 
   LogicalNode build_node(LogicalNode input) {
@@ -185,6 +187,7 @@ class GroupBuilder {
         return make_constant(Value(std::ranges::binary_search(set, index)), TypeId::boolean);
       });
       values[index] = make_case({is_member, values[index], make_constant({}, values[index].type)});
+      values[index].arguments.back().origin_mark = origin_mark::missing_value;
     }
 
     // An empty set has a row even without input. A full join supplies it, with NULL in each column

@@ -89,13 +89,16 @@ class ProcedureBinder {
   }
 
   void declare_trigger_variables(Steps& steps) {
+    builder_.is_trigger = true;
     const std::size_t column_count = signature_.trigger_column_count;
     std::array<std::vector<Variable>, 2> records;
     for (std::size_t index = 0; index < signature_.parameters.size(); ++index) {
       const auto& [name, type] = signature_.parameters[index];
       const Expression value = make_parameter(context_.first_parameter + index, type);
       if (index < 2 * column_count) {
-        records.at(index / column_count).push_back({name, value});
+        records.at(index / column_count)
+            .push_back(
+                {.name = name, .value = value, .domain = signature_.parameter_domains[index]});
       } else {
         builder_.declare_variable(name, value);
       }

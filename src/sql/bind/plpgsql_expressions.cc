@@ -7,7 +7,7 @@
 #include <cstddef>
 #include <utility>
 
-#include "sql/bind/declared_types.h"
+#include "sql/bind/column_origins.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/query_binder.h"
@@ -38,11 +38,11 @@ const Node& get_only_target(const plpgsql::Sql& sql) {
 // round. Unless they are a row's fields, the targets must also refuse the NULL of a missing row.
 void skip_domain_checks(const BindContext& context, const BoundQuery& query,
                         std::vector<Variable>& targets, bool is_row) {
-  DeclaredTypeFinder finder(context, query.node);
+  OriginTracer tracer(context, query.node);
   for (std::size_t index = 0; index < std::min(targets.size(), query.outputs.size()); ++index) {
     std::shared_ptr<const UserType>& domain = targets[index].domain;
     if (domain && (is_row || !domain->column.is_not_null) &&
-        finder.find_type(query.outputs[index]).domain == domain) {
+        tracer.trace_value(query.outputs[index]).domain_name == domain->name) {
       domain = nullptr;
     }
   }
@@ -410,8 +410,6 @@ BoundQuery ProcedureBuilder::bind_row(const plpgsql::Sql& sql) {
     }
   } else if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
     row.outputs = binder.bind_fields(node);
-    if (row.outputs.size() == node.row_expr->n_args)
-      restore_casts(context_, {node.row_expr->args, node.row_expr->n_args}, row);
     while (row.names.size() < row.outputs.size())
       row.names.push_back(fmt::format("f{}", row.names.size() + 1));
   } else if (node.node_case != PG_QUERY__NODE__NODE_A_CONST || node.a_const->isnull == 0) {
@@ -445,7 +443,7 @@ std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, Bo
   for (Expression& output : query.outputs) {
     if (output.type.id == TypeId::unknown) output = convert_value(std::move(output), TypeId::text);
   }
-  DeclaredTypeFinder finder(context_, query.node);
+  OriginTracer tracer(context_, query.node);
   std::vector<Variable> fields;
   for (const Expression& output : query.outputs) {
     const std::string& name = query.names[fields.size()];
@@ -455,11 +453,11 @@ std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, Bo
     const auto [entry, is_new] =
         field_values_.try_emplace({record.record->id, key, output.type.id});
     if (is_new) entry->second = allocate_variable(output.type.id);
-    const DeclaredType type = finder.find_type(output);
+    const ColumnOrigin origin = tracer.trace_value(output);
     fields.push_back({.name = name,
                       .value = entry->second,
-                      .domain = type.may_be_base_type ? nullptr : type.domain,
-                      .modifier = type.modifier});
+                      .domain = find_domain(context_.catalog, origin.domain_name),
+                      .modifier = origin.modifier});
   }
   records.assign_fields(*record.record, fields);
   // Only a later assignment needs a conversion or a check.
@@ -468,7 +466,14 @@ std::vector<Variable> ProcedureBuilder::define_fields(const Variable& record, Bo
 }
 
 void ProcedureBuilder::check_constraints(const Variable& target, Steps& steps) {
-  for (auto& [condition, error] : list_domain_violations(target.domain.get(), target.value)) {
+  const UserType* domain = target.domain.get();
+  if (is_trigger && domain != nullptr && has_constraints(*domain)) {
+    // A branch would keep the trigger from being inlined, and so cost its write a round trip.
+    steps.push_back(make_assignment(allocate_variable(TypeId::boolean),
+                                    make_domain_check(*domain, target.value)));
+    domain = nullptr;
+  }
+  for (auto& [condition, error] : list_domain_violations(domain, target.value)) {
     Step failure = make_failure(error.code, error.message);
     static_assert(procedure::error_fields.back() == "constraint");
     failure.values.back() = make_text(error.constraint_name);

@@ -76,6 +76,7 @@ class ProcedureBuilder {
 
   void bind_raise(const plpgsql::Statement& statement, Steps& steps);
 
+  bool is_trigger = false;
   std::optional<Error> first_deferred_error;
   VariableScope scope;
   RecordTracker records;

@@ -269,6 +269,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   }
   if (trigger != nullptr) {
     signature.parameters = trigger->parameters;
+    signature.parameter_domains = trigger->parameter_domains;
     signature.results = trigger->results;
     signature.trigger_column_count = trigger->results.size();
     signature.null_record = trigger->null_record;

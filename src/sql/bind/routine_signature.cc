@@ -82,12 +82,12 @@ void bind_options(NodeList options, Signature& signature) {
   }
 }
 
-// Returns null unless `name` stands for a domain that restricts_values().
+// Returns null unless `name` is a domain, or the %TYPE of one that restricts_values().
 std::shared_ptr<const UserType> find_parameter_domain(const BindContext& context,
                                                       const PgQuery__TypeName& name) {
   if (name.pct_type == 0) {
     std::shared_ptr<const UserType> type = context.find_user_type(name);
-    return type != nullptr && restricts_values(*type) ? type : nullptr;
+    return type != nullptr && type->is_domain ? type : nullptr;
   }
   const std::vector<std::string_view> parts = get_strings({name.names, name.n_names});
   BindContext lookup = context;

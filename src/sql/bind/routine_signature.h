@@ -20,7 +20,7 @@ struct Signature {
   std::string name;
   std::vector<RoutineParameter> parameters;
   std::vector<ResultColumn> results;  // Empty for void.
-  // The domain of each of `parameters` and `results`, or null unless it restricts_values().
+  // The domain of each of `parameters` and `results`, or null.
   std::vector<std::shared_ptr<const UserType>> parameter_domains;
   std::vector<std::shared_ptr<const UserType>> result_domains;
   // If `results` are OUT parameters: for each, its index in `parameters` if it is INOUT.

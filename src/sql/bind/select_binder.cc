@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/bind/declared_types.h"
+#include "sql/bind/column_origins.h"
 #include "sql/bind/from_binder.h"
 #include "sql/bind/grouping.h"
 #include "sql/bind/window.h"
@@ -35,8 +35,7 @@ class SelectBinder {
     scope_ = std::move(from.scope);
     query_.node = std::move(from.node);
     ExpressionBinder binder = make_output_binder("SELECT");
-    const std::vector<const Node*> sources =
-        bind_targets(binder, {node_.target_list, node_.n_target_list}, query_);
+    bind_targets(binder, {node_.target_list, node_.n_target_list}, query_);
     Conditions conditions = bind_conditions(node_.where_clause, {"WHERE", true});
     having_ = bind_conditions(node_.having_clause, {"HAVING", true, &aggregation_});
     bind_order();
@@ -51,7 +50,7 @@ class SelectBinder {
     query_.node = compute_windows(context_, std::move(query_.node), std::move(window_calls_));
     if (!expands_sets_last()) expand_sets();
     BoundQuery query = finish_query();
-    restore_casts(context_, sources, query);
+    restore_casts(context_, query);
     return query;
   }
 
@@ -345,9 +344,7 @@ BoundQuery bind_result_clauses(BindContext& context, const PgQuery__SelectStmt& 
   return SelectBinder(context, node).bind_result_clauses(std::move(query));
 }
 
-std::vector<const Node*> bind_targets(ExpressionBinder& binder, NodeList targets,
-                                      BoundQuery& query) {
-  std::vector<const Node*> sources;
+void bind_targets(ExpressionBinder& binder, NodeList targets, BoundQuery& query) {
   for (const Node* node : targets) {
     const PgQuery__ResTarget& target = *node->res_target;
     if (const std::vector<ScopeColumn>* star_columns = binder.find_star_columns(*target.val)) {
@@ -360,9 +357,7 @@ std::vector<const Node*> bind_targets(ExpressionBinder& binder, NodeList targets
       query.names.push_back(is_set(target.name) ? target.name : get_column_name(*target.val));
     }
     check_target_count(query.names.size());
-    sources.resize(query.names.size(), target.val);
   }
-  return sources;
 }
 
 }  // namespace interlock::sql

@@ -13,9 +13,7 @@ BoundQuery bind_select(BindContext& context, const PgQuery__SelectStmt& node);
 BoundQuery bind_result_clauses(BindContext& context, const PgQuery__SelectStmt& node,
                                BoundQuery query);
 
-// Binds a select list or a RETURNING list, as the outputs and names of `query`. Returns the syntax
-// of each output.
-std::vector<const Node*> bind_targets(ExpressionBinder& binder, NodeList targets,
-                                      BoundQuery& query);
+// Binds a select list or a RETURNING list, as the outputs and names of `query`.
+void bind_targets(ExpressionBinder& binder, NodeList targets, BoundQuery& query);
 
 }  // namespace interlock::sql

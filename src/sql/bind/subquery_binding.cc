@@ -251,9 +251,10 @@ Expression ExpressionBinder::add_subquery(Subquery subquery, Type type,
     const auto [entry, is_new] = inputs_by_column.try_emplace(node.index);
     if (is_new) {
       inputs.push_back(entry->second = plan.allocate_columns());
-      expression.arguments.push_back(node);
+      expression.arguments.push_back(make_column(node.index, node.type));
     }
-    node = make_parameter(entry->second, node.type);
+    node.kind = ExpressionKind::parameter;
+    node.index = entry->second;
   };
   rewrite_expressions(subquery.query, replace_outer_column);
   rewrite_nodes(subquery.result, replace_outer_column);

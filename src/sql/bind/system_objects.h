@@ -22,7 +22,7 @@ struct ColumnOrigin {
   // Of the table or view whose column it is, and otherwise 0.
   std::uint32_t relation_oid = 0;
   std::uint32_t column_number = 0;  // pg_attribute.attnum.
-  // These are complete only with PlanUnderConstruction::cast_domains.
+  std::int32_t modifier = -1;
   std::string domain_name;
   bool may_be_missing = false;  // It may be NULL for lack of a row, as in an outer join.
 };

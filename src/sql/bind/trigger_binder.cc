@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/trigger_inlining.h"
 #include "sql/expression/expression_builder.h"
@@ -142,6 +143,7 @@ class TriggerBinder {
         const Column& column = table_.columns[position];
         if (column.is_hidden) continue;
         add_argument(column.name, (is_new ? new_row : old_row)[position]);
+        signature.parameter_domains.push_back(find_domain(context_.catalog, column.domain_name));
         condition_columns.push_back(position + (is_new ? first_expression_column : 0));
         if (is_new) signature.results.push_back({column.name, column.type});
       }

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "sql/bind/declared_types.h"
+#include "sql/bind/column_origins.h"
 #include "sql/bind/default_binder.h"
+#include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/from_binder.h"
 #include "sql/bind/query_binder.h"
@@ -207,8 +208,8 @@ class WriteBinder {
   BoundQuery bind_returning(NodeList targets) {
     ExpressionBinder binder = make_binder(scope_, "RETURNING");
     BoundQuery query;
-    const std::vector<const Node*> sources = bind_targets(binder, targets, query);
-    restore_casts(context_, sources, query);
+    bind_targets(binder, targets, query);
+    restore_casts(context_, query);
     for (Expression& output : query.outputs) output = binder.resolve_unknown(std::move(output));
     return query;
   }
@@ -253,9 +254,21 @@ class WriteBinder {
       Expression value = source ? binder.cast_for_column(std::move(*source), column)
                                 : bind_default(context_, column);
       check_site_unchanged(position, value);
+      if (!is_copied_domain(scope, value, column))
+        value = require_domain_value(context_.catalog, column, std::move(value));
       assignments.push_back({position, std::move(value)});
     }
     return assignments;
+  }
+
+  // True if `value` is a column of a table in `scope` with the domain of `column`.
+  static bool is_copied_domain(const Scope& scope, const Expression& value, const Column& column) {
+    return value.kind == ExpressionKind::column && value.origin_mark == 0 &&
+           std::ranges::any_of(scope.ranges, [&](const ScopeRange& range) {
+             const std::size_t position = value.index - range.first_column;
+             return range.table != nullptr && position < range.table->columns.size() &&
+                    range.table->columns[position].domain_name == column.domain_name;
+           });
   }
 
   // ON CONFLICT cannot move a row. The two rows are at one site, so excluded.site is allowed too.
@@ -324,8 +337,20 @@ class WriteBinder {
   }
 
   LogicalNode bind_source(const PgQuery__SelectStmt& node, logical::Insert& insert) {
+    const bool needs_domains = std::ranges::any_of(table_->columns, [&](const Column& column) {
+      return lacks_domain_not_null(context_.catalog, column);
+    });
+    context_.shared->traces_types |= needs_domains;
     BoundQuery source = bind_query(context_, node);
     check_value_count(source.outputs.size());
+    ColumnSet copied_positions;
+    if (needs_domains) {
+      const std::vector<ColumnOrigin> origins = trace_column_origins(context_, source, true);
+      for (std::size_t index = 0; index < origins.size(); ++index) {
+        if (origins[index].domain_name == table_->columns[targets_[index]].domain_name)
+          copied_positions.insert(targets_[index]);
+      }
+    }
     ExpressionBinder binder = make_binder(scope_, "INSERT");
     std::vector<std::optional<Expression>> values(source.outputs.size());
     for (std::size_t index = 0; index < values.size(); ++index) {
@@ -335,7 +360,8 @@ class WriteBinder {
       }
       values[index] = cast_inserted_value(binder, std::move(output), index);
     }
-    insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values)));
+    insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values),
+                                                 nullptr, copied_positions));
     return std::move(source.node);
   }
 
@@ -461,7 +487,7 @@ std::vector<std::uint32_t> resolve_columns(const Table& table,
 logical::RowTemplate make_row_template(const BindContext& context, const Table& table,
                                        std::span<const std::uint32_t> targets,
                                        std::vector<std::optional<Expression>> values,
-                                       BoundDefaults* defaults) {
+                                       BoundDefaults* defaults, const ColumnSet& copied_positions) {
   const auto share_default = [&](std::uint32_t position, const Column& column) {
     if (defaults != nullptr && defaults->contains(position)) return defaults->at(position);
     Expression value = table.columns[position].default_text.empty() && !column.default_text.empty()
@@ -481,6 +507,9 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
     const bool is_given = sources[position] != nullptr;
     row.columns.push_back(is_given ? std::move(**sources[position])
                                    : share_default(position, column));
+    if (!copied_positions.contains(position))
+      row.columns.back() =
+          require_domain_value(context.catalog, column, std::move(row.columns.back()));
     if (is_given || column.identity == Identity::none) continue;
     // The executor assigns identity values too late for a trigger.
     if (std::ranges::any_of(table.triggers, [](const Trigger& trigger) {

@@ -25,10 +25,11 @@ std::uint32_t resolve_column(const Table& table, std::string_view name);
 using BoundDefaults = absl::flat_hash_map<std::uint32_t, Expression>;
 
 // Returns a row in which `targets[i]` is `values[i]`, unless that is nullopt, and every other
-// column has its default.
+// column has its default. The values for `copied_positions` already have their column's domain.
 logical::RowTemplate make_row_template(const BindContext& context, const Table& table,
                                        std::span<const std::uint32_t> targets,
                                        std::vector<std::optional<Expression>> values,
-                                       BoundDefaults* defaults = nullptr);
+                                       BoundDefaults* defaults = nullptr,
+                                       const ColumnSet& copied_positions = {});
 
 }  // namespace interlock::sql

@@ -230,8 +230,8 @@ struct RoutineHeader {
 
   NameBindings bindings;
   std::vector<Type> result_types;  // Empty if it returns the rows of a relation.
-  // Of each input parameter and then each of `result_types`: the stored name of its domain, if that
-  // has constraints or a modifier. Empty if none has.
+  // Of each input parameter and then each of `result_types`: the stored name of its domain, or an
+  // empty string. Empty if none has one.
   std::vector<std::string> domain_names;
   // It was created beside a function or type of pg_catalog with its name. Unlike a routine that
   // predates this rule, it takes only the calls that it matches better.

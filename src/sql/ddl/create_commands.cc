@@ -48,13 +48,14 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
 
 // Adds the columns of `query`, with their domains.
 void add_query_columns(SchemaContext& context, const BoundQuery& query, TableEditor& editor) {
-  const std::vector<ColumnOrigin> origins = trace_column_origins(context.get_bind_context(), query);
+  const std::vector<ColumnOrigin> origins =
+      trace_column_origins(context.get_bind_context(), query, true);
   for (std::size_t index = 0; index < origins.size(); ++index) {
     const std::uint32_t position =
         editor.append_column({query.names[index], query.outputs[index].type});
     const auto stored = context.get_catalog().find_type(origins[index].domain_name);
     if (stored == nullptr) continue;
-    // PostgreSQL stores such a NULL in spite of the domain.
+    // PostgreSQL stores such a NULL in spite of the domain. See require_domain_value().
     UserType domain = *stored;
     if (origins[index].may_be_missing) domain.column.is_not_null = false;
     editor.assign_domain(position, domain);
@@ -215,7 +216,7 @@ Task<> create_table_as(SchemaContext& context) {
   }
 
   BindContext& bind_context = context.get_bind_context();
-  bind_context.shared->cast_domains.emplace();
+  bind_context.shared->traces_types = true;
   BoundQuery query = bind_query(bind_context, *node.query->select_stmt);
   compute_outputs(bind_context, query);
   if (target.n_col_names > query.names.size())

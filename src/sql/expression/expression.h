@@ -44,6 +44,18 @@ enum class ExpressionKind : std::uint8_t {
   subquery = 41,  // See Subquery in sql/logical/logical_plan.h. Never stored.
 };
 
+// Values of Expression::origin_mark.
+namespace origin_mark {
+
+// The expression is the result of a cast, which has no node if its operand has the same Type.
+inline constexpr std::uint32_t base_type_cast = 1;
+// This constant is the NULL that replaces a value of any domain, as for a key of grouping sets.
+inline constexpr std::uint32_t missing_value = 2;
+// As base_type_cast, for a cast to PlanUnderConstruction::cast_domains[mark - first_domain_cast].
+inline constexpr std::uint32_t first_domain_cast = 3;
+
+}  // namespace origin_mark
+
 // A typed scalar expression. Build one with expression_builder.h.
 struct Expression {
   // Structural equality.
@@ -55,6 +67,8 @@ struct Expression {
   Value value;                                // Of a constant.
   const BuiltinFunction* function = nullptr;  // Of a call.
   std::vector<Expression> arguments;
+  // For OriginTracer. It is not compared, evaluated or stored.
+  std::uint32_t origin_mark = 0;
 };
 
 // Visits the nodes of `expression`, children first.

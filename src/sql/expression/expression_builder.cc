@@ -323,7 +323,9 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
   if (const std::optional<TypeId> type =
           arguments.size() == 1 ? find_type_by_name(name) : std::nullopt;
       type && can_cast(arguments[0].type.id, *type, CastContext::explicit_cast)) {
-    return make_cast(std::move(arguments[0]), *type, CastContext::explicit_cast);
+    Expression cast = make_cast(std::move(arguments[0]), *type, CastContext::explicit_cast);
+    cast.origin_mark = origin_mark::base_type_cast;
+    return cast;
   }
   if (!arguments.empty()) {
     if (name == "concat") return make_concat(std::move(arguments));

@@ -73,7 +73,15 @@ Value raise_error(const Call& call) {
   if (text.size() < code_size ||
       !std::ranges::all_of(text.substr(0, code_size), absl::ascii_isalnum))
     throw Error(error_code::invalid_parameter_value, "the argument must start with a SQLSTATE");
-  throw Error(text.substr(0, code_size), std::string(text.substr(code_size)));
+  Error error(text.substr(0, code_size), std::string(text.substr(code_size)));
+  // The argument has no field for the name, because sites of earlier releases evaluate it too.
+  constexpr std::string_view name_prefix = "violates check constraint \"";
+  if (const std::size_t index = text.find(name_prefix);
+      error.code == error_code::check_violation && index != text.npos) {
+    const std::string_view name = text.substr(index + name_prefix.size());
+    error.constraint_name = name.substr(0, name.rfind('"'));
+  }
+  throw std::move(error);
 }
 
 Value find_key_site(const Call& call) {

@@ -76,7 +76,7 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
       .parameter_types = context.parameter_types,
       .returns_rows = node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT || !query.outputs.empty(),
       .columns = describe_outputs(query),
-      .column_origins = trace_column_origins(context, query),
+      .column_origins = trace_column_origins(context, query, false),
       .writes_only_in_routines = context.shared->has_routine_write && !context.shared->is_write};
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     const TreeSummary summary = summarize_tree(context.get_plan(), query.node);
