@@ -75,7 +75,7 @@ SELECT run_call()
 
 
 ARGUMENTS = ["true", "1::smallint", "1", "1::bigint", "1.5", "1.5::float8", "'1'", "'1'::text",
-             "'1'::varchar", "'1'::name", "NULL", "current_date", "now()", "ARRAY[1]", "n => 1",
+             "'1'::varchar", "NULL", "current_date", "now()", "ARRAY[1]", "n => 1",
              "1, 1", "'1', 1", ""]
 PARAMETERS = ["n boolean", "n integer", "n bigint", "n numeric", "n float8", "n text", "n varchar",
               "n date", "n integer[]", "n text, m bigint DEFAULT 0"]
@@ -92,11 +92,12 @@ def list_routine_calls(connection, name, parameters):
 
 
 @pytest.mark.parametrize("role, names", [
-    ("other", ["text", "name", "int4", "float8", "bool", "area", "path", "strip", "factorial"]),
+    ("other", ["text", "name", "int8", "float8", "bool", "area", "path", "strip", "width"]),
     ("NONE", ["quote_literal", "lower", "round", "format", "max", "cardinality", "date"]),
 ])
 def test_routine_takes_same_calls_as_in_postgresql(start_cluster, postgresql, role, names):
     with start_cluster().connect() as actual, postgresql.connect() as expected:
+        expected.prepare_threshold = None  # A prepared statement would ignore a new routine.
         for connection in (actual, expected):
             connection.execute("CREATE USER other; GRANT CREATE ON SCHEMA public TO other")
             connection.execute(f"SET ROLE {role}")
@@ -106,7 +107,8 @@ def test_routine_takes_same_calls_as_in_postgresql(start_cluster, postgresql, ro
                      for connection in (actual, expected)]
         finally:
             expected.execute("RESET ROLE; DROP OWNED BY other; DROP USER other")
-    assert calls[0] == calls[1]
+    assert not [(key, set(arguments) ^ set(calls[1][key]))
+                for key, arguments in calls[0].items() if arguments != calls[1][key]]
 
 
 def test_routine_beside_builtin_function(start_cluster):

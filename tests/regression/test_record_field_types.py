@@ -114,8 +114,6 @@ CASES = {
         "UPDATE items SET price = 1 RETURNING coalesce(weight::integer, weight) AS x"),
     "view_row": """
 CREATE VIEW nested AS SELECT coalesce(weight, weight) AS weight, base, get_weight() FROM weights
-CREATE FUNCTION list_nested() RETURNS SETOF nested LANGUAGE sql AS 'TABLE nested'
-CREATE OR REPLACE VIEW weights AS SELECT weight, base FROM list_nested()
 """ + "".join(make_case(f"DECLARE v {declaration}; BEGIN {body}; RETURN 'assigned'; END", expected)
               for declaration, body, expected in [
                   ("nested", "v.weight := 0", "ERROR 23514"),
@@ -124,6 +122,10 @@ CREATE OR REPLACE VIEW weights AS SELECT weight, base FROM list_nested()
                   ("nested", "SELECT 0, 0, 1 INTO v", "ERROR 23514"),
                   ("nested", "v := ROW(0, 0, 1)", "ERROR 23514"),
                   ("nested.get_weight%TYPE := 1", "v := 0", "ERROR 23514")]),
+    "view_of_own_row_type": """
+CREATE FUNCTION list_weights() RETURNS SETOF weights LANGUAGE sql AS 'SELECT weight, 1 FROM items'
+CREATE OR REPLACE VIEW weights AS SELECT * FROM list_weights()
+""" + make_case("DECLARE v weights; BEGIN SELECT * INTO v FROM weights; RETURN v.weight; END", "1"),
     "result_of_view_type": """
 CREATE FUNCTION list_weights() RETURNS SETOF weights LANGUAGE sql AS 'TABLE weights'
 """ + make_assignment_cases("-1", "ERROR 23514", "SELECT weight AS x FROM list_weights()")

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <array>
 #include <concepts>
 #include <optional>
 #include <string_view>
@@ -66,7 +67,8 @@ std::vector<ColumnOrigin> trace_view(const BindContext& context, const View& vie
     origins = trace_column_origins(scratch, bind_view(scratch, view, &bindings), true);
   } catch (const Error& error) {
     // The row type of a view whose query has become invalid remains usable.
-    if (!error.code.starts_with("42") && error.code != error_code::feature_not_supported) throw;
+    const auto has_class = [&](std::string_view name) { return error.code.starts_with(name); };
+    if (std::ranges::none_of(std::array{"0A", "22", "42", "54"}, has_class)) throw;
   }
   return traced_views[view.name] = std::move(origins);
 }
