@@ -144,3 +144,15 @@ def test_ordinary_user_names_routine_as_builtin(start_cluster):
 def test_catalog_signatures_are_those_of_postgresql():
     written = subprocess.check_output([REPOSITORY / "tools" / "write_catalog_signatures"])
     assert written == (REPOSITORY / "src" / "sql" / "bind" / "catalog_signatures.inc").read_bytes()
+
+
+def test_dump_restores_routine_beside_builtin_function(start_cluster):
+    source, target = start_cluster(), start_cluster()
+    source.connect().execute("""
+        CREATE FUNCTION cardinality(n integer) RETURNS integer RETURN -n;
+        CREATE VIEW counts AS SELECT cardinality(5) AS a, cardinality(ARRAY[5]) AS b;
+        CREATE FUNCTION add_counts(n integer DEFAULT cardinality(2) + cardinality(ARRAY[2]))
+          RETURNS integer RETURN n + cardinality(7) + cardinality(ARRAY[7, 7])""")
+    subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", target.get_url()], check=True,
+                   input=subprocess.check_output(["pg_dump", source.get_url()]))
+    assert target.connect().execute("SELECT *, add_counts() FROM counts").fetchone() == (-5, 1, -6)
