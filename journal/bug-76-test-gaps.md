@@ -29,9 +29,13 @@ The review read the change and found no error. A transaction that overlaps a fau
 Three earlier races did not take place on a connection with the extended protocol: `ROLLBACK; BEGIN` failed unnoticed. A failed preparation is now a violation.
 Of the defects that random seeds catch, the latest were `history_during_replay` at seed 588, `speculation_follower_behind_position` at 494, `no_duplicate_filter` at 233 and `figure_8` at 230. The search covers 50,000.
 
+## Sanitizers
+
+`make sanitize` runs the SQL suites and the generator of writes under ASan and UBSan. Their first complete run had no report.
+
 ## Open
 
 - CI runs 200 seeds with progress clients, against a failure rate of 1 in 3,500.
-- CI does not run the SQL suites under a sanitizer. One run by hand under ASan and UBSan, stopped after 366 of about 375 tests, had no report. ThreadSanitizer hides every race with a RocksDB frame.
+- ThreadSanitizer hides every race with a RocksDB frame, because Debian's build is not instrumented.
 - Three tests skip themselves: without user namespaces, without `INTERLOCK_NODE_MODULES`, and without a non-loopback address.
 - The simulation has no forced recovery, real stores or threads, and its upgrades run one build on both sides.
