@@ -10,8 +10,9 @@
 so the domain after `CASE` was uncertain. Such a cast now leaves `Expression::origin_mark`, which no comparison or evaluation sees. With it, one `OriginTracer` serves records, `CREATE TABLE AS` and row descriptions.
 
 **Options rejected.** A node for each cast, as `CREATE TABLE AS` had, would change the plans of routines. A branch for a trigger's check would keep it from being inlined, which costs a round trip and
-refuses upserts. So that check is an expression.
+refuses upserts. So that check is an expression. In the first version, a long `CHECK` still exceeded the size of an inlined value; it now has a limit of its own.
 
-**Cost.** An expression node has 8 more bytes. A site of 0.3.0 that evaluates a trigger's check reports no constraint name.
+**Cost.** An expression node has 8 more bytes. A site of 0.3.0 that evaluates a trigger's check reports no constraint name. A trigger is no longer inlined, which costs a round,
+if it assigns a domain's field from a volatile value of the statement, such as a default of `gen_random_uuid()`.
 
-**Tests.** `domain_of_choices`, `view_row`, `result_of_view_type`, `trigger_row` and `upsert_with_trigger` in `tests/regression/test_record_field_types.py`.
+**Tests.** `domain_of_choices`, `view_row`, `result_of_view_type`, `trigger_row` and `upsert_with_*` in `tests/regression/test_record_field_types.py`.

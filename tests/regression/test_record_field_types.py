@@ -154,6 +154,22 @@ INSERT INTO items VALUES (1, 3, '', '', 1) ON CONFLICT (id) DO UPDATE SET price 
 """ + make_case("DECLARE name text; BEGIN UPDATE items SET price = 0; EXCEPTION WHEN others THEN "
                 "GET STACKED DIAGNOSTICS name = CONSTRAINT_NAME; RETURN name; END",
                 "positive_check"),
+    "upsert_with_long_check": """
+CREATE DOMAIN address AS text CHECK (VALUE ~ '^[a-z]+@[a-z]+$' AND length(VALUE) > 3
+  AND VALUE NOT LIKE '%x%' AND VALUE = lower(VALUE) AND length(VALUE) < 99)
+CREATE TABLE people (id integer PRIMARY KEY, email address)
+CREATE FUNCTION clean_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+  NEW.email := lower(trim(coalesce(NEW.email, 'a@b' || NEW.id::text)));
+  NEW.email := replace(replace(replace(NEW.email, ' ', ''), '.', ''), '-', ''); RETURN NEW; END$$
+CREATE TRIGGER clean_row BEFORE INSERT OR UPDATE ON people
+  FOR EACH ROW EXECUTE FUNCTION clean_row()
+INSERT INTO people VALUES (1, 'aa@b')
+INSERT INTO people VALUES (1, 'cc@d') ON CONFLICT (id) DO UPDATE SET email = excluded.email
+  RETURNING email
+-- expected: cc@d
+INSERT INTO people VALUES (1, 'cc@d') ON CONFLICT (id) DO UPDATE SET email = NULL
+-- expected: ERROR 23514
+""",
     "null_of_domain": "".join(make_case(f"{body}; RETURN i.weight IS NULL", "true") for body in (
         "SELECT * INTO i FROM find_item(9)", "SELECT * INTO i FROM select_item(9)",
         f"WITH w AS MATERIALIZED ({OUTER_JOIN}) SELECT * INTO i FROM w",

@@ -10,6 +10,7 @@
 #include <span>
 #include <utility>
 
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 
@@ -22,6 +23,7 @@ using Values = std::vector<Expression>;
 
 // Each of a series of triggers that use a column twice would double its expression.
 constexpr std::size_t max_copied_node_count = 2000;
+constexpr std::size_t max_check_node_count = 10'000;
 
 // True if every evaluation of `root` evaluates `value`.
 bool always_evaluates(const Expression& root, const Expression& value) {
@@ -41,10 +43,15 @@ bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
     Values values = step.values;
     for (std::size_t index = 0; index < values.size(); ++index) {
       replace_columns(values[index], variables);
-      if (is_volatile(values[index]) || count_nodes(values[index]) > max_inlined_node_count)
+      // The check of a domain is NULL unless it fails, so it is never copied and may be larger.
+      const bool is_check = values[index].kind == ExpressionKind::call &&
+                            values[index].function->name == raise_error_function_name;
+      if (is_volatile(values[index]) ||
+          count_nodes(values[index]) > (is_check ? max_check_node_count : max_inlined_node_count))
         return false;
       if (step.kind != StepKind::assign) continue;
-      variables.insert_or_assign(step.targets[index], values[index]);
+      variables.insert_or_assign(step.targets[index],
+                                 is_check ? make_constant({}, values[index].type) : values[index]);
       assigned_values.push_back(values[index]);
     }
     if (step.kind == StepKind::return_row) {
