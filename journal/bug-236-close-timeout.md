@@ -6,4 +6,7 @@
 
 **Cause.** From reading: the connection waits 10 s for output that it holds, but the stream waits only `close_timeout`, 3 s, for what it has already taken.
 
-**Open.** No fix was attempted yet, and there is no test: the size depends on the socket's buffers.
+**Fix.** A closing stream waits 10 s for each write, and its 3 s for the other side start after the last one. A client that reads nothing for 10 s still loses the
+connection, and so has an unknown outcome: otherwise it could keep a terminated session's memory for ever.
+
+**Test.** `DeliversItsLastBytesAfterAPauseWithinTheWriteTimeout` in `tests/unit/net/stream_test.cc`. In a cluster, the size that shows it depends on the socket's buffers.

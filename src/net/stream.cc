@@ -24,7 +24,6 @@ namespace {
 
 // The most bytes that one stream encrypts in one turn, so that a large message delays no other.
 constexpr std::size_t max_encrypted_bytes_per_turn = std::size_t{256} << 10;
-constexpr Duration close_timeout = 3s;
 
 void set_socket_option(int descriptor, int level, int option, int value) {
   ::setsockopt(descriptor, level, option, &value, sizeof(value));
@@ -129,18 +128,24 @@ class Stream::State : public std::enable_shared_from_this<State> {
 
   std::string get_peer_identity() const { return tls_->get_peer_identity(); }
 
-  void close_after_sending() {
+  void close_after_sending(Duration write_timeout) {
     if (is_closing_ || handler_ == nullptr) return;
     is_closing_ = true;
     set_reading_paused(false);
     schedule_flush();
-    close_timer_.emplace(loop_.get_context(), close_timeout);
-    close_timer_->async_wait([self = shared_from_this()](const SystemError&) {
-      self->fail("the other side did not close the connection");
-    });
+    write_timeout_ = write_timeout;
+    restart_close_timer();
   }
 
  private:
+  void restart_close_timer() {
+    close_timer_.emplace(loop_.get_context(),
+                         get_unsent_byte_count() > 0 ? write_timeout_ : close_timeout);
+    close_timer_->async_wait([self = shared_from_this()](const SystemError& error) {
+      if (!error) self->fail("the other side did not close the connection");
+    });
+  }
+
   void connect(const std::vector<tcp::endpoint>& endpoints) {
     asio::async_connect(
         socket_, endpoints,
@@ -256,6 +261,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
     SystemError error;
     if (unwritten_.get_size() > 0) {
       unwritten_.consume_bytes(socket_.write_some(asio::buffer(unwritten_.get_head()), error));
+      if (is_closing_ && !error) restart_close_timer();
     }
     return error;
   }
@@ -286,6 +292,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
   StreamHandler* handler_;  // Null once closed.
   tcp::socket socket_;
   std::optional<asio::steady_timer> close_timer_;
+  Duration write_timeout_{};  // Applies while is_closing_.
   std::optional<TlsSession> tls_;
   std::unique_ptr<char[]> read_buffer_;
   std::string early_ciphertext_;
@@ -320,7 +327,9 @@ void Stream::request_drain_notification() { state_->request_drain_notification()
 void Stream::set_reading_paused(bool is_paused) { state_->set_reading_paused(is_paused); }
 std::string Stream::get_peer_identity() const { return state_->get_peer_identity(); }
 int Stream::release_descriptor() { return state_->release_descriptor(); }
-void Stream::close_after_sending() { state_->close_after_sending(); }
+void Stream::close_after_sending(Duration write_timeout) {
+  state_->close_after_sending(write_timeout);
+}
 
 void Stream::start_tls(const TlsContext& context, TlsRole role, std::string_view received_bytes) {
   state_->start_tls(context, role, received_bytes);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/link_counters.h"
+#include "base/time.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
@@ -39,6 +40,8 @@ struct StreamOptions {
 // at once.
 class Stream {
  public:
+  static constexpr Duration close_timeout = 3s;
+
   Stream(EventLoop& loop, const AcceptedSocket& socket, const StreamOptions& options,
          StreamHandler& handler);
   // Connects to the first of `addresses` that accepts. Their hosts are IP addresses. Bytes sent
@@ -69,9 +72,10 @@ class Stream {
   // anything is sent. No event follows.
   int release_descriptor();
 
-  // Writes the queued bytes and discards all input until the other side closes, for a few seconds
-  // at most. The only further event is handle_closed().
-  void close_after_sending();
+  // Writes the queued bytes, unless the socket takes none for `write_timeout`. Discards all input
+  // until the other side closes, for at most close_timeout after the last write. The only further
+  // event is handle_closed().
+  void close_after_sending(Duration write_timeout = close_timeout);
 
  private:
   class State;

@@ -73,7 +73,7 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
   void start_tls() override { stream_.start_tls(owner_.tls_, net::TlsRole::server); }
 
   void close() override {
-    stream_.close_after_sending();
+    stream_.close_after_sending(pgwire::final_output_timeout);
     owner_.loop_.post([&clients = owner_.clients_, id = id_] {
       if (const auto entry = clients.find(id); entry != clients.end()) {
         entry->second->end_connection();

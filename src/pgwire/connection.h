@@ -94,6 +94,8 @@ struct ConnectionOptions {
 // How long Connection::shut_down() waits for a connection outside and inside a transaction.
 inline constexpr Duration idle_shutdown_timeout = 300ms;
 inline constexpr Duration transaction_shutdown_timeout = 5s;
+// How long an ending connection waits for its client to read the next part of the output.
+inline constexpr Duration final_output_timeout = 10s;
 
 // The server side of the PostgreSQL protocol, version 3.0. Destroy it when its stream ends, which
 // aborts its open transaction.

@@ -56,6 +56,18 @@ TEST_P(StreamTest, DeliversItsLastBytesDespiteUnreadInput) {
   EXPECT_EQ(client.received, "last");
 }
 
+TEST_P(StreamTest, DeliversItsLastBytesAfterAPauseWithinTheWriteTimeout) {
+  client.stream.send_bytes("ready");
+  ASSERT_TRUE(run_until([&] { return server->received == "ready"; }));
+  client.stream.set_reading_paused(true);
+  server->stream.send_bytes(std::string(64 << 20, 'x'));
+  server->stream.close_after_sending(10min);
+  run_for(Stream::close_timeout + 1s);
+  client.stream.set_reading_paused(false);
+  ASSERT_TRUE(run_until([&] { return client.is_closed && server->is_closed; }));
+  EXPECT_EQ(client.received.size(), 64U << 20);
+}
+
 TEST_P(StreamTest, ClosesEvenIfTheOtherSideNeverReads) {
   client.stream.set_reading_paused(true);
   server->stream.send_bytes(std::string(64 << 20, 'x'));
