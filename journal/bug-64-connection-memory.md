@@ -16,11 +16,23 @@ portals' parameters, `COPY`'s buffers, notices, the replies to many Describe mes
 | Statements are measured by the allocator, once for all connections that share them | The estimate of 100 bytes for each byte of text: it misses views, and counts a pool's statements many times |
 | Unread output goes to a temporary file, one for each SQL thread | An error: the result may belong to a committed transaction. A file for each connection: it needs a descriptor |
 
-**Open.** The first trigger's test passed twice on a busy machine, and then failed in five runs. The cause is not traced. A lead: the results of
-rounds in flight belong to no budget until they are delivered. Four of those runs also had a limit on the file, beyond which a result was checked before
-its commit; that was removed. So only the disk's reserve limits the file, and unread results can take the temporary space of sorts.
+**Results that are not paged.** Clients that sent a write and a read of 40 MB still took a node past 3.5 GB. Heap profiles showed 1.2 GB of unread results, 0.9 to 1.3 GB in
+32 concurrent scans, and up to 0.6 GB in the log: each within its own limit. Reading and further tests then found results that had no limit.
+
+| Holder | Fix |
+|---|---|
+| Unread results took the connections' whole budget | Above 8 MiB they go to the file once a quarter is used. If the file fails, they stay in memory as before |
+| A committed statement kept its round's results while it waited for its client: 3.3 GB with 45 clients at two sites | Those results count toward the statements' budget, and it does not wait once a quarter of that is used |
+| A round kept its results while it waited for a lock, for capacity or for another site | `WaitingResults`: 1 GiB for each leader, and 40001 beyond it. Delaying new scans instead would let one user's lock wait stop all of them |
+| Results queued for serialization, or for a stalled SQL thread of the leader (from reading; no test) | They keep their worker's slot, and count as the node's backlog |
+
+With 200 such clients on an overloaded machine, the peak fell from 3.9 GB to between 2.8 and 3.0 GB in three runs. One run before the second and last fixes had 4.2 GB, without a profile.
+
+**Open.** A follower takes results from its log, and nothing slows the leader while that follower's SQL threads stall. This is from reading, and has no test.
+Only the disk's reserve limits the file, so unread results can take the temporary space of sorts.
 
 **Cost.** Large requests get 53200 while connections hold about 1.1 GiB. No holder is ended automatically: an administrator does that. Each connection
 can still have a few MiB outside the budget, such as its settings and socket buffers. Throughput was not measured.
 
-**Tests.** `tests/regression/test_connection_memory.py`. Its case `after_write` is expected to fail at times.
+**Tests.** `tests/regression/test_connection_memory.py`. `test_unread_results_of_writes_have_bounded_memory` replaces the case `after_write`, which wrote 7 GB and whose
+peak followed the machine's core count. It fixes the number of workers, and has 45 clients and a lower bound.

@@ -4,6 +4,8 @@
 
 #include "sql/execute/operation_executor.h"
 #include "storage/rows/rocksdb_row_store.h"
+#include "txn/protocol.h"
+#include "txn/waiting_results.h"
 
 namespace interlock::node {
 namespace {
@@ -57,6 +59,12 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
     result.node_counts.push_back(static_cast<NodeId>(site.nodes.size()));
   }
   return result;
+}
+
+// Returns 0 for a small reply, so that most never touch a counter that threads share.
+std::size_t measure_large_results(const proto::GatewayReply& reply) {
+  const std::size_t byte_count = txn::estimate_size(reply.round().results());
+  return byte_count > txn::max_small_result_bytes ? byte_count : 0;
 }
 
 storage::PostFunction make_post_function(net::EventLoop& loop) {
@@ -113,7 +121,12 @@ ReplicaThread::~ReplicaThread() { stop(); }
 
 std::uint32_t ReplicaThread::add_gateway(net::EventLoop& loop,
                                          std::function<void(proto::GatewayReply)> receive_reply) {
-  reply_channels_.emplace_back(loop, std::move(receive_reply));
+  reply_channels_.emplace_back(
+      loop, [this, receive = std::move(receive_reply)](proto::GatewayReply reply) {
+        if (const std::size_t byte_count = measure_large_results(reply))
+          queued_result_bytes_ -= byte_count;
+        receive(std::move(reply));
+      });
   return static_cast<std::uint32_t>(reply_channels_.size() - 1);
 }
 
@@ -210,6 +223,7 @@ void ReplicaThread::post_stream_message(NodeAddress destination, proto::StreamMe
 }
 
 std::size_t ReplicaThread::get_bulk_backlog_bytes(NodeAddress destination) const {
+  if (destination == address_) return queued_result_bytes_;
   return network_.get_backlog_byte_count(destination, bulk_stream);
 }
 
@@ -223,6 +237,8 @@ void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
   // A late reply can name a gateway of an earlier start that had more threads.
   if (reply.gateway_index() >= reply_channels_.size()) return;
   MessageChannel<proto::GatewayReply>& channel = reply_channels_[reply.gateway_index()];
+  if (const std::size_t byte_count = measure_large_results(reply))
+    queued_result_bytes_ += byte_count;
   channel.push_message(std::move(reply));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -104,6 +105,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   DiskQueryResources query_resources_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
   std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
+  std::atomic<std::size_t> queued_result_bytes_ = 0;  // In those channels.
   mirror::MirrorSet views_;
   const std::shared_ptr<txn::StatementHistory> statement_history_ =
       std::make_shared<txn::StatementHistory>();

@@ -19,8 +19,6 @@ constexpr std::size_t output_piece_bytes = std::size_t{64} << 10;
 // Reservations of input are rounded down to this, so that small messages never touch the budget.
 constexpr std::size_t input_unit_bytes = std::size_t{128} << 10;
 constexpr Duration sync_wait_timeout = 1ms;
-// How long an ending connection waits for its client to read the next part of the output.
-constexpr Duration final_output_timeout = 10s;
 
 // No client waits for an answer to these without sending Sync or Flush.
 bool is_deferrable(char type) {
@@ -262,9 +260,25 @@ bool ClientStream::can_hold_output(std::size_t byte_count) const {
   return byte_count < min_spilled_bytes || can_take_memory(budget_, producer_bytes_, byte_count);
 }
 
+// Results that could not be paged arise while running statements hold their own budget. They leave
+// most of this one to what cannot wait on disk.
+bool ClientStream::should_spill_early(std::size_t byte_count) const {
+  constexpr std::size_t max_paged_bytes = std::size_t{8} << 20;
+  return producer_bytes_ + byte_count > max_paged_bytes &&
+         budget_.get_used_bytes() + byte_count > budget_.get_limit() / 4;
+}
+
 ClientStream::Producer ClientStream::make_producer(std::string bytes, Formatter format,
                                                    Splitter split) {
-  if (!can_hold_output(bytes.size())) return make_spilled_producer(bytes, std::move(format), split);
+  const bool can_hold = can_hold_output(bytes.size());
+  if (!can_hold || should_spill_early(bytes.size())) {
+    try {
+      return make_spilled_producer(bytes, format, split);
+    } catch (const Error& error) {
+      // The connection fails after its earlier output.
+      if (!can_hold) return [error](std::string&) -> bool { throw Error(error); };
+    }
+  }
   const auto memory = std::make_shared<MemoryReservation>(budget_, &producer_bytes_);
   memory->resize(bytes.capacity());
   return [source = std::move(bytes), write = std::move(format), memory,
@@ -276,15 +290,12 @@ ClientStream::Producer ClientStream::make_producer(std::string bytes, Formatter 
   };
 }
 
-// The result of a transaction that has committed cannot be refused, so it waits on disk.
+// The result of a transaction that has committed cannot be refused, so it waits on disk. Throws
+// Error.
 ClientStream::Producer ClientStream::make_spilled_producer(std::string_view bytes, Formatter format,
                                                            Splitter split) {
   const auto spilled = std::make_shared<SpilledBytes>(output_file_);
-  try {
-    spilled->write_bytes(bytes);
-  } catch (const Error& error) {
-    return [error](std::string&) -> bool { throw Error(error); };  // After the earlier output.
-  }
+  spilled->write_bytes(bytes);
   return [spilled, write = std::move(format), sizes = list_piece_sizes(bytes, split),
           piece = std::string(), offset = std::size_t{0}](std::string& output) mutable {
     if (piece.empty()) {

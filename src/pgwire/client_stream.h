@@ -106,6 +106,7 @@ class ClientStream {
   using Producer = std::function<bool(std::string&)>;
 
   bool can_hold_output(std::size_t byte_count) const;
+  bool should_spill_early(std::size_t byte_count) const;
   Producer make_producer(std::string bytes, Formatter format, Splitter split);
   Producer make_spilled_producer(std::string_view bytes, Formatter format, Splitter split);
   Producer make_copying_producer(std::string bytes);

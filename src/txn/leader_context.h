@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/memory_budget.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "kv/leader_time.h"
@@ -44,6 +45,7 @@ struct LeaderContext {
   LogicalClock clock;
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
   const TimePoint term_start_time = now;
+  MemoryBudget waiting_result_memory{std::size_t{1} << 30};  // See WaitingResults.
 
   void record_vote(SiteId voting_site, LogicalTime vote_time) {
     vote_times[voting_site - 1] = std::max(vote_times[voting_site - 1], vote_time);

@@ -267,6 +267,10 @@ void Execution::begin_routine_statement(const logical::RoutineStatement& stateme
 void Execution::send_page() {
   record_effect();
   meter_.disown_bytes(result.rows.get_allocated_bytes());
+  // Results that were not paged stay here during the wait, and may have met no checkpoint yet.
+  constexpr std::size_t max_paged_bytes = std::size_t{24} << 20;
+  if (!has_cursor && (must_not_fail || meter_.get_byte_count() > max_paged_bytes))
+    kv::QueryMeter::count_estimated_work({});
   // While a cursor waits for its client, its memory counts toward the budget of cursors instead.
   std::optional<std::size_t> released_bytes;
   const absl::Cleanup reserve_again = [&] {

@@ -495,6 +495,11 @@ Task<> Scheduler::deliver_page(RowPage page) {
   if (statements_.front()->has_run_round()) can_restart_ = false;
   SessionClient& client = session_.get_client();
   client.deliver_page(statements_.front()->get_description(), std::move(page));
+  // A committed statement holds its round's results while it waits, and no limit can end it. So
+  // when memory is short it finishes instead, and the connection keeps its rows in a file.
+  const MemoryBudget& memory =
+      session_.get_engine().environment.get_query_resources().get_measured_memory();
+  if (has_committed_ && memory.get_used_bytes() > memory.get_limit() / 4) co_return;
   const Future<bool> drained;
   client.notify_when_drained([resolve = drained.get_resolver()] { resolve(true); });
   co_await wait_for_event(drained);

@@ -485,6 +485,12 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if (site->part_index >= 0) {
     transaction->results[site->part_index] = std::move(*reply.mutable_result());
   }
+  if (std::ranges::none_of(transaction->sites, &SiteState::is_reply_pending)) {
+    transaction->waiting_results.release_bytes();
+  } else if (const auto error = transaction->waiting_results.reserve_bytes(
+                 context_, estimate_size(transaction->results))) {
+    return abort_transaction(*transaction, kv::encode_error(*error));
+  }
   try_finish_round(*transaction);
 }
 

@@ -27,6 +27,7 @@
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
 #include "txn/rank.h"
+#include "txn/waiting_results.h"
 
 namespace interlock::txn {
 
@@ -137,6 +138,7 @@ class Coordinator {
     TimePoint deadline;
     proto::RoundRequest request;
     EncodedResults results;
+    WaitingResults waiting_results;
     bool has_failed = false;  // An operation of the round has an error.
     LogicalTime timestamp = 0;
     AssignerClocks::Requirements required_clocks;

@@ -22,6 +22,7 @@
 #include "txn/participant/write_account.h"
 #include "txn/protocol.h"
 #include "txn/rank.h"
+#include "txn/waiting_results.h"
 
 namespace interlock::txn {
 
@@ -105,6 +106,7 @@ struct RoundProgress {
   std::unique_ptr<PendingWriters> pending_writers;
   proto::PartResult result;  // Its size is the index of the next operation.
   std::size_t result_byte_count = 0;
+  WaitingResults waiting_results;
   std::string encoded_result;  // Once the round has finished; only the error of `result` remains.
   LogicalTime vote_time = 0;
   TimePoint seal_deadline = TimePoint::max();  // While its writes wait for the WriteAccount.

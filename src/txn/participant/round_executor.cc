@@ -121,7 +121,10 @@ Branch* RoundExecutor::resume_round(TransactionId id, Suspension reason) {
 void RoundExecutor::run_in_background(Branch& branch, WorkKind kind, std::function<void()> work,
                                       std::function<void(Branch&)> on_done) {
   suspend_round(branch, Suspension::worker);
-  const std::size_t operation_count = kind == WorkKind::operation ? 1 : 0;
+  // A round with large results keeps its slot, so that those cannot queue for another thread.
+  const std::size_t operation_count =
+      kind == WorkKind::operation || branch.round->result_byte_count > max_inline_result_bytes ? 1
+                                                                                               : 0;
   worker_operation_count_ += operation_count;
   context_.run_in_background(
       kind,
@@ -220,6 +223,7 @@ void RoundExecutor::release_branch(Branch& branch) {
   if (!branch.round) return;
   waits_.end_wait(branch);
   yielded_ids_.erase(branch.id);
+  branch.round->waiting_results.release_bytes();  // Another thread may free it after this term.
   if (branch.round->part_byte_count > max_inline_part_bytes)
     free_in_background(std::move(branch.round));
   branch.round.reset();
@@ -256,6 +260,7 @@ void RoundExecutor::finish_part(Branch& branch) {
   branch.round->request = std::move(finished->request);
   branch.round->parts = std::move(finished->parts);
   branch.round->deadline = finished->deadline;
+  finished->waiting_results.release_bytes();
   if (finished->part_byte_count > max_inline_part_bytes) free_in_background(std::move(finished));
   // Starting the next part here would deepen the stack with each one.
   suspend_round(branch, Suspension::next_turn);
@@ -383,7 +388,8 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     }
     if (status == LockStatus::waiting) {
       suspend_round(branch, Suspension::lock_wait);
-      waits_.begin_wait(branch, round.request.other_lock_count() + get_row_lock_count(branch));
+      if (reserve_waiting_results(branch))
+        waits_.begin_wait(branch, round.request.other_lock_count() + get_row_lock_count(branch));
       return false;
     }
     finish_lock_step(branch, status);
@@ -585,12 +591,27 @@ void RoundExecutor::wait_for_pending_rows(Branch& branch) {
 
 void RoundExecutor::apply_backpressure(Branch& branch, RoundStep retry) {
   suspend_round(branch, Suspension::backpressure);
-  delayed_rounds_.push_back({branch.id, retry});
+  if (reserve_waiting_results(branch)) delayed_rounds_.push_back({branch.id, retry});
 }
 
-// A round that is still delayed queues again, in the same order.
+bool RoundExecutor::reserve_waiting_results(Branch& branch) {
+  RoundProgress& round = *branch.round;
+  std::size_t byte_count = round.result_byte_count;
+  if (round.unvalidated_run) byte_count += round.unvalidated_run->result.data().size();
+  if (round.reserving_run) byte_count += round.reserving_run->result.data().size();
+  const std::optional<Error> error = round.waiting_results.reserve_bytes(context_, byte_count);
+  if (error) listener_.on_round_aborted(branch, *error);
+  return !error;
+}
+
+// A round that is still delayed queues again, in the same order. Those with large results go first,
+// or each new round would add its results before any could release them.
 void RoundExecutor::resume_delayed_rounds() {
   next_resume_time_ = context_.now + backpressure_poll_interval;
+  std::ranges::stable_partition(delayed_rounds_, [this](const DelayedRound& delayed) {
+    const Branch* branch = find_branch(branches_, delayed.id);
+    return branch != nullptr && branch->round->result_byte_count > max_small_result_bytes;
+  });
   for (const auto& [id, retry] : std::exchange(delayed_rounds_, {})) {
     if (Branch* branch = resume_round(id, Suspension::backpressure)) (this->*retry)(*branch);
   }

@@ -120,6 +120,8 @@ class RoundExecutor {
   void wait_for_pending_rows(Branch& branch);
   void run_on_worker(Branch& branch);
   void apply_backpressure(Branch& branch, RoundStep retry);
+  // Precedes a wait. Returns false if it has aborted the round.
+  bool reserve_waiting_results(Branch& branch);
   void resume_delayed_rounds();
 
   TimePoint get_next_wait_deadline() const;
