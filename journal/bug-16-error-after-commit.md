@@ -18,7 +18,8 @@ with 54000, and a result whose types allow such a row does not share the commit'
 
 **Cost.** A read in a commit's round may exceed the memory budgets, by what the round returns. A write that returns such types takes one more round.
 
-**Open.** One array of another type whose text exceeds 128 MiB, such as 80,000 times `1e-1900`, still gives 40003. The same fix would cost a round for every write
-that returns an array, so it was not applied. `test_write_with_an_oversized_array_has_a_definite_outcome` is expected to fail.
+One array of another type whose text exceeded 128 MiB, such as 80,000 times `1e-1900`, also gave 40003. Arrays of a wide `numeric` or of an enum with long labels
+are now measured like `char`, at the cost of that round, and also fail with 54000 in the binary format. Measuring every array would cost a round for each write that returns one.
+The others have short elements, or text that is proportional to their stored size, so their limit is 1 GiB, which no round's result reaches.
 
 **Tests** (in `tests/regression`). `test_error_after_commit.py`, and the tests with `commit` in their name in `test_protocol_results.py`.

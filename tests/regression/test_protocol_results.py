@@ -61,13 +61,22 @@ def test_write_with_an_oversized_row_fails_before_its_commit(start_cluster, sql)
     assert len(fetch_value(connection, "INSERT INTO labels VALUES ('a') RETURNING name")) == 10**7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-16: a committed write with an array above 128 MiB gets 40003")
-def test_write_with_an_oversized_array_has_a_definite_outcome(start_cluster):
+@pytest.mark.parametrize("element_type, element, element_count, expected", [
+    ("numeric", "1e-1900", 80_000, "54000"),
+    ("numeric(1000, 1000)", "0", 140_000, "54000"),
+    ("long_label", f"'{'x' * 63}'", 2_200_000, "54000"),
+    ("numeric", "1e-1900", 60_000, "00000"),
+    ("interval", "'-11 years -11 mons -11 days -11:11:11.111111'", 3_000_000, "00000"),
+], ids=["numeric", "scale", "enum", "below_limit", "interval"])
+def test_write_with_an_oversized_array_has_a_definite_outcome(start_cluster, element_type, element,
+                                                              element_count, expected):
     connection = start_cluster().connect()
-    connection.execute("CREATE TABLE samples (amounts numeric[])")
-    sql = "INSERT INTO samples VALUES (array_fill(1e-1900, ARRAY[80000])) RETURNING amounts"
-    assert try_statement(connection, sql) in ("00000", "54000")
+    connection.execute(f"CREATE TYPE long_label AS ENUM ('{'x' * 63}')")
+    connection.execute(f"CREATE TABLE samples (amounts {element_type}[])")
+    sql = (f"INSERT INTO samples VALUES (array_fill(({element})::{element_type}, "
+           f"ARRAY[{element_count}])) RETURNING amounts")
+    assert try_statement(connection, sql) == expected
+    assert fetch_value(connection, "SELECT count(*) FROM samples") == int(expected == "00000")
 
 
 def test_interval_parameter_with_field_is_a_syntax_error(start_cluster):

@@ -9,10 +9,18 @@
 namespace interlock::sql {
 namespace {
 
-// Returns a bound on the formatted size of a value of the type char, or of an array of it.
+// Returns a bound on the formatted size of a value, for a `type` that is_padded().
 std::size_t measure_padded_bytes(const Value& value, Type type) {
   constexpr std::size_t delimiter_bytes = 5;
   if (value.is_null()) return delimiter_bytes;
+  if (type.id == TypeId::numeric) {
+    constexpr std::size_t binary_header_bytes = 16;
+    const Numeric& number = value.get_numeric();
+    const int integer_digit_count =
+        number.is_finite() && !number.is_zero() ? number.get_exponent() : 0;
+    return binary_header_bytes + std::max(integer_digit_count, 0) + number.get_scale();
+  }
+  if (type.is_enum()) return delimiter_bytes + 2 * get_enum_type(type.id).get_label(value).size();
   if (value.get_kind() != ValueKind::array) {
     return delimiter_bytes + 2 * value.get_string().size() +
            std::max<std::size_t>(value.get_padding(),
@@ -20,12 +28,12 @@ std::size_t measure_padded_bytes(const Value& value, Type type) {
   }
   std::size_t byte_count = 0;
   for (const Value& element : value.get_array().elements)
-    byte_count += measure_padded_bytes(element, type);
+    byte_count += measure_padded_bytes(element, type.get_element());
   return byte_count;
 }
 
 bool is_padded(Type type) {
-  return type.id == TypeId::character || type.id == TypeId::character_array;
+  return type.id == TypeId::character || (type.is_array() && has_expanding_elements(type));
 }
 
 }  // namespace
@@ -35,7 +43,7 @@ bool may_have_large_padding(std::span<const ResultColumn> columns) {
   std::size_t padding = 0;
   for (const auto& [name, type] : columns) {
     if (!is_padded(type)) continue;
-    if (type.id == TypeId::character_array || !type.has_modifier()) return true;
+    if (type.is_array() || !type.has_modifier()) return true;
     padding += type.get_max_length();
   }
   return padding > max_small_padding;

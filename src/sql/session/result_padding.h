@@ -4,8 +4,9 @@
 
 #include "sql/plan/statement.h"
 
-// The padding of a char is not stored, so a small row can be too large to send. It is formatted
-// only as the client reads, so the statement must find that out before its transaction commits.
+// The padding of a char is not stored, nor are the leading zeros of a numeric or the label of an
+// enum. So a small row with a char, or an array of one of these, can be too large to send. It is
+// formatted only as the client reads, so the statement must find that out before it commits.
 namespace interlock::sql {
 
 // True if a row of `columns` can have more than a few megabytes of padding.

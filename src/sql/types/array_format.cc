@@ -11,6 +11,7 @@
 #include "base/ascii.h"
 #include "base/big_endian.h"
 #include "base/error.h"
+#include "kv/query_meter.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/formatted_size.h"
 #include "sql/types/row_encoding.h"
@@ -200,12 +201,14 @@ void append_text_array(std::string& output, const Array& array, Type type,
                           [](ArrayDimension each) { return each.lower_bound != 1; })) {
     output += format_dimensions(array) + "=";
   }
+  const std::size_t max_byte_count = get_max_array_bytes(type);
   append_nested_elements(output, array, "{}", [&](const Value& element) {
     if (element.is_null()) {
       output += "NULL";
     } else {
       append_quoted_element(output, format_text(element, type.get_element(), time_zone));
-      check_formatted_size(output.size());
+      check_formatted_size(output.size(), max_byte_count);
+      kv::QueryMeter::count_value();
     }
   });
 }
@@ -218,12 +221,13 @@ void append_binary_array(std::string& output, const Array& array, Type type) {
     append_big_endian(output, dimension.size, 4);
     append_big_endian(output, dimension.lower_bound, 4);
   }
+  const std::size_t max_byte_count = get_max_array_bytes(type);
   for (const Value& element : array.elements) {
     std::string bytes;
     if (!element.is_null()) append_binary(bytes, element, type.get_element());
     append_big_endian(output, element.is_null() ? -1 : std::ssize(bytes), 4);
     output += bytes;
-    check_formatted_size(output.size());
+    check_formatted_size(output.size(), max_byte_count);
   }
 }
 
