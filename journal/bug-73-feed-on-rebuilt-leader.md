@@ -14,7 +14,13 @@ The copy starts 64 entries early, because each restart turns the first stored en
 
 **Cost.** A rebuild also transfers the retained log, up to `raft.reader_log_mib`, before the node counts toward a majority.
 
-**What remains.** A node that restarts during this transfer continues from its snapshot, and lacks the earlier log. `Replication.RestartedNodeContinuesABackfill` expects that failure.
+A node that restarted during this transfer, or whose leader dropped the first of those entries, also gave them up. Now a stored log that ends before the checkpoint is a backfill.
+It may instead be the log from before the snapshot, so the leader's entries replace any that differ, and only the checkpoint's own entry ends it.
+If the leader offers another snapshot, the backfill continues from that snapshot's log base.
+
+**What remains.** A leader of 0.3.0 names no position, and a node that is elected during the transfer needs a whole log at once. Both need a log store that can prepend.
+`Replication.SnapshotWithoutALogBaseIsFollowedByTheEntriesThatReadersNeed` expects the first failure.
 
 **Tests.** `tests/regression/test_feed_retention.py`, for a feed and an archive; `Replication.SnapshotReceiverGetsTheEntriesThatReadersNeed`,
+`Replication.RestartedNodeContinuesABackfill`, `Replication.BackfillContinuesAfterTheLeaderDropsItsFirstEntries`,
 `Replication.NextLeaderContinuesABackfill` and `RandomFaults.SiteStaysSafeWhileLogsBackfill`.

@@ -60,6 +60,11 @@ void Follower::receive_request(proto::RaftMessage& message) {
 void Follower::receive_entries(proto::RaftAppendRequest& request) {
   Log& log = node_.log;
   LogIndex index = request.previous_index();
+  // After a restart, the entries of a backfill may be those from before the snapshot.
+  if (log.is_backfilling() && index >= std::max(log.get_base_index(), session_.matched_index) &&
+      index <= log.get_last_index() && log.get_term(index) != request.previous_term()) {
+    log.restart_backfill({request.previous_term(), index});
+  }
   if (!log.contains({request.previous_term(), index})) {
     if (session_.rejection) return;  // The first of a series of rejections is the informative one.
     session_.rejection.emplace();
@@ -73,8 +78,13 @@ void Follower::receive_entries(proto::RaftAppendRequest& request) {
     if (index <= log.get_last_index()) {
       if (log.get_term(index) == request.entry_term()) continue;
       // A deposed leader can reach a node whose old disk has an outdated term.
-      if (index <= node_.commit_index) return;
+      if (index <= node_.commit_index && !log.is_backfilling()) return;
       log.truncate_suffix(index);
+    }
+    // Only the checkpoint's own entry ends a backfill. It shows that the earlier ones are right.
+    if (const LogPosition end = log.get_last_position();
+        index == end.index && request.entry_term() != end.term) {
+      return;
     }
     log.append({request.entry_term(), std::make_shared<const std::string>(std::move(payload))});
   }
@@ -94,9 +104,16 @@ LogIndex Follower::find_hint_index(LogIndex previous_index) const {
 void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
   if (is_installing_snapshot()) return;
   // A new transfer means that this leader lacks the entries that the backfill needs. It usually has
-  // those after the installed snapshot, and the next snapshot's backfill would fail alike.
-  if (chunk.transfer_id() > session_.transfer_id && node_.log.is_backfilling()) {
-    node_.log.cancel_backfill();
+  // later ones, so the backfill continues with those, or else after the installed snapshot.
+  if (chunk.transfer_id() > std::max(session_.transfer_id, session_.rejected_transfer_id) &&
+      node_.log.is_backfilling()) {
+    const LogPosition base{chunk.log_base_term(), chunk.log_base_index()};
+    if (has_divergent_history() || base.index == 0 ||
+        base.index >= node_.log.get_last_position().index) {
+      node_.log.cancel_backfill();
+    } else if (base.index > node_.log.get_last_index()) {
+      node_.log.restart_backfill(base);
+    }
     session_.rejected_transfer_id = chunk.transfer_id();
   }
   if (!has_divergent_history()) {
@@ -106,7 +123,7 @@ void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
       return;
     }
     if (chunk.snapshot_index() <= node_.commit_index ||
-        chunk.transfer_id() == session_.rejected_transfer_id) {
+        chunk.transfer_id() <= session_.rejected_transfer_id) {
       return reject_snapshot(chunk.snapshot_index(),
                              std::min(node_.commit_index, node_.log.get_last_index()));
     }

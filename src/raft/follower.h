@@ -54,7 +54,7 @@ class Follower {
     LogIndex matched_index = 0;
     LogIndex reported_durable_index = 0;
     std::uint64_t transfer_id = 0;
-    std::uint64_t rejected_transfer_id = 0;  // It ended a backfill.
+    std::uint64_t rejected_transfer_id = 0;  // It interrupted a backfill.
     std::optional<proto::RaftFollowerResponse::Rejection> rejection;
     bool is_response_due = false;
     TimePoint response_time;

@@ -27,15 +27,21 @@ Log::Log(LogStore& store, LogPosition checkpoint) : store_(store) {
   LogPosition base;
   if (recovered.first_index == checkpoint.index + 1) {
     base = checkpoint;
+  } else if (term == recovered.terms.end()) {
+    base.index = recovered.first_index - 1;  // Its term is unknown, so it matches no leader's.
   } else if (recovered.first_index > 1) {
     // The term before the first stored entry is unknown, so that entry becomes the base.
-    base = {term == recovered.terms.end() ? Term{} : *term++, recovered.first_index};
+    base = {*term++, recovered.first_index};
   }
   term_starts_ = {base};
   last_index_ = base.index;
   for (; term != recovered.terms.end(); ++term) append_term(*term);
   flushed_index_ = durable_index_ = last_index_;
   if (contains(checkpoint)) return;
+  if (last_index_ < checkpoint.index) {
+    backfill_end_ = checkpoint;
+    return;
+  }
 
   if (recovered.first_index > checkpoint.index + 1) {
     // The rows are older than the log, so the entries in between are lost.

@@ -27,7 +27,8 @@ std::size_t get_entry_size(const LogEntry& entry);
 // entries, and the changes that are not durable yet. It holds the entries after the base index.
 class Log {
  public:
-  // Discards the stored entries unless they continue `checkpoint`.
+  // Backfills if the stored entries end before `checkpoint`. They may then differ from the
+  // leader's. Otherwise discards them unless they continue `checkpoint`.
   Log(LogStore& store, LogPosition checkpoint);
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
@@ -63,7 +64,9 @@ class Log {
   // the entries in between, for log readers. Until it has, the log is *backfilling*.
   void start_backfill(LogPosition base, LogPosition checkpoint);
   bool is_backfilling() const { return last_index_ < backfill_end_.index; }
-  // Resets a backfilling log to its checkpoint, as a restart would.
+  // Discards the entries of a backfilling log, which then continues from `base`.
+  void restart_backfill(LogPosition base) { start_backfill(base, backfill_end_); }
+  // Resets a backfilling log to its checkpoint.
   void cancel_backfill();
   // Passes the changes since the last call to the store, as one write.
   void flush();

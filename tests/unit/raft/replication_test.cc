@@ -254,14 +254,19 @@ TEST(Replication, TermChangeDuringSnapshotInstallation) {
   EXPECT_EQ(site.get_process(3).get_applied_count(), 105);
 }
 
-// Returns when node 3 has installed a snapshot, and lacks some of the entries that a reader needs.
-void start_backfill(TestSite& site) {
+// Leaves node 3 isolated, and in need of a snapshot that is later than the position of a reader.
+void create_truncated_log(TestSite& site) {
   site.wait_for_convergence();
   site.isolate_node(3);
   site.run_for(2s);
   site.commit_entries(100);
   site.history.needed_index = site.get_status(site.find_leader()).applied_index;
   site.commit_entries(200);
+}
+
+// Returns when node 3 has installed a snapshot, and lacks some of the entries that a reader needs.
+void start_backfill(TestSite& site) {
+  create_truncated_log(site);
   site.heal_network();
   ASSERT_TRUE(site.run_until([&] { return site.get_process(3).log->get_log().is_backfilling(); }));
 }
@@ -278,11 +283,46 @@ TEST(Replication, SnapshotReceiverGetsTheEntriesThatReadersNeed) {
   EXPECT_EQ(site.get_process(3).get_applied_count(), 401);
 }
 
-// Expected to fail, as the remainder of BUG-73.
 TEST(Replication, RestartedNodeContinuesABackfill) {
+  for (Duration delay = 0ms; delay < 20ms; delay += 1ms) {
+    TestSite site(3, create_small_options());
+    start_backfill(site);
+    site.run_for(delay);
+    site.start_node(3);
+    site.wait_for_convergence();
+    EXPECT_LE(site.get_process(3).log->get_log().get_base_index(), site.history.needed_index)
+        << "delay_us=" << delay.count();
+    EXPECT_EQ(site.get_process(3).get_applied_count(), 300);
+  }
+}
+
+TEST(Replication, BackfillContinuesAfterTheLeaderDropsItsFirstEntries) {
   TestSite site(3, create_small_options());
   start_backfill(site);
-  site.start_node(3);
+  site.isolate_node(3);
+  site.run_for(2s);
+  const Log& log = site.get_process(3).log->get_log();
+  site.history.needed_index = log.get_last_position().index - 20;
+  site.commit_entries(50);
+  ASSERT_TRUE(log.is_backfilling());
+  ASSERT_GT(site.get_process(site.find_leader()).log->get_log().get_base_index(),
+            log.get_last_index());
+  site.heal_network();
+  site.wait_for_convergence();
+  EXPECT_LE(log.get_base_index(), site.history.needed_index);
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 350);
+}
+
+// Expected to fail, as the remainder of BUG-73. A leader of release 0.3.0 names no log base.
+TEST(Replication, SnapshotWithoutALogBaseIsFollowedByTheEntriesThatReadersNeed) {
+  TestSite site(3, create_small_options());
+  create_truncated_log(site);
+  site.filter = [&](Envelope envelope) {
+    if (!envelope.message.has_snapshot_chunk()) return true;
+    envelope.message.mutable_snapshot_chunk()->clear_log_base_index();
+    site.deliver_message(envelope);
+    return false;
+  };
   site.wait_for_convergence();
   const LogIndex base_index = site.get_process(3).log->get_log().get_base_index();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(base_index, site.history.needed_index), "base_index");
