@@ -11,7 +11,7 @@ read, so `VersionView::create_snapshot()` refused it always.
 
 **Remaining.** A commit is uncertain if the silent site coordinated it before the read first reached that site. If it was acknowledged before the read began, the read must
 include it, and otherwise it must not fail. No message passed between the two events, so without synchronized clocks nothing tells the cases apart, and the read's timestamp cannot
-move once it has returned rows. The read gets 40001 if it meets such a row, and after 10 s for any row of that site. Waiting for every site at the start would avoid it, but
+move once it has returned rows. The read gets 40001 if it meets such a row, and after 15 s for any row of that site. Waiting for every site at the start would avoid it, but
 then no long read could begin during an outage. Keeping those commits in the hold would spare reads of other rows, at an unbounded cost in memory; it was not built.
 
 **Tests** (in `tests/regression/test_aborted_reads.py`). `test_long_read_that_began_in_a_short_partition_has_no_time_limit` and `test_long_read_does_not_miss_a_write_of_a_silent_site`.

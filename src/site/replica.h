@@ -40,7 +40,8 @@ struct ReplicaOptions {
   raft::Options raft;
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
-  mvcc::VersionStoreOptions versions;
+  // A site that has yet to hear of a long read keeps its versions as long as one that holds them.
+  mvcc::VersionStoreOptions versions{.retention = mvcc::VersionStoreOptions().hold_duration};
   mirror::MirrorSet* views = nullptr;        // Required. It outlives the replica.
   mirror::MirrorService* mirrors = nullptr;  // If set, it outlives the replica.
   // Off, only a site's leader keeps mirrors, and a new leader must first build them.

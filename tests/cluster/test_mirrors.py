@@ -82,7 +82,7 @@ def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(create_clust
         wait_until(lambda: reader.fetch_rows("SELECT count(*) FROM slots")[0][0]
                    == str(3 * ROW_COUNT))
         cluster.run_command("partition", site=2)
-        end_time = time.monotonic() + 12
+        end_time = time.monotonic() + 17
         while time.monotonic() < end_time:
             writer.fetch_rows("UPDATE slots SET holder = 'changed' WHERE site IN (1, 3) AND id = 1")
             assert reader.fetch_rows("SELECT count(*) FROM slots")[0][0] == str(3 * ROW_COUNT)

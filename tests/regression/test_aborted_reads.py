@@ -23,13 +23,13 @@ def test_long_read_that_began_in_a_short_partition_has_no_time_limit(start_clust
     reader.execute("BEGIN READ ONLY DEFERRABLE")
     reader.execute("SELECT count(*) FROM counters WHERE site = 1")
     cluster.run_local("heal")
-    for _ in range(14):
+    for _ in range(19):
         assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 10)
         assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
         time.sleep(1)
 
 
-@pytest.mark.parametrize("wait_s", [0, 12], ids=["recent", "held"])
+@pytest.mark.parametrize("wait_s", [0, 17], ids=["recent", "held"])
 def test_long_read_does_not_miss_a_write_of_a_silent_site(start_cluster, wait_s):
     cluster = start_cluster(2)
     reader, writer = cluster.connect(), cluster.connect(2)
@@ -41,7 +41,7 @@ def test_long_read_does_not_miss_a_write_of_a_silent_site(start_cluster, wait_s)
     cluster.run_local("heal")
     other = cluster.connect()
     assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
-    time.sleep(wait_s)  # A site keeps recent versions for 10 s.
+    time.sleep(wait_s)  # A site keeps recent versions for 15 s.
     with contextlib.suppress(SerializationFailure):
         assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 1
 
@@ -62,13 +62,11 @@ def test_long_read_ignores_a_later_write_of_a_silent_site(start_cluster):
     assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
 
 
-# Not strict: under machine load, the site may hear of the read before the partition.
-@pytest.mark.xfail(strict=False, raises=SerializationFailure,
-                   reason="BUG-196: a site that has not heard of a read keeps its rows for 10 s")
 def test_long_read_survives_partition_just_after_its_start(start_cluster):
     cluster = start_cluster(2)
     reader, writer = cluster.connect(), cluster.connect(2)
     create_counters(writer, 2, 10)
+    start_time = time.monotonic()
     reader.execute("BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM counters")
     cluster.run_local("partition", "--site", 2)
     for _ in range(12):
@@ -77,6 +75,36 @@ def test_long_read_survives_partition_just_after_its_start(start_cluster):
     cluster.run_local("heal")
     other = cluster.connect()
     assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    try:
+        assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
+    except SerializationFailure:
+        if time.monotonic() - start_time < 15:
+            raise
+        pytest.skip("the site did not hear of the read for 15 s, which allows this error")
+
+
+@pytest.mark.xfail(strict=True, raises=SerializationFailure,
+                   reason="BUG-196: a Raft snapshot lacks the versions of long reads")
+def test_long_read_survives_a_leader_that_installed_a_snapshot(start_cluster):
+    cluster = start_cluster(2, 3, settings=["raft.checkpoint_entries=100",
+                                            "raft.retained_log_mib=0"])
+    leader = cluster.find_node("leader", 2)
+    reader, writer = cluster.connect(), cluster.connect(2, leader)
+    create_counters(writer, 2, 10)
+    reader.execute("BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM counters")
+    for follower in {1, 2, 3} - {leader}:
+        def has_installed_snapshot(node=follower):
+            cluster.run_local("pause", "--site", 2, "--node", node)
+            deadline = time.monotonic() + 3  # The leader then no longer keeps its log for it.
+            while time.monotonic() < deadline:
+                try_statement(writer, INCREMENT)
+            cluster.run_local("resume", "--site", 2, "--node", node)
+            return wait_until(lambda: "installed a snapshot" in cluster.read_log(2, node), 10)
+
+        assert wait_until(has_installed_snapshot, 120)
+    cluster.run_local("restart", "--site", 2, "--node", cluster.find_node("leader", 2))
+    other = cluster.connect()
+    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 60)
     assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
 
 
