@@ -54,6 +54,7 @@ SqlConnection::SqlConnection(const std::string& connection_string,
     : connection_(open_connection(connection_string, response_timeout.has_value()), PQfinish),
       response_timeout_(response_timeout) {
   check_sent(PQstatus(connection_.get()) == CONNECTION_OK);
+  if (response_timeout) check_sent(PQsetnonblocking(connection_.get(), 1) == 0);
   PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
 }
 
@@ -79,25 +80,45 @@ PGresult* SqlConnection::execute_with_timeout(const std::string& sql,
   PGconn* connection = connection_.get();
   check_sent(PQsendQueryParams(connection, sql.c_str(), parameters.size(), nullptr,
                                get_pointers(parameters).data(), nullptr, nullptr, 0));
-  const auto timeout_ms = static_cast<int>(*response_timeout_ / 1ms);
-  ResultPointer first_result(nullptr, PQclear);
+  return finish_command();
+}
+
+void SqlConnection::wait_for_server(bool needs_result) {
+  PGconn* connection = connection_.get();
+  const int timeout_ms = response_timeout_ ? static_cast<int>(*response_timeout_ / 1ms) : -1;
   while (true) {
-    while (PQisBusy(connection) != 0) {
-      if (pollfd socket{PQsocket(connection), POLLIN}; poll(&socket, 1, timeout_ms) == 0) {
-        throw_error(error_code::connection_failure, "{}:{} sent nothing for {} ms",
-                    PQhost(connection), PQport(connection), timeout_ms);
-      }
-      check_sent(PQconsumeInput(connection));
+    // After a failed write, the server's error may still be unread.
+    const bool has_output = PQflush(connection) > 0;
+    if (!has_output && (!needs_result || PQisBusy(connection) == 0)) return;
+    pollfd socket{PQsocket(connection), POLLIN};
+    if (has_output) socket.events |= POLLOUT;
+    if (poll(&socket, 1, timeout_ms) == 0) {
+      throw_error(error_code::connection_failure, "{}:{} sent nothing for {} ms",
+                  PQhost(connection), PQport(connection), timeout_ms);
     }
-    ResultPointer result(PQgetResult(connection), PQclear);
-    if (!result) return first_result.release();
-    if (!first_result) first_result = std::move(result);
+    check_sent(PQconsumeInput(connection));
   }
+}
+
+PGresult* SqlConnection::receive_result() {
+  wait_for_server(true);
+  return PQgetResult(connection_.get());
+}
+
+PGresult* SqlConnection::finish_command() {
+  ResultPointer first_result(receive_result(), PQclear);
+  while (PGresult* result = receive_result()) {
+    const bool is_copying = PQresultStatus(result) == PGRES_COPY_IN;
+    PQclear(result);
+    check_sent(!is_copying);  // A broken connection would repeat this result.
+  }
+  return first_result.release();
 }
 
 std::vector<ColumnDescription> SqlConnection::describe_result(const std::string& sql) {
   prepare("", sql);
-  const ResultPointer result = check_result(PQdescribePrepared(connection_.get(), ""));
+  check_sent(PQsendDescribePrepared(connection_.get(), ""));
+  const ResultPointer result = check_result(finish_command());
   std::vector<ColumnDescription> columns(PQnfields(result.get()));
   for (int index = 0; index < PQnfields(result.get()); ++index) {
     columns[index] = {PQfname(result.get(), index), PQftype(result.get(), index)};
@@ -106,7 +127,8 @@ std::vector<ColumnDescription> SqlConnection::describe_result(const std::string&
 }
 
 void SqlConnection::prepare(const char* statement_name, const std::string& sql) {
-  check_result(PQprepare(connection_.get(), statement_name, sql.c_str(), 0, nullptr));
+  check_sent(PQsendPrepare(connection_.get(), statement_name, sql.c_str(), 0, nullptr));
+  check_result(finish_command());
 }
 
 void SqlConnection::execute_prepared(const PreparedCall& call) {
@@ -116,15 +138,21 @@ void SqlConnection::execute_prepared(const PreparedCall& call) {
 
 void SqlConnection::copy_in(const std::string& sql, std::string_view data) {
   constexpr std::size_t message_bytes = 256 << 10;
-  check_result(PQexec(connection_.get(), sql.c_str()));
+  check_sent(PQsendQuery(connection_.get(), sql.c_str()));
+  ResultPointer response(receive_result(), PQclear);
+  if (PQresultStatus(response.get()) != PGRES_COPY_IN) {
+    PQclear(finish_command());
+    check_result(response.release());
+    return;
+  }
   for (std::size_t offset = 0; offset < data.size(); offset += message_bytes) {
     const std::string_view message = data.substr(offset, message_bytes);
     // After a failure, the result below reports the cause.
     if (PQputCopyData(connection_.get(), message.data(), message.size()) != 1) break;
+    wait_for_server(false);
   }
   PQputCopyEnd(connection_.get(), nullptr);
-  check_result(PQgetResult(connection_.get()));
-  while (PGresult* result = PQgetResult(connection_.get())) check_result(result);
+  check_result(finish_command());
 }
 
 void SqlConnection::roll_back() {

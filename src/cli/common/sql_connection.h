@@ -33,8 +33,9 @@ class SqlConnection {
   using Rows = std::vector<std::vector<std::string>>;
 
   // `connection_string` is libpq's: a URL or KEY=VALUE pairs. PG* variables supply the rest.
-  // With a `response_timeout`, execute() takes one statement, and fails if the server is silent
-  // for that long; connect_timeout then has a default too.
+  // With a `response_timeout`, execute() takes one statement, and every method except
+  // execute_prepared() fails if the server neither sends nor takes anything for that long;
+  // connect_timeout then has a default too.
   explicit SqlConnection(const std::string& connection_string,
                          std::optional<Duration> response_timeout = {});
 
@@ -52,6 +53,11 @@ class SqlConnection {
   using ResultPointer = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
   PGresult* execute_with_timeout(const std::string& sql, std::span<const std::string> parameters);
+  // These wait for the server, within response_timeout_. They throw Error.
+  void wait_for_server(bool needs_result);
+  PGresult* receive_result();
+  // Returns the first result of the current command, and discards the others.
+  PGresult* finish_command();
   ResultPointer check_result(PGresult* result) const;
   void check_sent(int status) const;
 

@@ -24,8 +24,23 @@ bool is_connection_error(const Error& error) {
 
 }  // namespace
 
-ChunkLoader::ChunkLoader(const ImportSource& source, std::string connection_string)
-    : source_(source), connection_string_(std::move(connection_string)) {
+SqlConnection connect_to_any(std::span<const std::string> connection_strings, std::size_t& index) {
+  for (std::size_t attempt_count = 1;; ++attempt_count, ++index) {
+    try {
+      return SqlConnection(connection_strings[index % connection_strings.size()],
+                           import_response_timeout);
+    } catch (const Error&) {
+      if (attempt_count == connection_strings.size()) throw;
+    }
+  }
+}
+
+ChunkLoader::ChunkLoader(const ImportSource& source,
+                         std::span<const std::string> connection_strings,
+                         std::size_t connection_index)
+    : source_(source),
+      connection_strings_(connection_strings),
+      connection_index_(connection_index) {
   std::vector<std::string> names;
   for (const ColumnDescription& column : source.converter.get_columns()) {
     names.push_back(SqlConnection::quote_identifier(column.name));
@@ -43,7 +58,10 @@ void ChunkLoader::load_chunk(Chunk chunk) {
     try {
       return commit_chunk(chunk, data);
     } catch (const Error& error) {
-      if (is_connection_error(error)) connection_.reset();
+      if (is_connection_error(error)) {
+        connection_.reset();
+        ++connection_index_;
+      }
       const bool is_transient = error.is_retryable() || is_connection_error(error);
       if (!is_transient || std::chrono::steady_clock::now() > deadline) throw;
     }
@@ -65,7 +83,7 @@ ChunkLoader::CopyData ChunkLoader::convert_chunk(const Chunk& chunk) const {
 }
 
 void ChunkLoader::commit_chunk(const Chunk& chunk, const CopyData& data) {
-  if (!connection_) connection_.emplace(connection_string_);
+  if (!connection_) connection_ = connect_to_any(connection_strings_, connection_index_);
   connection_->roll_back();
   connection_->execute("BEGIN");
   if (!source_.log.record_chunk(*connection_, chunk)) return connection_->roll_back();

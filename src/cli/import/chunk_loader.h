@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -14,6 +15,12 @@ namespace interlock::cli {
 
 constexpr Duration retry_timeout = 120s;
 constexpr Duration retry_interval = 200ms;
+// A node that runs answers every statement within its transaction's deadline, a commit included.
+constexpr Duration import_response_timeout = 35s;
+
+// Connects with the first of `connection_strings` that works, from `index`, which it advances to
+// that one. Throws the last Error if none does.
+SqlConnection connect_to_any(std::span<const std::string> connection_strings, std::size_t& index);
 
 // What all the threads of one import share.
 struct ImportSource {
@@ -26,8 +33,10 @@ struct ImportSource {
 // Imports chunks through one connection. Not thread-safe.
 class ChunkLoader {
  public:
-  // `source` must outlive the loader.
-  ChunkLoader(const ImportSource& source, std::string connection_string);
+  // `source` and `connection_strings` must outlive the loader. It starts with the string at
+  // `connection_index`, and takes the next one after a lost connection.
+  ChunkLoader(const ImportSource& source, std::span<const std::string> connection_strings,
+              std::size_t connection_index);
 
   // Imports `chunk` exactly once, in one transaction. Retries after an abort or a lost connection,
   // up to a timeout. Throws CsvError if a record is invalid, and Error otherwise.
@@ -50,7 +59,8 @@ class ChunkLoader {
   std::optional<Error> try_copy(std::string_view text);
 
   const ImportSource& source_;
-  std::string connection_string_;
+  std::span<const std::string> connection_strings_;
+  std::size_t connection_index_;
   std::string copy_statement_;
   std::optional<SqlConnection> connection_;
 };

@@ -93,7 +93,7 @@ void load_chunks(const ImportSource& source, const std::vector<Chunk>& chunks,
   run_in_parallel(std::min<std::size_t>(options.job_count, chunks.size()), [&](std::size_t job) {
     // A job ends only when no chunk is left or it has failed, which must stop the others.
     const absl::Cleanup stop_others = [&] { next_index = chunks.size(); };
-    ChunkLoader loader(source, options.connection_strings[job % options.connection_strings.size()]);
+    ChunkLoader loader(source, options.connection_strings, job);
     for (std::size_t index = next_index++; index < chunks.size(); index = next_index++) {
       loader.load_chunk(chunks[index]);
       progress.add_rows(chunks[index].row_count);
@@ -125,8 +125,8 @@ void advance_sequences_with_retries(const ImportSource& source, const CsvLayout&
   constexpr std::size_t max_attempt_count = 10;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {
-      SqlConnection connection(
-          options.connection_strings[attempt_count % options.connection_strings.size()]);
+      std::size_t connection_index = attempt_count;
+      SqlConnection connection = connect_to_any(options.connection_strings, connection_index);
       return advance_sequences(connection, source.quoted_table_name, layout);
     } catch (const Error& error) {
       if (attempt_count < max_attempt_count) {
@@ -146,7 +146,8 @@ void advance_sequences_with_retries(const ImportSource& source, const CsvLayout&
 
 ImportResult import_file(const std::filesystem::path& path, const ImportOptions& options) {
   const InputFile file(path, options.encoding);
-  SqlConnection connection(options.connection_strings.front());
+  std::size_t connection_index = 0;
+  SqlConnection connection = connect_to_any(options.connection_strings, connection_index);
   const std::string table_name = resolve_table_name(options.table_name);
   const std::string quoted_name = SqlConnection::quote_identifier(table_name);
   const CsvLayout layout = read_header(file.get_text(), describe_columns(connection, quoted_name),
