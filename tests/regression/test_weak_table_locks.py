@@ -141,3 +141,28 @@ def test_nowait_passes_a_waiting_schema_change(start_cluster):
     worker.execute(f"BEGIN READ ONLY; {LOCK_NOTES} NOWAIT; COMMIT")
     leader.execute("COMMIT")
     assert change.result() == SUCCESS
+
+
+@pytest.mark.parametrize("mode", ["", "IN SHARE MODE", "IN EXCLUSIVE MODE"])
+@pytest.mark.parametrize("begin", ["BEGIN READ ONLY", "BEGIN READ ONLY DEFERRABLE"])
+def test_read_only_transaction_takes_a_strong_lock(start_cluster, begin, mode):
+    cluster = start_cluster(2)
+    holder, other = cluster.connect(), cluster.connect(2)
+    holder.execute("CREATE TABLE notes (id integer PRIMARY KEY); CREATE TABLE tags (id integer)")
+    other.execute("SET lock_timeout = 300")
+    for statement in (begin, f"LOCK TABLE notes {mode}", "TABLE notes", f"LOCK TABLE tags {mode}"):
+        holder.execute(statement)
+    assert try_statement(other, "INSERT INTO notes VALUES (1)") == LOCK_TIMEOUT
+    assert fetch_value(holder, "SELECT count(*) FROM notes") == 0
+    assert try_statement(holder, "INSERT INTO notes VALUES (2)") == "25006"
+    holder.rollback()
+    assert wait_until(lambda: try_statement(other, "INSERT INTO notes VALUES (1)") == SUCCESS, 30)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ReadOnlySqlTransaction,
+                   reason="BUG-291: a read-only transaction cannot validate its earlier reads")
+def test_read_only_transaction_takes_a_strong_lock_after_a_read(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    for statement in ("BEGIN READ ONLY", "TABLE notes", "LOCK TABLE notes"):
+        connection.execute(statement)

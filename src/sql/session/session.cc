@@ -406,6 +406,16 @@ void Session::check_outside_block(std::string_view command) const {
 void Session::check_writable(const StatementDescription& description) const {
   if (description.effect == StatementEffect::read || !settings_.is_read_only()) return;
   const std::string_view command = description.command;
+  if (command == "LOCK TABLE") {
+    // It changes nothing, but locks as a write does. That would have to validate earlier reads,
+    // which a read-only transaction does not record.
+    if (scheduler_.has_written() || !scheduler_.has_sent_round()) return;
+    Error error(error_code::read_only_sql_transaction,
+                "cannot execute LOCK TABLE in SHARE or a stronger mode after a read-only "
+                "transaction has used a table");
+    error.hint = "Make it the transaction's first statement.";
+    throw std::move(error);
+  }
   throw_error(error_code::read_only_sql_transaction, "cannot execute {} in a read-only transaction",
               command.substr(0, command.find(" 0")));
 }
