@@ -9,7 +9,9 @@
 **Fix.** A cursor has its own plan, which computes fallible outputs at the gateway and keeps an error behind the rows before it. A buffer (`sql/plan/cursor_buffer.h`) separates the reads from the
 outputs with side effects. Before a write, or when a cursor that locks rows is opened, only the part below the buffer runs to its end.
 
-**Open.** A side effect in a condition, or in an expression that also reads a table, is below the buffer or prevents it, and then runs for unfetched rows.
+Conditions with side effects are above the buffer too. A subquery in such an expression, or above it, is computed below the buffer, and its error is raised only if evaluation reaches it (`sql/plan/lazy_pipeline.h`).
+
+**Open.** A side effect still runs for unfetched rows if it is inside a subquery that reads a table, if such a subquery uses its value, if it is below a join or a set operation, or if it is in the condition of a cursor that locks rows.
 
 **Failed attempt.** A cursor with side effects read all its tables when it was opened, so that no write had to complete it. An independent tester (a model) showed that this was
 worse than the bug, and it was undone. The reads of set-returning functions and of system tables stayed lazy, and saw later writes. The other reads lost their correlated
@@ -20,5 +22,5 @@ Undoing it also dropped two cases from `unfetched.sql`, which the buffer has res
 
 **Tests.** `tests/cluster/statements/unfetched.sql`, `row_limit_computes_only_the_fetched_rows` in `test_protocol.py`, `test_k18_cursor_*` and `test_k12_write_*`.
 `test_cursor_*` in `tests/regression/test_conditional_evaluation.py` show the attempt's regressions.
-`write_during_cursor` and `locking_cursor` in `test_evaluation_order.py` cover the buffer. `cursor_output_with_read` in `test_open_sql_differences.py`
+`write_during_cursor` and `locking_cursor` in `test_evaluation_order.py` and `test_cursor_evaluation.py` cover the buffer. `side_effect_in_subquery` in the latter
 shows the remainder, and is expected to fail.

@@ -6,6 +6,15 @@
 
 **Cause.** A write first completes the reads of each open cursor ([BUG-119](bug-119-unfetched-rows.md)), including those of its functions.
 
-**Open.** No fix was tried.
+**Fix.** The reads of a VOLATILE routine no longer count as the query's. Its calls in outputs and conditions run above the cursor's buffer, for the rows that are fetched (`sql/plan/lazy_pipeline.h`).
+A cursor that reads only in such routines does not start before its first fetch. A write or `ROLLBACK TO` discards their cached results.
 
-**Test.** `volatile_function_in_cursor` in `tests/regression/test_open_sql_differences.py`, expected to fail.
+A round for each remote call would make a large fetch reach the deadline. So the buffer reads ahead, discards that after a write, and starts again with chunks of 1, 4, 16 and more rows.
+A stale plan can be replaced only while the cursor opens. So a portal computes its first rows then, and `DECLARE` checks the versions of all its tables.
+
+**Open.** A write still completes a call below a join, sort, grouping or set operation, or in a subquery that reads a table itself. A call without a column among its arguments runs once in a
+condition: testing it for each row would make `WHERE id = f()` read the whole table for any client that sets a row limit, as asyncpg's `fetchrow()` does. `RENAME` completes all calls, whose plans it makes stale.
+
+**Cost.** A write makes a cursor with such a condition keep all the rows that it has yet to test, also below `LIMIT`. A row limit on such a query ends the batch's round.
+
+**Tests.** `tests/regression/test_cursor_evaluation.py`. Its `constant_call_in_condition` shows the remainder, and is expected to fail.

@@ -193,7 +193,8 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> start_portal(Portal& portal, std::size_t row_limit);
   Task<> start_portal_after(Task<> planning, Portal& portal, std::size_t row_limit);
   Task<> start_planned_portal(Portal& portal, std::size_t row_limit);
-  Task<> open_portal_cursor(Portal& portal, std::string_view name);
+  Task<> open_portal_cursor(Portal& portal, std::string_view name,
+                            std::uint64_t first_fetch_count = 0);
   void write_portal_page(Portal& portal, ResultPage& page);
   void write_portal_rows(const Portal& portal, sql::RowPage rows);
   void end_portal_execution(const Portal& portal, const sql::StatementDescription& description,

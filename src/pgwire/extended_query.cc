@@ -489,7 +489,8 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
 }
 
 // Does nothing if the portal has been executed.
-Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view name) {
+Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view name,
+                                            std::uint64_t first_fetch_count) {
   if (portal.prepared->statement->get_kind() == sql::StatementKind::planned && !portal.has_result) {
     if (session_.needs_catalog_check() && portal.prepared->statement->uses_catalog())
       co_await check_catalog();
@@ -498,8 +499,9 @@ Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view nam
     // A query that locks rows calls start_queries() too. After an error, the step may be repeated.
     unstarted_queries_.erase(std::string(name));
     absl::Cleanup restore_query = [this, name] { unstarted_queries_.emplace(name); };
-    portal.cursor =
-        co_await session_.open_cursor(portal.plan, portal.parameters, {}, portal.statement_number);
+    const sql::CursorOptions options{.first_fetch_count = first_fetch_count};
+    portal.cursor = co_await session_.open_cursor(portal.plan, portal.parameters, options,
+                                                  portal.statement_number);
     std::move(restore_query).Cancel();
     portal.was_executed = portal.has_result = true;
   }
@@ -543,11 +545,11 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
   session_.check_not_failed(*portal.prepared->statement);
   session_.begin_transaction();
   if (!portal.was_executed) begin_call(*portal.prepared->statement);
-  co_await open_portal_cursor(portal, name);
+  const std::uint64_t max_row_count = row_limit != 0 ? row_limit : UINT64_MAX;
+  co_await open_portal_cursor(portal, name, max_row_count);
   advance_checkpoint(take_checkpoint());
   const bool could_repeat_steps = std::exchange(can_repeat_steps_, false);
   portal.row_limit = row_limit;
-  const std::uint64_t max_row_count = row_limit != 0 ? row_limit : UINT64_MAX;
   std::uint64_t row_count = 0;
   while (row_count < max_row_count) {
     sql::RowPage rows = co_await portal.cursor->read_forward(max_row_count - row_count);

@@ -6,26 +6,6 @@ from support import assert_script_results
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
-    "cursor_output_with_read": ("BUG-119: a write makes the cursor compute unfetched rows", """
-CREATE SEQUENCE numbers
-CREATE TABLE jobs (id integer PRIMARY KEY)
-INSERT INTO jobs SELECT generate_series(1, 10)
-DECLARE next_jobs CURSOR FOR SELECT nextval('numbers') + (SELECT max(id) FROM jobs) FROM jobs
-FETCH next_jobs
-INSERT INTO jobs VALUES (11)
-SELECT nextval('numbers')
--- expected: 2
-"""),
-    "volatile_function_in_cursor": ("BUG-193: the function misses writes between fetches", """
-CREATE TABLE jobs AS SELECT generate_series(1, 3) AS id
-CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE plpgsql
-  AS 'BEGIN RETURN (SELECT count(*) FROM jobs); END'
-DECLARE counts CURSOR FOR SELECT count_jobs() FROM jobs
-FETCH counts
-INSERT INTO jobs VALUES (4)
-FETCH counts
--- expected: 4
-"""),
 }
 
 

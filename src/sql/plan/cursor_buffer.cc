@@ -1,15 +1,18 @@
 #include "sql/plan/cursor_buffer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <string_view>
 #include <utility>
 
-#include "sql/logical/tree_summary.h"
 #include "sql/operators/row_operators.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
-#include "sql/plan/placement.h"
+#include "sql/plan/gateway_operators.h"
 
 namespace interlock::sql {
 namespace {
@@ -19,87 +22,166 @@ Task<> mark_reads_finished(StatementContext& context) {
   co_return;
 }
 
-class CursorBuffer final : public UnaryOperator {
+class EarlyReads final : public UnaryOperator {
  public:
-  CursorBuffer(OperatorPointer input, ColumnIds columns, std::optional<ColumnId> row_bound)
-      : UnaryOperator(std::move(input), Continuation::more_rounds),
-        columns_(std::move(columns)),
-        row_bound_(row_bound) {}
+  EarlyReads(OperatorPointer input, std::vector<EarlyRead> reads)
+      : UnaryOperator(std::move(input), Continuation::more_rounds), reads_(std::move(reads)) {}
 
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
-    Execution& execution = Execution::from(frame);
-    const std::uint64_t max_row_count = get_row_bound(frame, row_bound_);
-    std::uint64_t row_count = 0;
-    Spool rows(frame);
-    std::optional<Error> error;  // It follows `rows`.
-    try {
-      const bool needs_rows = input_->run(frame, [&] {
-        ++row_count;
-        if (!execution.must_finish_reads) return consumer();
-        rows.add_row(columns_);
-        return row_count < max_row_count;
-      });
-      if (rows.get_record_count() == 0) return needs_rows;
-    } catch (const Error& failure) {
-      if (rows.get_record_count() == 0 || !execution.can_defer_error(failure)) throw;
-      error = failure;
-    }
-    execution.wait_for_queue();
-    execution.use_context(mark_reads_finished);
-    execution.send_page();
-    if (!rows.replay_rows(columns_, consumer)) return false;
-    if (error) throw std::move(*error);
-    return true;
+    return input_->run(frame, [&] {
+      evaluate_early_reads(frame, reads_);
+      return consumer();
+    });
   }
 
-  ColumnIds columns_;
-  std::optional<ColumnId> row_bound_;
+  std::vector<EarlyRead> reads_;
+};
+
+// One run of a CursorBuffer.
+class BufferRun {
+ public:
+  BufferRun(Execution& execution, const CursorBufferPlan& plan, RowConsumer consumer)
+      : execution_(execution), plan_(plan), consumer_(consumer), rows_(execution) {}
+
+  bool produce_rows(const Operator& input) {
+    const std::uint64_t max_row_count = get_row_bound(execution_, plan_.rows.row_bound);
+    std::uint64_t row_count = 0;
+    std::optional<Error> error;  // It follows `rows_`.
+    try {
+      input.run(execution_, [&] { return add_row() && ++row_count < max_row_count; });
+    } catch (const Error& failure) {
+      if (is_consuming_ || !has_rows() || !execution_.can_defer_error(failure)) throw;
+      error = failure;
+    }
+    while (needs_rows_ && has_rows()) {
+      if (must_finish_reads()) {
+        execution_.wait_for_queue();
+        execution_.use_context(mark_reads_finished);
+        has_finished_reads_ = true;
+        execution_.send_page();
+      }
+      produce_chunk();
+    }
+    if (needs_rows_ && error) throw std::move(*error);
+    return needs_rows_;
+  }
+
+ private:
+  bool has_rows() const { return next_index_ < rows_.get_record_count(); }
+  bool must_finish_reads() const {
+    return execution_.cursor_state.must_finish_reads && !has_finished_reads_;
+  }
+  bool has_stale_reads() const { return change_count_ != execution_.cursor_state.change_count; }
+
+  // Takes the input's row. Returns false if no more are needed.
+  bool add_row() {
+    if (!plan_.rows.probe && !must_finish_reads()) {
+      discard_stale_reads();
+      return consume_row();
+    }
+    rows_.add_row(plan_.rows.columns);
+    if (must_finish_reads() || rows_.get_record_count() < chunk_size_) return true;
+    while (needs_rows_ && has_rows() && !must_finish_reads()) produce_chunk();
+    if (has_rows()) {  // The input expects its last row in the frame.
+      visit_rows(rows_.get_record_count() - 1, rows_.get_record_count(), [] { return true; });
+    } else {
+      rows_.clear();
+      next_index_ = 0;
+    }
+    return needs_rows_;
+  }
+
+  // Ends early when the transaction is about to write, or has changed what the probes have read.
+  void produce_chunk() {
+    discard_stale_reads();
+    const std::size_t begin = next_index_;
+    std::size_t end = rows_.get_record_count();
+    ReadMemo memo;
+    execution_.read_memos.push_back(&memo);
+    const absl::Cleanup remove_memo = [&] { execution_.read_memos.pop_back(); };
+    if (plan_.rows.probe) {
+      end = std::min<std::size_t>(end, begin + chunk_size_);
+      chunk_size_ = grow_chunk_size(chunk_size_);
+      probe_chunk(execution_, plan_.rows, memo, end - begin,
+                  [&](RowConsumer visitor) { visit_rows(begin, end, visitor); });
+    }
+    visit_rows(begin, end, [&] {
+      ++next_index_;
+      return consume_row() && !must_finish_reads() && !has_stale_reads();
+    });
+  }
+
+  bool consume_row() {
+    is_consuming_ = true;  // It stays set if the consumer throws.
+    needs_rows_ = consumer_();
+    is_consuming_ = false;
+    return needs_rows_;
+  }
+
+  // A client that writes after each fetch would waste large chunks, so they grow from one row
+  // again.
+  void discard_stale_reads() {
+    if (!has_stale_reads()) return;
+    change_count_ = execution_.cursor_state.change_count;
+    execution_.clear_subquery_results(plan_.routine_subqueries);
+    execution_.clear_read_memos();
+    chunk_size_ = 1;
+  }
+
+  void visit_rows(std::size_t begin, std::size_t end, RowConsumer visitor) const {
+    Spool::Reader reader(rows_);
+    reader.seek_record(begin);
+    for (std::string_view record; begin++ < end && reader.read_record(record);) {
+      execution_.load_columns(plan_.rows.columns, record);
+      if (!visitor()) return;
+    }
+  }
+
+  Execution& execution_;
+  const CursorBufferPlan& plan_;
+  RowConsumer consumer_;
+  Spool rows_;
+  std::size_t next_index_ = 0;  // In `rows_`.
+  std::uint64_t chunk_size_ = get_first_chunk_size(execution_, plan_.rows);
+  std::uint64_t change_count_ = execution_.cursor_state.change_count;
+  bool needs_rows_ = true;
+  bool is_consuming_ = false;
+  bool has_finished_reads_ = false;
+};
+
+class CursorBuffer final : public UnaryOperator {
+ public:
+  CursorBuffer(OperatorPointer input, CursorBufferPlan plan)
+      : UnaryOperator(std::move(input), Continuation::more_rounds), plan_(std::move(plan)) {}
+
+ private:
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    return BufferRun(Execution::from(frame), plan_, consumer).produce_rows(*input_);
+  }
+
+  CursorBufferPlan plan_;
 };
 
 }  // namespace
 
-bool reads_rows(const LogicalPlan& plan, const Expression& value) {
-  const TreeSummary summary = summarize_tree(plan, {logical::Filter{{value}}});
-  bool is_found = !summary.scans.empty() || !summary.free_tables.empty();
-  for (const std::uint32_t index : summary.subqueries) {
-    visit_tree(plan.subqueries[index].query, [&](const LogicalNode& node) {
-      is_found |= node.get_if<logical::ExternalScan>() != nullptr;
-    });
-  }
-  return is_found;
-}
-
-const LogicalNode* find_lazy_projection(const LogicalPlan& plan) {
-  if (summarize_tree(plan, plan.root).has_write) return nullptr;
-  const LogicalNode* lowest = nullptr;
-  for (const LogicalNode* node = &plan.root;; node = &node->inputs.back()) {
-    // The subqueries of a Limit run when it starts, and a With's query belongs to its references.
-    const auto* limit = node->get_if<logical::Limit>();
-    if ((limit != nullptr && limit->tie_columns.empty()) ||
-        node->get_if<logical::With>() != nullptr)
-      continue;
-    const auto* project = node->get_if<logical::Project>();
-    if (project == nullptr) return lowest;
-    ColumnSet own_columns;
-    bool has_side_effects = false;
-    bool has_read = false;
-    for (const auto& [id, value] : project->columns) {
-      const bool is_lazy = has_subquery_with_side_effects(plan, value);
-      const bool is_read = reads_rows(plan, value);
-      if (is_read && (is_lazy || uses_any(value, own_columns))) return lowest;
-      own_columns.insert(id);
-      has_side_effects |= is_lazy;
-      has_read |= is_read;
+void evaluate_early_reads(Frame& frame, const std::vector<EarlyRead>& reads) {
+  for (const auto& [column, error_column] : reads) {
+    if (error_column) {
+      evaluate_guarded(Execution::from(frame), column, *error_column);
+    } else {
+      frame.values[column.id] = frame.evaluate(column.value);
     }
-    if (has_side_effects) lowest = node;
-    if (has_read) return lowest;
   }
 }
 
-OperatorPointer add_cursor_buffer(OperatorPointer input, ColumnIds columns,
-                                  std::optional<ColumnId> row_bound) {
-  return std::make_unique<CursorBuffer>(std::move(input), std::move(columns), row_bound);
+OperatorPointer add_early_reads(OperatorPointer input, std::vector<EarlyRead> reads) {
+  if (reads.empty()) return input;
+  return std::make_unique<EarlyReads>(std::move(input), std::move(reads));
+}
+
+OperatorPointer add_cursor_buffer(OperatorPointer input, CursorBufferPlan plan) {
+  return std::make_unique<CursorBuffer>(std::move(input), std::move(plan));
 }
 
 }  // namespace interlock::sql

@@ -1,24 +1,34 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "sql/logical/logical_plan.h"
 #include "sql/operators/operator.h"
+#include "sql/plan/read_ahead.h"
 
-// A cursor must make all its reads before its transaction writes, but must have side effects only
-// for the rows that are fetched. So a *buffer* between the reads and the side effects takes the
-// remaining rows when StatementContext::must_finish_reads() becomes true.
+// The operators between a cursor's reads and its lazy expressions (lazy_pipeline.h).
 namespace interlock::sql {
 
-// True if `value` reads a table, a system table or a common table.
-bool reads_rows(const LogicalPlan& plan, const Expression& value);
+// A subquery that runs below the buffer.
+struct EarlyRead {
+  ComputedColumn column;
+  // Set if the row may not need it. Its error is then stored here (evaluate_guarded()).
+  std::optional<ColumnId> error_column;
+};
 
-// Returns the lowest Project with side effects that can be above the buffer, or null. Its columns
-// that reads_rows() belong below the buffer, and use none of its other columns.
-const LogicalNode* find_lazy_projection(const LogicalPlan& plan);
+void evaluate_early_reads(Frame& frame, const std::vector<EarlyRead>& reads);
+OperatorPointer add_early_reads(OperatorPointer input, std::vector<EarlyRead> reads);
 
-// Keeps `columns` of the rows of `input`, and no more rows than `row_bound` has (see Demand).
-OperatorPointer add_cursor_buffer(OperatorPointer input, ColumnIds columns,
-                                  std::optional<ColumnId> row_bound);
+struct CursorBufferPlan {
+  // The columns to keep, and the bound on the rows. The probe, which may be empty, reads ahead for
+  // the lazy expressions.
+  ReadAheadPlan rows;
+  std::vector<std::uint32_t> routine_subqueries;  // Their cached results end with a write.
+};
+
+// Takes the remaining rows of `input` when CursorState::must_finish_reads becomes true.
+OperatorPointer add_cursor_buffer(OperatorPointer input, CursorBufferPlan plan);
 
 }  // namespace interlock::sql

@@ -129,6 +129,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
   for (std::uint64_t& word : environment.random_state) {
     word = context.get_environment().draw_random_bits();
   }
+  if (self.has_cursor) self.cursor_state = context.get_cursor_state();
   kv::Work gateway_work = max_gateway_work;
   while (true) {
     if (gateway_work > kv::Work::zero()) {
@@ -162,7 +163,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     environment.time_zone = current.time_zone;
     environment.output_style = current.output_style;
     environment.is_read_only = current.is_read_only;
-    self.must_finish_reads = self.has_cursor && context.must_finish_reads();
+    if (self.has_cursor) self.cursor_state = context.get_cursor_state();
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }
 }

@@ -93,6 +93,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   RequestPointer find_read(const std::string& key) const;
   // Precedes every write, which could change the results of such reads.
   void forget_reads();
+  void clear_read_memos();  // The same, for a write of another statement.
   std::uint64_t get_write_count() const { return write_count_; }  // Calls of forget_reads().
 
   // Awaits a task on the gateway's thread. Its error ends the statement, but see add_savepoint().
@@ -133,7 +134,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_nested = false;  // Its rows are not for the client.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
-  bool must_finish_reads = false;               // See StatementContext.
+  CursorState cursor_state;
   std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.
   std::unique_ptr<PlanTrace> trace;             // Only for EXPLAIN.
   std::unique_ptr<ScopeTracker> scope_tracker;  // Only for a plan with scope changes.
@@ -153,7 +154,6 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // Queues the operations of `replication` afterwards, unless that is null.
   void send_queue(Continuation later_work, const ReplicationRound* replication);
   void clear_queue();
-  void clear_read_memos();
   // Throws Error if `changed_rows` has any. A commit or a savepoint would lose what they require.
   void check_changes_consumed() const;
   void resume_fiber(kv::Work allowed_work) noexcept;

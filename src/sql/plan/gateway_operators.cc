@@ -1,5 +1,7 @@
 #include "sql/plan/gateway_operators.h"
 
+#include "sql/expression/builtin_function.h"
+#include "sql/expression/expression_builder.h"
 #include "sql/operators/row_operators.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
@@ -234,18 +236,26 @@ OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan p
   return std::make_unique<Materialization>(std::move(input), std::move(plan));
 }
 
+void evaluate_guarded(Execution& execution, const ComputedColumn& value, ColumnId error) {
+  execution.values[value.id] = execution.values[error] = Value();
+  try {
+    const ScopedValue in_advance(execution.is_running_in_advance, true);
+    execution.values[value.id] = execution.evaluate(value.value);
+  } catch (const Error& failure) {
+    if (!execution.can_defer_error(failure)) throw;
+    execution.values[error] = Value(failure.code + failure.message);
+  }
+}
+
+Expression make_guarded_value(const Expression& value, const Expression& error) {
+  return make_case({make_call(raise_error_function_name, {error}), value, value});
+}
+
 OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error) {
-  return std::make_unique<Preparation>(
-      std::move(input), [value = std::move(value), error](Execution& execution) {
-        execution.values[value.id] = execution.values[error] = Value();
-        try {
-          const ScopedValue in_advance(execution.is_running_in_advance, true);
-          execution.values[value.id] = execution.evaluate(value.value);
-        } catch (const Error& failure) {
-          if (!execution.can_defer_error(failure)) throw;
-          execution.values[error] = Value(failure.code + failure.message);
-        }
-      });
+  return std::make_unique<Preparation>(std::move(input),
+                                       [value = std::move(value), error](Execution& execution) {
+                                         evaluate_guarded(execution, value, error);
+                                       });
 }
 
 OperatorPointer make_routine_call(CallPlan plan) {

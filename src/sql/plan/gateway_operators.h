@@ -9,6 +9,8 @@
 // The operators that need the session, or that run whole statements.
 namespace interlock::sql {
 
+class Execution;
+
 OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& needed_columns);
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments);
@@ -36,6 +38,10 @@ OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan p
 // Computes `value`, a subquery, before it starts `input`. If that fails, `error` gets the error as
 // the argument of raise_error_function_name, and otherwise NULL.
 OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error);
+// Evaluates `value` as that does.
+void evaluate_guarded(Execution& execution, const ComputedColumn& value, ColumnId error);
+// Returns an expression that raises `error` unless that is NULL, and otherwise is `value`.
+Expression make_guarded_value(const Expression& value, const Expression& error);
 
 struct CallPlan {
   logical::Call call;

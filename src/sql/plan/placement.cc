@@ -1,7 +1,5 @@
 #include "sql/plan/placement.h"
 
-#include <ranges>
-
 #include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
@@ -10,7 +8,6 @@
 #include "sql/operators/row_sources.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/colocation.h"
-#include "sql/plan/cursor_buffer.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
@@ -120,7 +117,7 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       site_count_(site_count),
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
-      lazy_projection_(is_for_cursor ? find_lazy_projection(plan) : nullptr),
+      lazy_pipeline_(is_for_cursor ? find_lazy_pipeline(plan) : std::nullopt),
       clock_conditions_(plan),
       statements_{&plan.root} {}
 
@@ -137,26 +134,8 @@ OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, cons
   return add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
 }
 
-OperatorPointer GatewayCompiler::compile_lazy_projection(const LogicalNode& node, Demand demand) {
-  std::vector<ComputedColumn> reads;
-  std::vector<ComputedColumn> others;
-  for (const ComputedColumn& column :
-       node.get_if<logical::Project>()->columns | std::views::reverse) {
-    if (reads_rows(get_plan(), column.value)) {
-      reads.insert(reads.begin(), column);
-    } else if (demand.columns.erase(column.id) != 0 || is_declared_volatile(column.value)) {
-      add_used_columns(column.value, demand.columns);
-      others.insert(others.begin(), column);
-    }
-  }
-  return make_projection(
-      add_cursor_buffer(add_projection(node.inputs[0], reads, demand),
-                        select_output_columns(node, demand.columns), demand.row_bound),
-      std::move(others));
-}
-
 OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
-  if (&node == lazy_projection_) return compile_lazy_projection(node, demand);
+  if (lazy_pipeline_ && &node == lazy_pipeline_->top) return compile_lazy_pipeline(demand);
   const bool stays_at_gateway =
       is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0]);
   OperatorPointer placed =
@@ -384,7 +363,7 @@ OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Dema
   const bool is_limited = demand.may_stop_early || demand.row_bound;
   if (scan == nullptr || version_ < ClusterVersion::v3 || !(is_limited || omits_rows))
     return nullptr;
-  LogicalNode& input = peeking_nodes_.emplace_back(node);
+  LogicalNode& input = derived_nodes_.emplace_back(node);
   visit_tree(input, [&](LogicalNode& descendant) {
     auto* copy = descendant.get_if<logical::Scan>();
     if (copy != nullptr && copy->first_column == scan->first_column)

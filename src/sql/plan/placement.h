@@ -7,6 +7,7 @@
 #include "base/cluster_version.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/clock_conditions.h"
+#include "sql/plan/lazy_pipeline.h"
 #include "sql/plan/program_builder.h"
 #include "sql/plan/site_read.h"
 #include "sql/plan/statement_scope.h"
@@ -41,7 +42,7 @@ class GatewayCompiler final : public PlanCompiler {
 
   OperatorPointer compile_statement(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_query(const LogicalNode& node, const Demand& demand);
-  OperatorPointer compile_lazy_projection(const LogicalNode& node, Demand demand);
+  OperatorPointer compile_lazy_pipeline(Demand demand);  // In cursor_placement.cc.
   // Each place_ method returns null if `node` does not have its form.
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
@@ -92,12 +93,12 @@ class GatewayCompiler final : public PlanCompiler {
   SiteId site_count_;
   bool allows_paging_;
   bool is_for_cursor_;
-  const LogicalNode* lazy_projection_ = nullptr;  // See cursor_buffer.h.
+  std::optional<LazyPipeline> lazy_pipeline_;
   ClockConditions clock_conditions_;
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
-  std::deque<LogicalNode> peeking_nodes_;  // The inputs of place_claim().
+  std::deque<LogicalNode> derived_nodes_;  // Compiled in place of nodes of the plan.
   std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
   absl::flat_hash_set<const LogicalNode*> statements_;  // The root, and the inputs of calls.
   std::optional<StatementScope> scope_;                 // Of the statement that is being compiled.

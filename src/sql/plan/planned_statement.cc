@@ -1,5 +1,6 @@
 #include "sql/plan/planned_statement.h"
 
+#include "sql/execute/program.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/nodes.h"
@@ -17,6 +18,7 @@ struct ExecutablePlan : CompiledPlan {
   ColumnIds result_columns;
   // They fail with stale_catalog if a routine or view has changed since planning.
   std::vector<proto::Operation> definition_checks;
+  std::vector<Program> table_checks;  // For `pauses_before_rows`: one for each scanned table.
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
@@ -29,6 +31,20 @@ struct ExecutablePlan : CompiledPlan {
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
 };
 
+// A stale plan can be replaced only while its cursor opens, so this checks its versions first. An
+// operation without keys still checks that of its table.
+void wait_for_first_fetch(const ExecutablePlan& plan, Execution& execution) {
+  SiteOperations checks;
+  for (const Program& program : plan.table_checks) {
+    program.build_operation({}, execution.get_context().environment,
+                            checks.emplace_back(execution.home_site).operation);
+  }
+  execution.submit(std::move(checks));
+  const auto scope = add_later_work(execution, Continuation::more_rounds);
+  execution.wait_for_queue();
+  execution.send_page();
+}
+
 void run_plan(const ExecutablePlan& plan, Execution& execution) {
   if (!plan.definition_checks.empty()) {
     SiteOperations checks;
@@ -40,7 +56,8 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
-  if (plan.pauses_before_rows) execution.send_page();
+  if (plan.pauses_before_rows && execution.cursor_state.requested_row_count == 0)
+    wait_for_first_fetch(plan, execution);
   const auto add_row = [&] {
     if (++result.row_count > execution.max_row_count) {
       throw_error(error_code::feature_not_supported,
@@ -52,7 +69,8 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     const std::size_t size = result.rows.get_bytes().size();
     result.rows.add_row(execution.values, plan.result_columns);
     execution.charge_row(result.rows.get_bytes().size() - size);
-    if (plan.pauses_before_rows) execution.send_page();
+    if (plan.pauses_before_rows && result.rows.size() >= execution.cursor_state.requested_row_count)
+      execution.send_page();
     return true;
   };
   try {
@@ -212,6 +230,11 @@ class PlannedStatement final : public Statement {
     const TreeSummary summary = summarize_tree(logical, logical.root);
     plan->has_write = summary.has_write;
     plan->pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
+    absl::btree_set<std::uint64_t> checked_table_ids;
+    for (const logical::Scan* scan : summary.scans) {
+      if (plan->pauses_before_rows && checked_table_ids.insert(scan->table->id).second)
+        plan->table_checks.emplace_back(scan->table, ProgramDefinition{});
+    }
     plan->reads_clock = summary.reads_clock;
     if (!plan->returns_rows && plan->definition_checks.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());

@@ -1,6 +1,5 @@
 #include "sql/plan/program_builder.h"
 
-#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/plan/gateway_operators.h"
 
@@ -84,7 +83,7 @@ void SubqueryExtractor::replace_subqueries(Expression& expression, bool is_guard
     }
     const Expression value = make_parameter(entry->first.id, expression.type);
     const Expression error = make_parameter(entry->second, TypeId::text);
-    expression = make_case({make_call(raise_error_function_name, {error}), value, value});
+    expression = make_guarded_value(value, error);
     return;
   }
   auto entry = std::ranges::find(subqueries_, expression, &ComputedColumn::value);

@@ -13,6 +13,34 @@ namespace {
 constexpr std::uint64_t max_chunk_size = 2048;
 constexpr std::uint64_t first_chunk_size_below_limit = 32;
 
+// Returns true if no probe was interrupted.
+bool probe_rows(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
+                absl::FunctionRef<void(RowConsumer)> replay, std::vector<bool>& is_complete) {
+  const ScopedValue memo_scope(execution.probe_memo,
+                               execution.is_probing ? execution.probe_memo : &memo);
+  const ScopedValue probing(execution.is_probing, true);
+  const ScopedValue in_advance(execution.is_running_in_advance, true);
+  bool are_all_complete = true;
+  std::size_t next_index = 0;
+  replay([&] {
+    const std::size_t index = next_index++;
+    if (is_complete[index]) return true;
+    execution.charge_row(10'000);  // For the exception.
+    try {
+      plan.probe(execution);
+      is_complete[index] = true;
+    } catch (const ProbeInterruption&) {
+      are_all_complete = false;
+    } catch (const Error&) {
+      // An uncorrelated subquery runs its round at once, in which an earlier write may fail.
+      if (execution.needs_rollback()) throw;
+      is_complete[index] = true;  // The consumer reports it, if it needs this row.
+    }
+    return true;
+  });
+  return are_all_complete;
+}
+
 class ReadAhead final : public UnaryOperator {
  public:
   ReadAhead(OperatorPointer input, ReadAheadPlan plan)
@@ -20,10 +48,7 @@ class ReadAhead final : public UnaryOperator {
 
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
-    std::uint64_t chunk_size = plan_.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
-    if (plan_.row_bound)
-      chunk_size = std::min(get_row_bound(frame, plan_.row_bound), max_chunk_size);
-    if (plan_.uses_chunk_sizer) chunk_size = 1;
+    std::uint64_t chunk_size = get_first_chunk_size(frame, plan_);
     ChunkSizer sizer(get_row_bound(frame, plan_.row_bound));
     std::uint64_t row_count = 0;
     Spool chunk(frame);
@@ -31,9 +56,9 @@ class ReadAhead final : public UnaryOperator {
       chunk.add_row(plan_.columns);
       if (chunk.get_record_count() < chunk_size) return true;
       row_count += chunk.get_record_count();
-      chunk_size = std::min(
-          plan_.uses_chunk_sizer ? sizer.compute_next_size(row_count, row_count) : 4 * chunk_size,
-          max_chunk_size);
+      chunk_size = std::min(plan_.uses_chunk_sizer ? sizer.compute_next_size(row_count, row_count)
+                                                   : grow_chunk_size(chunk_size),
+                            max_chunk_size);
       return produce_chunk(Execution::from(frame), chunk, consumer);
     });
     return should_continue && produce_chunk(Execution::from(frame), chunk, consumer);
@@ -41,55 +66,43 @@ class ReadAhead final : public UnaryOperator {
 
   // Leaves the chunk's last row in the frame, as the input expects.
   bool produce_chunk(Execution& execution, Spool& chunk, RowConsumer consumer) const {
-    if (!execution.is_probing) execution.probed_owners.clear();
     ReadMemo memo;
     execution.read_memos.push_back(&memo);
     const absl::Cleanup remove_memo = [&] { execution.read_memos.pop_back(); };
-    std::vector<bool> is_complete(chunk.get_record_count());
-    // A single row gains nothing.
-    while (is_complete.size() > 1 && !probe_rows(execution, chunk, memo, is_complete)) {
-      // A probe also ends at a step that it must leave to the consumer, such as a routine's error.
-      if (!execution.has_queued_operations()) break;
-      // Inside another probe, this interrupts that one too.
-      execution.wait_for_queue();
-    }
+    probe_chunk(execution, plan_, memo, chunk.get_record_count(),
+                [&](RowConsumer visitor) { chunk.replay_rows(plan_.columns, visitor); });
     const bool should_continue = chunk.replay_rows(plan_.columns, consumer);
     chunk.clear();
     return should_continue;
-  }
-
-  // Returns true if no probe was interrupted.
-  bool probe_rows(Execution& execution, const Spool& chunk, ReadMemo& memo,
-                  std::vector<bool>& is_complete) const {
-    const ScopedValue memo_scope(execution.probe_memo,
-                                 execution.is_probing ? execution.probe_memo : &memo);
-    const ScopedValue probing(execution.is_probing, true);
-    const ScopedValue in_advance(execution.is_running_in_advance, true);
-    bool are_all_complete = true;
-    std::size_t next_index = 0;
-    chunk.replay_rows(plan_.columns, [&] {
-      const std::size_t index = next_index++;
-      if (is_complete[index]) return true;
-      execution.charge_row(10'000);  // For the exception.
-      try {
-        plan_.probe(execution);
-        is_complete[index] = true;
-      } catch (const ProbeInterruption&) {
-        are_all_complete = false;
-      } catch (const Error&) {
-        // An uncorrelated subquery runs its round at once, in which an earlier write may fail.
-        if (execution.needs_rollback()) throw;
-        is_complete[index] = true;  // The consumer reports it, if it needs this row.
-      }
-      return true;
-    });
-    return are_all_complete;
   }
 
   ReadAheadPlan plan_;
 };
 
 }  // namespace
+
+std::uint64_t get_first_chunk_size(const Frame& frame, const ReadAheadPlan& plan) {
+  if (plan.uses_chunk_sizer) return 1;
+  if (plan.row_bound) return std::min(get_row_bound(frame, plan.row_bound), max_chunk_size);
+  return plan.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
+}
+
+std::uint64_t grow_chunk_size(std::uint64_t chunk_size) {
+  return std::min(4 * chunk_size, max_chunk_size);
+}
+
+void probe_chunk(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
+                 std::size_t row_count, absl::FunctionRef<void(RowConsumer)> replay) {
+  if (!execution.is_probing) execution.probed_owners.clear();
+  std::vector<bool> is_complete(row_count);
+  // A single row gains nothing.
+  while (is_complete.size() > 1 && !probe_rows(execution, plan, memo, replay, is_complete)) {
+    // A probe also ends at a step that it must leave to the consumer, such as a routine's error.
+    if (!execution.has_queued_operations()) break;
+    // Inside another probe, this interrupts that one too.
+    execution.wait_for_queue();
+  }
+}
 
 OperatorPointer make_read_ahead(OperatorPointer input, ReadAheadPlan plan) {
   return std::make_unique<ReadAhead>(std::move(input), std::move(plan));

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 
 #include "sql/operators/operator.h"
+#include "sql/plan/execution.h"
 
 namespace interlock::sql {
 
@@ -23,5 +26,12 @@ struct ReadAheadPlan {
 // and interrupts the probe. After one round, the interrupted probes run again, and get further. A
 // probe makes only the reads that the consumer would make, so an untaken branch reads nothing.
 OperatorPointer make_read_ahead(OperatorPointer input, ReadAheadPlan plan);
+
+// The steps of such an operator.
+std::uint64_t get_first_chunk_size(const Frame& frame, const ReadAheadPlan& plan);
+std::uint64_t grow_chunk_size(std::uint64_t chunk_size);
+// Fills `memo`, the last of Execution::read_memos. `replay` loads the chunk's `row_count` rows.
+void probe_chunk(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
+                 std::size_t row_count, absl::FunctionRef<void(RowConsumer)> replay);
 
 }  // namespace interlock::sql

@@ -11,6 +11,7 @@
 #include "sql/bind/statement_binder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
+#include "sql/plan/lazy_pipeline.h"
 #include "sql/plan/lock_statement.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
@@ -62,6 +63,10 @@ bool writes_for_each_row(const LogicalPlan& plan, const LogicalNode& query) {
              std::bind_front(writes_for_each_row, std::cref(plan)));
 }
 
+bool has_scope_changes(const BindContext& context) {
+  return context.shared->has_routine && !context.shared->scopes.get_changes().changes.empty();
+}
+
 // Computes the outputs of `query`, which is the statement `node`.
 StatementDescription describe_statement(BindContext& context, const Node& node, BoundQuery& query) {
   context.get_plan().result_columns = compute_outputs(context, query);
@@ -83,7 +88,13 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
     for (const logical::Scan* scan : summary.scans)
       description.read_table_ids.push_back(scan->table->id);
     description.changes_rows = summary.has_write;
-    description.pauses_before_rows = summary.has_side_effects && !summary.has_write;
+    const ReadKinds reads = classify_reads(context.get_plan(), query.node);
+    // A change of scope may have to repeat the statement, which a pause prevents.
+    description.has_routine_reads =
+        reads.has_routine_read && !summary.has_write && !has_scope_changes(context);
+    description.reads_only_in_routines = description.has_routine_reads && !reads.has_query_read;
+    description.pauses_before_rows =
+        (summary.has_side_effects && !summary.has_write) || description.has_routine_reads;
     const auto record_system_read = [&](const LogicalNode& member) {
       description.reads_system_tables |= member.get_if<logical::ExternalScan>() != nullptr;
     };
@@ -98,10 +109,6 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
   }
   std::ranges::replace(description.parameter_types, Type(TypeId::unknown), Type(TypeId::text));
   return description;
-}
-
-bool has_scope_changes(const BindContext& context) {
-  return context.shared->has_routine && !context.shared->scopes.get_changes().changes.empty();
 }
 
 std::shared_ptr<const Statement> finish_plan(BindContext& context,

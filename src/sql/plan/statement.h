@@ -44,9 +44,11 @@ struct StatementDescription {
   // A read-only transaction may run it, and gets an error only if it reaches a write.
   bool writes_only_in_routines = false;
   bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
-  // A query with side effects but no write. Its cursor computes no row before
-  // the client fetches it.
+  // A query without a write that has side effects or `has_routine_reads`. Its cursor computes no
+  // row before the client fetches it.
   bool pauses_before_rows = false;
+  bool has_routine_reads = false;  // See ReadKinds.
+  bool reads_only_in_routines = false;
   bool reads_system_tables = false;
   bool has_fallible_outputs = false;  // Of a query without a write.
   bool is_internal = false;           // The client did not send it, and gets no result.

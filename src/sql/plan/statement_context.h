@@ -54,6 +54,15 @@ class RoundRunner {
                                                 Continuation continuation) = 0;
 };
 
+// What the statement of a cursor learns each time it continues.
+struct CursorState {
+  // It must make all its remaining reads now. It then either runs to its end, or calls
+  // mark_reads_finished() and sends a page (sql/plan/cursor_buffer.h).
+  bool must_finish_reads = false;
+  std::uint64_t requested_row_count = 0;  // The client waits for this many.
+  std::uint64_t change_count = 0;         // It grows when the transaction writes, or undoes writes.
+};
+
 // What a running statement needs from its session. A statement awaits one task at a time, and
 // awaiting any task other than run_operations(), send_rows() and run_on_worker() implies
 // Continuation::more_rounds.
@@ -94,9 +103,7 @@ class StatementContext : public RoundRunner {
   virtual kv::RoundTripCounts get_round_trips() const { return {}; }  // Of the session so far.
   virtual bool is_speculation_enabled() const { return false; }
   virtual bool has_cursor() const { return false; }
-  // True if the cursor's statement must make all its remaining reads now. It then either runs to
-  // its end, or calls mark_reads_finished() and sends a page (sql/plan/cursor_buffer.h).
-  virtual bool must_finish_reads() const { return false; }
+  virtual CursorState get_cursor_state() const { return {}; }  // Requires has_cursor().
   virtual void mark_reads_finished() {}
   // Returns how many rows the client fetches, or 0 for all. Only for a statement that has
   // StatementDescription::writes_for_each_row.

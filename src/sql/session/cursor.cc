@@ -89,12 +89,20 @@ Task<> Cursor::fetch_page() {
 }
 
 Task<> Cursor::run_to_end() {
+  state_.requested_row_count = UINT64_MAX;
   while (!is_complete_) co_await fetch_page();
 }
 
 Task<> Cursor::finish_reads() {
-  must_finish_reads_ = true;
+  state_.must_finish_reads = true;
+  state_.requested_row_count = UINT64_MAX;
   while (!is_complete_ && !options_.ignores_writes) co_await fetch_page();
+}
+
+void Cursor::include_routine_reads() {
+  if (!options_.has_routine_reads) return;
+  must_run_to_end_ = true;
+  options_.ignores_writes = options_.reads_only_in_routines = false;
 }
 
 void Cursor::report_row_error() {
@@ -105,6 +113,7 @@ void Cursor::report_row_error() {
 
 Task<RowPage> Cursor::read_forward(std::uint64_t max_count) {
   session_.get_scheduler().check_not_canceled();
+  state_.requested_row_count = max_count;
   while (position_ >= get_known_row_count() && !is_complete_) co_await fetch_page();
   if (position_ >= get_known_row_count()) report_row_error();
   co_return read_buffered_rows(max_count);

@@ -20,6 +20,10 @@ struct CursorOptions {
   bool is_scrollable = false;   // It keeps the rows that it has passed, and so can move backward.
   bool is_holdable = false;     // It outlives its transaction's commit.
   bool ignores_writes = false;  // It reads no more tables, so a later write cannot change its rows.
+  // It reads only in VOLATILE routines, which see the writes before its first fetch.
+  bool reads_only_in_routines = false;
+  bool has_routine_reads = false;
+  std::uint64_t first_fetch_count = 0;  // If not 0, the client fetches these rows at once.
 };
 
 // A result that the client reads at its own pace, between other statements. Its statement stays
@@ -41,7 +45,10 @@ class Cursor {
   void set_statement_bytes(std::size_t byte_count) { statement_bytes_ = byte_count; }
   void mark_complete() { is_complete_ = true; }
 
-  bool needs_completion_before_write() const { return statement_ && !options_.ignores_writes; }
+  bool needs_completion_before_write() const {
+    return statement_ && !options_.ignores_writes &&
+           (!options_.reads_only_in_routines || state_.requested_row_count != 0);
+  }
   bool needs_completion_before_commit() const {
     return options_.is_holdable && (statement_ || next_row_error_);
   }
@@ -49,8 +56,12 @@ class Cursor {
   // Runs the statement until needs_completion_before_write() is false.
   Task<> finish_reads();
   // For the statement. See StatementContext.
-  bool must_finish_reads() const { return must_finish_reads_; }
-  void mark_reads_finished() { options_.ignores_writes = true; }
+  CursorState get_state() const { return state_; }
+  void mark_reads_finished() { options_.ignores_writes = !must_run_to_end_; }
+  // The transaction writes, or undoes writes.
+  void record_change() { ++state_.change_count; }
+  // Makes the next finish_reads() include the reads of its routines, whose plans become stale.
+  void include_routine_reads();
   // Throws the error that follows the rows that it holds, if there is one.
   void report_row_error();
 
@@ -75,6 +86,7 @@ class Cursor {
 
   Session& session_;
   CursorOptions options_;
+  CursorState state_{.requested_row_count = options_.first_fetch_count};
   std::deque<std::string> rows_;         // Encoded.
   std::uint64_t dropped_row_count_ = 0;  // Those before rows_.
   std::uint64_t position_ = 0;
@@ -86,7 +98,7 @@ class Cursor {
   std::shared_ptr<const Error> next_row_error_;
   TimerQueue::Timer deadline_timer_;
   bool is_complete_ = false;
-  bool must_finish_reads_ = false;
+  bool must_run_to_end_ = false;
   bool is_expired_ = false;
   bool is_closed_ = false;
 };

@@ -54,7 +54,8 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
       rows = std::move(trial.get_result().rows);
   }
   if (rows.empty()) {
-    const std::shared_ptr<Cursor> cursor = co_await session.open_cursor(plan, {}, {});
+    const CursorOptions options{.first_fetch_count = 2};
+    const std::shared_ptr<Cursor> cursor = co_await session.open_cursor(plan, {}, options);
     rows = co_await cursor->read_forward(2);
   }
   Row row;

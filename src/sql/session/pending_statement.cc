@@ -312,7 +312,7 @@ Task<> PendingStatement::drain_notices() {
   co_await request;
 }
 
-bool PendingStatement::must_finish_reads() const { return cursor_->must_finish_reads(); }
+CursorState PendingStatement::get_cursor_state() const { return cursor_->get_state(); }
 
 void PendingStatement::mark_reads_finished() { cursor_->mark_reads_finished(); }
 

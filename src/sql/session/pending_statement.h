@@ -82,7 +82,7 @@ class PendingStatement final : public StatementContext {
   bool can_recover_from(const Error& error) const override;
   Task<> send_rows(RowPage page) override;
   bool has_cursor() const override { return cursor_ != nullptr; }
-  bool must_finish_reads() const override;
+  CursorState get_cursor_state() const override;
   void mark_reads_finished() override;
   std::size_t take_row_limit() override;
   kv::RoundTripCounts get_round_trips() const override;

@@ -232,6 +232,8 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   const StatementDescription& description = plan->get_description();
   options.ignores_writes = description.pauses_before_rows && description.read_table_ids.empty() &&
                            !description.reads_system_tables;
+  options.has_routine_reads = description.has_routine_reads;
+  options.reads_only_in_routines = description.reads_only_in_routines;
   const auto cursor = std::make_shared<Cursor>(*this, options);
   if (is_write) co_await complete_cursors(false);  // It may open other cursors.
   opening_cursor_ = cursor;
@@ -256,10 +258,16 @@ Task<> Session::complete_cursors(bool only_holdable) {
     changes_ = std::move(changes);
     if (only_holdable) cursor->report_row_error();
   }
+  if (!only_holdable) transaction_.visit_cursors(&Cursor::record_change);
 }
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
   co_await scheduler_.finish_statements();
+  // Only this may change a table of an open cursor. start_queries() may open further ones.
+  if (parsed.node->node_case == PG_QUERY__NODE__NODE_RENAME_STMT) {
+    co_await client_.start_queries();
+    transaction_.visit_cursors(&Cursor::include_routine_reads);
+  }
   co_await complete_cursors(false);
   co_await refresh_catalog(InDoubtChange::fail);
   std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, *this);

@@ -129,6 +129,7 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
   scheduler_.roll_back_to_savepoint(savepoint->number);
   close_cursors(savepoint->statement_count, false);
+  visit_cursors(&Cursor::record_change);
   deferred_checks_.restore_modes(savepoint->statement_count);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_sent_round()) savepoint->catalog.reset();
@@ -171,6 +172,12 @@ std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_hol
       return cursor;
   }
   return nullptr;
+}
+
+void TransactionState::visit_cursors(void (Cursor::*method)()) {
+  for (const OpenCursor& open : cursors_) {
+    if (const std::shared_ptr<Cursor> cursor = open.cursor.lock()) (*cursor.*method)();
+  }
 }
 
 void TransactionState::close_cursors(std::uint64_t kept_statement_count, bool is_committed) {

@@ -88,6 +88,7 @@ class TransactionState {
   void set_closed_cursor_test(std::function<bool(const Cursor&)> test) {
     is_cursor_closed_ = std::move(test);
   }
+  void visit_cursors(void (Cursor::*method)());
   bool has_cursors() const { return !cursors_.empty(); }
   // Returns null if there is none.
   std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);

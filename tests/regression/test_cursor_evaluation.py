@@ -1,0 +1,214 @@
+"""A cursor computes a row's calls when it is fetched. PostgreSQL is the control."""
+
+import uuid
+
+import pytest
+
+from support import BY_SITE, assert_script_results, fetch_value
+
+SCHEMA = """
+CREATE SEQUENCE numbers
+CREATE TABLE jobs (site integer, id integer, n integer, PRIMARY KEY (site, id)) {placement}
+INSERT INTO jobs SELECT 2, k, 0 FROM generate_series(1, 6) k
+CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE plpgsql
+  AS 'BEGIN RETURN (SELECT count(*) FROM jobs); END'
+CREATE FUNCTION count_stable() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM jobs'
+CREATE FUNCTION get_n(job integer) RETURNS integer LANGUAGE sql
+  AS 'SELECT n FROM jobs WHERE site = 2 AND id = job'
+CREATE FUNCTION list_jobs() RETURNS SETOF integer LANGUAGE sql AS 'SELECT id FROM jobs ORDER BY id'
+"""
+
+CASES = {
+    "side_effect_beside_read": """
+BEGIN
+DECLARE summed CURSOR FOR SELECT nextval('numbers') + (SELECT max(id) FROM jobs) FROM jobs
+DECLARE branched CURSOR FOR SELECT CASE WHEN nextval('numbers') > 4
+  THEN (SELECT 6 / (other.id % 2) FROM jobs other WHERE other.id = jobs.id) END FROM jobs
+FETCH summed
+-- expected: 7
+INSERT INTO jobs VALUES (2, 11, 0)
+SELECT nextval('numbers')
+-- expected: 2
+MOVE 2 IN branched
+FETCH branched
+-- expected: 6
+FETCH summed
+-- expected: 12
+FETCH branched
+-- expected: ERROR 22012
+ROLLBACK
+""",
+    "side_effect_in_condition": """
+BEGIN
+DECLARE sampled CURSOR FOR SELECT id, (SELECT 6 / (1 - other.id % 2) + n FROM jobs other
+  WHERE other.id = jobs.id) FROM jobs WHERE id > 0 AND nextval('numbers') % 2 = 0 LIMIT 2
+FETCH sampled
+-- expected: 2 | 6
+UPDATE jobs SET n = 1
+SELECT currval('numbers')
+-- expected: 2
+FETCH ALL FROM sampled
+-- expected: 4 | 6
+SELECT currval('numbers')
+-- expected: 4
+COMMIT
+""",
+    "function_in_output": """
+BEGIN
+DECLARE counts CURSOR FOR SELECT count_jobs(), count_stable(), (SELECT count_jobs()),
+  (SELECT count(*) FROM jobs), n, get_n(id) FROM jobs ORDER BY site, id
+FETCH counts
+-- expected: 6 | 6 | 6 | 6 | 0 | 0
+INSERT INTO jobs VALUES (1, 7, 0)
+FETCH counts
+-- expected: 7 | 6 | 6 | 6 | 0 | 0
+SAVEPOINT inserted
+UPDATE jobs SET n = id
+DELETE FROM jobs WHERE id = 1
+FETCH 2 FROM counts
+-- expected: 6 | 6 | 6 | 6 | 0 | 3 / 6 | 6 | 6 | 6 | 0 | 4
+ROLLBACK TO inserted
+FETCH counts
+-- expected: 7 | 6 | 6 | 6 | 0 | 0
+DO 'BEGIN UPDATE jobs SET n = 9; END'
+FETCH ALL FROM counts
+-- expected: 7 | 6 | 6 | 6 | 0 | 9
+COMMIT
+""",
+    "function_in_condition": """
+BEGIN
+DECLARE pending CURSOR FOR SELECT id FROM jobs WHERE get_n(id) = 0
+FETCH pending
+-- expected: 1
+UPDATE jobs SET n = 1 WHERE id IN (2, 4)
+INSERT INTO jobs VALUES (2, 7, 0)
+FETCH ALL FROM pending
+-- expected: 3 / 5 / 6
+COMMIT
+""",
+    "write_before_first_fetch": """
+BEGIN
+DECLARE single CURSOR FOR SELECT count_jobs()
+DECLARE listed CURSOR FOR SELECT * FROM list_jobs()
+DECLARE mixed CURSOR FOR SELECT nextval('numbers'), get_n(id) FROM jobs WHERE id > 4
+DECLARE held CURSOR WITH HOLD FOR SELECT count_jobs() FROM jobs LIMIT 2
+DELETE FROM jobs WHERE id < 4
+UPDATE jobs SET n = 1
+FETCH single
+-- expected: 3
+FETCH listed
+-- expected: 4
+FETCH mixed
+-- expected: 1 | 1
+FETCH held
+-- expected: 3
+DELETE FROM jobs WHERE id = 5
+FETCH ALL FROM listed
+-- expected: 5 / 6
+COMMIT
+FETCH held
+-- expected: 2
+""",
+    "rename_between_fetches": """
+BEGIN
+DECLARE states CURSOR FOR SELECT get_n(id) FROM jobs
+FETCH states
+UPDATE jobs SET n = 1
+FETCH states
+-- expected: 1
+ALTER TABLE jobs RENAME COLUMN site TO region
+ALTER TABLE jobs RENAME COLUMN region TO site
+FETCH states
+-- expected: 1
+COMMIT
+""",
+    "writes_between_chunks": """
+INSERT INTO jobs SELECT 2, k, 0 FROM generate_series(7, 5000) k
+BEGIN
+DECLARE states CURSOR FOR SELECT id, n, get_n(id), 1 / (5000 - id) FROM jobs
+MOVE 2047 IN states
+UPDATE jobs SET n = 1
+FETCH 2 FROM states
+-- expected: 2048 | 0 | 1 | 0 / 2049 | 0 | 1 | 0
+MOVE 2948 IN states
+UPDATE jobs SET n = 2
+FETCH 2 FROM states
+-- expected: 4998 | 0 | 2 | 0 / 4999 | 0 | 2 | 1
+FETCH states
+-- expected: ERROR 22012
+ROLLBACK
+"""}
+
+# Calls that a write still completes.
+OPEN_CASES = {
+    "side_effect_in_subquery": ("BUG-119: a write makes the cursor compute unfetched rows", """
+BEGIN
+DECLARE numbered CURSOR FOR SELECT (SELECT nextval('numbers') FROM jobs other
+  WHERE other.id = jobs.id) FROM jobs
+FETCH numbered
+DELETE FROM jobs
+SELECT currval('numbers')
+-- expected: 1
+"""),
+    "constant_call_in_condition": ("BUG-193: the function misses writes between fetches", """
+BEGIN
+DECLARE pending CURSOR FOR SELECT id FROM jobs WHERE n = get_n(1)
+FETCH pending
+UPDATE jobs SET n = 1
+MOVE ALL IN pending
+-- expected: MOVE 0
+""")}
+SCRIPTS = CASES | {name: script for name, (_, script) in OPEN_CASES.items()}
+
+
+def assert_case_results(server, name, placement):
+    schema = f"cursors_{uuid.uuid4().hex}"
+    with server.connect() as connection:
+        connection.execute(f"CREATE SCHEMA {schema}")
+        try:
+            connection.execute(f"SET search_path = {schema}")
+            assert_script_results(connection, SCHEMA.format(placement=placement) + SCRIPTS[name])
+        finally:
+            connection.execute(f"ROLLBACK; DROP SCHEMA {schema} CASCADE")
+
+
+@pytest.mark.parametrize("name", [*CASES, *(
+    pytest.param(name, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                                               reason=reason))
+    for name, (reason, _) in OPEN_CASES.items())])
+def test_interlock_has_expected_results(start_cluster, name):
+    assert_case_results(start_cluster(2), name, BY_SITE)
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_postgresql_has_expected_results(postgresql, name):
+    assert_case_results(postgresql, name, "")
+
+
+def test_cursor_reads_ahead_again_after_a_write(start_cluster):
+    connection = start_cluster(2).connect(1)
+    assert_script_results(connection, SCHEMA.format(placement=BY_SITE) + """
+INSERT INTO jobs SELECT 2, k, 0 FROM generate_series(7, 1000) k
+BEGIN
+DECLARE states CURSOR FOR SELECT nextval('numbers'), get_n(id) FROM jobs
+MOVE 10 IN states
+UPDATE jobs SET n = 1
+""")
+    assert [n for _, n in connection.execute("FETCH ALL FROM states")] == [1] * 990
+    connection.execute("COMMIT")
+    assert 0 < fetch_value(connection, "SELECT sum(round_trips) FROM pg_stat_statements") < 50
+
+
+def test_cursor_replaces_stale_plan_of_function(start_cluster):
+    cluster = start_cluster(2)
+    reader, owner = cluster.connect(1), cluster.connect(2)
+    assert_script_results(reader, SCHEMA.format(placement=BY_SITE))
+    for column in ("a", "b"):
+        assert_script_results(reader, """
+BEGIN
+DECLARE counts CURSOR FOR SELECT count_jobs() FROM generate_series(1, 2)
+FETCH ALL FROM counts
+-- expected: 6 / 6
+COMMIT
+""")
+        owner.execute(f"ALTER TABLE jobs ADD {column} integer")
