@@ -67,15 +67,43 @@ def test_triggers_that_share_a_counter_take_no_round_for_each_row(start_cluster,
     assert fetch_value(connection, "SELECT n FROM totals") == 600
 
 
-@pytest.mark.parametrize("query", [
-    "SELECT number FROM s JOIN fares USING (site, id) LIMIT 40",
-    f"SELECT number, {FARE} FROM s LIMIT 40",
-    pytest.param(f"SELECT number FROM s WHERE {FARE} > 0 LIMIT 40", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="BUG-190: the last chunk exceeds the LIMIT"))])
-def test_limit_ends_side_effects(start_cluster, query):
+@pytest.mark.parametrize("query, row_count", [
+    ("SELECT number FROM s JOIN fares USING (site, id) LIMIT 40", 40),
+    (f"SELECT number, {FARE} FROM s LIMIT 40", 40),
+    (f"SELECT number FROM s WHERE {FARE} > 0 LIMIT 40", 40),
+    (f"SELECT number FROM s WHERE {FARE} % 3 > 0 LIMIT 40", 59),
+    pytest.param(f"SELECT number FROM s WHERE {FARE} % 5 = 0 LIMIT 40", 200,
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="BUG-190: the last chunk exceeds the LIMIT"))])
+def test_limit_ends_side_effects(start_cluster, query, row_count):
     connection = create_tables(start_cluster)
     assert len(connection.execute(NUMBERED + query).fetchall()) == 40
-    assert fetch_value(connection, "SELECT currval('numbers')") == 40
+    assert fetch_value(connection, "SELECT currval('numbers')") == row_count
+
+
+def test_postgresql_side_effects_below_join_depend_on_plan(postgresql):
+    query = """WITH s AS MATERIALIZED (SELECT id, nextval('numbers') FROM seats)
+  SELECT count(*) FROM (SELECT FROM s JOIN seats USING (id) LIMIT 40) limited"""
+    with postgresql.connect() as connection:
+        assert_script_results(connection, f"""
+BEGIN
+CREATE SCHEMA join_plans
+SET LOCAL search_path = join_plans
+CREATE SEQUENCE numbers
+CREATE TABLE seats (id integer PRIMARY KEY)
+INSERT INTO seats SELECT generate_series(1, 300)
+SET LOCAL enable_hashjoin = off
+SET LOCAL enable_mergejoin = off
+{query}
+SELECT currval('numbers')
+-- expected: 40
+SET LOCAL enable_mergejoin = on
+SET LOCAL enable_nestloop = off
+{query}
+SELECT currval('numbers') - 40
+-- expected: 300
+ROLLBACK
+""")
 
 
 def test_handler_sees_duplicates_in_row_order(start_cluster):

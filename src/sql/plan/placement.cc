@@ -174,6 +174,7 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
     }
   }
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
+  if (OperatorPointer placed = place_limited_filter(node, demand)) return placed;
   if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
   if (node.get_if<logical::AfterTriggers>() != nullptr) return compile_after_triggers(node, demand);
   if (const auto* rows = node.get_if<logical::UnwrittenRows>())
@@ -421,6 +422,25 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   return add_filter(std::move(read), std::move(gateway_conditions), node, input_demand);
 }
 
+// For subqueries in a Filter between a Limit and a WITH query with side effects. Their read-ahead
+// takes only the rows that the Limit still needs, so it must count those that pass.
+OperatorPointer GatewayCompiler::place_limited_filter(const LogicalNode& node,
+                                                      const Demand& demand) {
+  const auto* filter = node.get_if<logical::Filter>();
+  if (filter == nullptr || !demand.row_bound || !benefits_from_read_ahead(filter->conditions) ||
+      !has_side_effects(node.inputs[0]) || !allows_read_ahead(node.inputs[0], true)) {
+    return nullptr;
+  }
+  const Demand input_demand = make_input_demand(node, demand);
+  return make_read_ahead(
+      compile(node.inputs[0], input_demand),
+      {.columns = select_output_columns(node.inputs[0], input_demand.columns),
+       .probe = [conditions = filter->conditions](Frame& frame) { frame.evaluate_all(conditions); },
+       .row_bound = demand.row_bound,
+       .uses_chunk_sizer = true,
+       .conditions = filter->conditions});
+}
+
 ColumnIds GatewayCompiler::allocate_partial_columns(const logical::Group& group) {
   ColumnIds columns(2 * group.aggregates.size());
   for (ColumnId& column : columns) column = allocate_column();
@@ -534,13 +554,17 @@ SubqueryPlan::FunctionCall GatewayCompiler::compile_function(
   return std::bind_front(call_session_function, std::cref(function));
 }
 
+bool GatewayCompiler::allows_read_ahead(const LogicalNode& input, bool may_stop_early) const {
+  if (may_stop_early && summarize(input).has_side_effects) return false;
+  // The calls for a row must follow the write of the row before it.
+  return !(has_row_by_row_write() && has_volatile_expression(input)) &&
+         !reads_streaming_write(input);
+}
+
 OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
                                                 const LogicalNode& input_node,
                                                 const Demand& input_demand, Probe probe) {
-  if (input_demand.may_stop_early && summarize(input_node).has_side_effects) return input;
-  // The calls for a row must follow the write of the row before it.
-  if (has_row_by_row_write() && has_volatile_expression(input_node)) return input;
-  if (reads_streaming_write(input_node)) return input;
+  if (!allows_read_ahead(input_node, input_demand.may_stop_early)) return input;
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early,

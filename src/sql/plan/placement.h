@@ -50,6 +50,7 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer place_select(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_claim(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_partial_filter(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_limited_filter(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_group(const LogicalNode& node);
   OperatorPointer place_single_row(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_procedure(const LogicalNode& node);
@@ -79,6 +80,7 @@ class GatewayCompiler final : public PlanCompiler {
   // If `columns` of `node` are exactly the statement's result, orders them so and returns true.
   bool arrange_as_result(const LogicalNode& node, ColumnIds& columns) const;
   Fragment make_fragment(LogicalNode root, const TreeSummary& summary) const;
+  bool allows_read_ahead(const LogicalNode& input, bool may_stop_early) const;
   ColumnIds allocate_partial_columns(const logical::Group& group);
 
   void configure_lookup(JoinPlan& join, bool may_stop_early) const override;

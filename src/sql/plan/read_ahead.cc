@@ -51,17 +51,25 @@ class ReadAhead final : public UnaryOperator {
     std::uint64_t chunk_size = get_first_chunk_size(frame, plan_);
     ChunkSizer sizer(get_row_bound(frame, plan_.row_bound));
     std::uint64_t row_count = 0;
+    std::uint64_t output_row_count = 0;
+    const auto test_row = [&] {
+      if (!frame.evaluate_all(plan_.conditions)) return true;
+      ++output_row_count;
+      return consumer();
+    };
     Spool chunk(frame);
     const bool should_continue = input_->run(frame, [&] {
       chunk.add_row(plan_.columns);
       if (chunk.get_record_count() < chunk_size) return true;
       row_count += chunk.get_record_count();
-      chunk_size = std::min(plan_.uses_chunk_sizer ? sizer.compute_next_size(row_count, row_count)
-                                                   : grow_chunk_size(chunk_size),
-                            max_chunk_size);
-      return produce_chunk(Execution::from(frame), chunk, consumer);
+      const bool needs_rows = produce_chunk(Execution::from(frame), chunk, test_row);
+      chunk_size =
+          plan_.uses_chunk_sizer
+              ? std::min(sizer.compute_next_size(row_count, output_row_count), max_chunk_size)
+              : grow_chunk_size(chunk_size);
+      return needs_rows;
     });
-    return should_continue && produce_chunk(Execution::from(frame), chunk, consumer);
+    return should_continue && produce_chunk(Execution::from(frame), chunk, test_row);
   }
 
   // Leaves the chunk's last row in the frame, as the input expects.

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "sql/operators/operator.h"
 #include "sql/plan/execution.h"
@@ -17,9 +18,11 @@ struct ReadAheadPlan {
   std::optional<ColumnId> row_bound;
   bool may_stop_early = false;
   bool uses_chunk_sizer = false;
+  std::vector<Expression>
+      conditions;  // It returns, and counts for `row_bound`, the rows that pass.
 };
 
-// Returns the rows of `input` unchanged, after it has made the reads that its consumer will need
+// Returns the rows of `input`, after it has made the reads that its consumer will need
 // for them, so that a correlated subquery takes a round for a chunk of rows and not for each.
 //
 // It runs the probe for every row of the chunk. A read that lacks its result queues its operations
