@@ -26,7 +26,8 @@ portals' parameters, `COPY`'s buffers, notices, the replies to many Describe mes
 | A round kept its results while it waited for a lock, for capacity or for another site | `WaitingResults`: 1 GiB for each leader, and 40001 beyond it. Delaying new scans instead would let one user's lock wait stop all of them |
 | Results queued for serialization, or for a stalled SQL thread of the leader (from reading; no test) | They keep their worker's slot, and count as the node's backlog |
 
-With 200 such clients on an overloaded machine, the peak fell from 3.9 GB to between 2.8 and 3.0 GB in three runs. One run before the second and last fixes had 4.2 GB, without a profile.
+With 200 such clients on an overloaded machine, the peak was 3,917 MiB in one run before these fixes, and 3,049 MiB in one after them. With only the first and third, four runs
+of 150 or 200 clients had 2,809 to 2,983 MiB, and once 4,180 MiB, without a profile.
 
 **Open.** A follower takes results from its log, and nothing slows the leader while that follower's SQL threads stall. This is from reading, and has no test.
 Only the disk's reserve limits the file, so unread results can take the temporary space of sorts.
