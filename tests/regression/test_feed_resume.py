@@ -8,6 +8,7 @@ import pytest
 
 import support
 from local_cluster import REPOSITORY
+from log_readers import run_until_exit
 from support import BY_SITE, fetch_value, wait_until
 from test_forced_recovery_repair import force_recovery, is_repaired
 from test_stored_releases import open_data_directories
@@ -59,3 +60,22 @@ def test_feed_resumes_across_a_truncation_at_cluster_version_2(create_cluster):
     cluster = open_data_directories(create_cluster, fixture)
     if not fetch_first_changes(cluster, (fixture / "cursor.txt").read_text().strip()):
         pytest.fail("the feed ends before the truncation")
+
+
+def test_feed_prints_no_row_with_names_of_a_later_change(create_cluster):
+    """`tools/write_release_fixture renamed_feed/0.3.0-e16a5e8` wrote the fixture."""
+    fixture = REPOSITORY / "tests" / "fixtures" / "renamed_feed" / "0.3.0-e16a5e8"
+    cluster = open_data_directories(create_cluster, fixture)
+    cursor = (fixture / "cursor.txt").read_text().strip()
+    assert "--initial-scan" in run_until_exit(cluster, "changes", "--cursor", cursor)
+
+
+def test_feed_resumes_across_a_change_that_needs_no_history(start_cluster):
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int NOT NULL) {BY_SITE}")
+    cursor = fetch_cursor(cluster)
+    connection.execute("CREATE ROLE clerk")  # It has no history row either.
+    connection.execute("INSERT INTO wagons VALUES (1)")
+    connection.execute("ALTER TABLE wagons RENAME TO coaches")
+    assert [change["table"] for change in fetch_first_changes(cluster, cursor)] == ["wagons"]

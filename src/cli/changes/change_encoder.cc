@@ -146,6 +146,11 @@ void ChangeEncoder::check_history(std::string_view writes) {
   }
 }
 
+void ChangeEncoder::skip_transaction(const CommittedTransaction& transaction) {
+  check_history(transaction.sites.front().writes);
+  apply_catalog_writes(transaction.sites.front().writes);
+}
+
 bool ChangeEncoder::start_line(const CommittedTransaction& transaction) {
   check_history(transaction.sites.front().writes);
   // Every site has the same catalog writes.

@@ -38,6 +38,8 @@ class ChangeEncoder {
   // Starts a line. Returns false, and starts none, if `transaction` changed nothing that the feed
   // shows. Call it in the order of the stamps.
   bool start_line(const CommittedTransaction& transaction);
+  // Follows the catalog as start_line() does, with the same errors, and prints nothing.
+  void skip_transaction(const CommittedTransaction& transaction);
   // Ends the line with `cursor`, or adds a line with only that.
   void finish_line(std::string_view cursor);
   void flush_output();

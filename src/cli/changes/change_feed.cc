@@ -74,24 +74,24 @@ class ChangeFeed {
   void resume_at_cursor(const std::string& text) {
     const proto::ChangeCursor cursor = parse_cursor(text, site_count_);
     if (cursor.reader_id() != 0) reader_id_ = cursor.reader_id();
-    merger_.emplace(cursor);
-    start_fetching();
-    // Nothing is printed until every site has accepted its position.
-    for (SiteId site = 1; site <= site_count_;) {
-      if (read_page([&](SiteId other) { return other == site; })) ++site;
-    }
+    seek_cursor(cursor);
     sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), 0);
     const std::uint64_t current_version = load_big_endian(rows[sql::make_catalog_version_key()]);
     // A cursor of cluster version 2 precedes the whole history.
     const std::uint64_t version = cursor.format_version() != 0
                                       ? cursor.catalog_version()
                                       : sql::get_early_version(current_version);
-    if (!sql::roll_back_tables(rows, fetch_rows(sql::get_catalog_history_range(), 0), version)) {
+    const sql::RowsByKey history_rows = fetch_rows(sql::get_catalog_history_range(), 0);
+    if (!sql::roll_back_tables(rows, history_rows, version)) {
       throw Error(site::invalid_position,
                   "the reader fell too far behind: the catalog has changed too often since");
     }
     apply_catalog_rows(kv::WriteKind::put, rows);
     encoder_.require_history_through(current_version);
+    if (!sql::has_complete_history(history_rows, version, current_version)) {
+      check_missed_changes(current_version);
+      seek_cursor(cursor);
+    }
   }
 
   // Starts at a new timestamp, and prints the tables as of it if `has_initial_scan`.
@@ -140,6 +140,36 @@ class ChangeFeed {
     std::int64_t processed_time_us = 0;
     std::deque<LogIndex> resume_indexes;  // At each report_progress() of the last consumer_delay.
   };
+
+  void seek_cursor(const proto::ChangeCursor& cursor) {
+    merger_.emplace(cursor);
+    std::ranges::fill(sites_, Site());
+    start_fetching();
+    // Nothing is printed until every site has accepted its position.
+    for (SiteId site = 1; site <= site_count_;) {
+      if (read_page([&](SiteId other) { return other == site; })) ++site;
+    }
+  }
+
+  // Throws Error if a change between the cursor and `current_version` could not be rolled back. The
+  // rows before such a change would have its names, so it must be found before any is printed.
+  void check_missed_changes(std::uint64_t current_version) {
+    ChangeEncoder encoder = encoder_;
+    // The catalog was read at site 1, so that log has all its changes by now.
+    const LogIndex end_index{create_follower_(1, {}).find_start(false).start().index()};
+    std::optional<LogicalTime> end_timestamp;
+    for (;; read_needed_page()) {
+      const SiteCommits& commits = merger_->get_site(1);
+      if (!end_timestamp && commits.get_read_position().index() >= end_index &&
+          !commits.is_searching())
+        end_timestamp = commits.get_max_timestamp();
+      while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
+        encoder.skip_transaction(*transaction);
+        if (encoder.get_catalog_version() == current_version) return;
+      }
+      if (end_timestamp && merger_->get_resolved_timestamp() >= *end_timestamp) return;
+    }
+  }
 
   // Returns the catalog at the new held_timestamp_, or nullopt if that became too old meanwhile.
   std::optional<sql::RowsByKey> try_start() {

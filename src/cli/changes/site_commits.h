@@ -60,6 +60,7 @@ class SiteCommits {
   // Uses the next pages only to find the decisions of the undecided prepares, and then needs them
   // again. Otherwise all that the site commits while one is in doubt would have to be buffered.
   void start_decision_search();
+  bool is_searching() const { return search_.has_value(); }
 
   LogicalTime get_closed_timestamp() const { return closed_timestamp_; }
   // Every commit up to this timestamp is buffered or taken.

@@ -1,8 +1,10 @@
 #include "sql/catalog/catalog_history.h"
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "base/big_endian.h"
 #include "kv/write_batch.h"
@@ -107,6 +109,16 @@ bool roll_back_tables(RowsByKey& catalog_rows, const RowsByKey& history_rows,
     });
   }
   return true;
+}
+
+bool has_complete_history(const RowsByKey& history_rows, std::uint64_t version,
+                          std::uint64_t current_version) {
+  const auto row_count = std::ranges::count_if(history_rows, [&](const auto& entry) {
+    const std::uint64_t row_version = load_big_endian(entry.second.substr(0, sizeof(version)));
+    return Catalog::is_later_version(row_version, version) &&
+           !Catalog::is_later_version(row_version, current_version);
+  });
+  return std::cmp_equal(row_count, count_changes(version, current_version));
 }
 
 std::uint64_t get_early_version(std::uint64_t version) {

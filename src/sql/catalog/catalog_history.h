@@ -28,6 +28,10 @@ void add_history_row(const Catalog& catalog, ClusterVersion cluster_version, Cat
 [[nodiscard]] bool roll_back_tables(RowsByKey& catalog_rows, const RowsByKey& history_rows,
                                     std::uint64_t version);
 
+// True if `history_rows` has a row for each change after `version`, through `current_version`.
+bool has_complete_history(const RowsByKey& history_rows, std::uint64_t version,
+                          std::uint64_t current_version);
+
 // Returns a version long before `version` that roll_back_tables() still accepts.
 std::uint64_t get_early_version(std::uint64_t version);
 
