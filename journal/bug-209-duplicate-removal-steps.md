@@ -8,4 +8,4 @@
 
 **Fix.** The steps drop the referencing keys, triggers and views first, move rows to a table instead of deleting them, and end with a comparison of those rows.
 
-**Tests.** None in the repository, because the damage needs the executable of 0.3.0. The section's statements were run after an upgrade, on duplicates with `CASCADE`, `SET NULL` and `NO ACTION`, hidden rows, orphans, wrong values, a unique expression index and definitions that 0.3.0 had written.
+**Tests.** `tests/regression/test_duplicate_removal.py` runs the changelog's own statements on data of 0.3.0, with a duplicate, a `CASCADE` key and a hidden row. They also were run after an upgrade, on duplicates with `CASCADE`, `SET NULL` and `NO ACTION`, hidden rows, orphans, wrong values, a unique expression index and definitions that 0.3.0 had written.
