@@ -10,6 +10,7 @@
 
 **Rejected.** Repairing after every restore would skip sequence values and scan every global key without need, and no site would be a source for replicated tables.
 
-**What remains.** An archive that 0.3.0 wrote has no `repair_term`.
+**Archives of 0.3.0** have no `repair_term`, and no other trace of a forced recovery. A site that is restored from any state of an earlier release therefore serves only once another site has confirmed its catalog.
+It skips no sequence values and compares no rows, as that release did not either. The cost is that the first restored site waits for a second.
 
 **Tests.** `tests/regression/test_restore_before_repair.py`.

@@ -7,12 +7,17 @@ Separately, a write that a dead third site left in doubt made the copy fail ten 
 
 **Cause.** The source was the first site with the same catalog, even if it awaited its own repair. Transient failures counted toward giving up.
 
-**Fix.** A site that awaits its repair refuses the probe for sources. Sequences take a `setval()` only from a source too. Without a source the site waits for all sites, and then only compares the copies.
+**Fix.** A site that awaits its repair refuses the probe for sources. Sequences take a `setval()` only from a source too. Without a source the site waits for all sites.
 It records the tables that differ, so that it is no source for them once it serves. Transient failures never end the copy of a replicated table.
 
-**What remains.** If all sites are forced together, copies that differ stay so, and the log names them. The rows do not show whether one site lost an `INSERT` or the other a `DELETE`.
-The sites' records of each other's log positions could often tell. That was not tried.
+**All sites forced together.** The rows do not show whether one site lost an `INSERT` or the other a `DELETE`, but the logs do. From cluster version 4, a commit is logged no earlier than the positions of the other sites' prepares.
+So a site that lacks a surviving write also lacks a position that the writer's log has. The first leader after a forced recovery saves these positions as `recovered_sites`, before new messages replace them.
+A site that lacks none of them is a source. One always exists, because two logs cannot each end after an event that follows the other's end.
+
+Choosing the log with the latest timestamp was rejected: a site that first ran on old disks, and was refused, has the latest one.
+
+**What remains.** Before cluster version 4, and after a restore, the positions are missing. Copies that differ then stay so, and the log names them.
 
 **Cost.** A recovered site does not serve while a write of a replicated table is in doubt.
 
-**Tests.** `tests/regression/test_forced_recovery_replicas.py`, in which the remainder is expected to fail. The outage of a third site has no test in the repository, because it needs a kill between a prepare and its reply.
+**Tests.** `tests/regression/test_forced_recovery_replicas.py`. `tests/unit/sql_site/site_recovery_test.cc` has the write in doubt, because a cluster takes two minutes to show it.

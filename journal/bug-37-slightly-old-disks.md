@@ -27,6 +27,9 @@ The mark is on disk, so a restart does not clear it. An empty node that meets a 
 its volumes, and restarts during a partition. Its nodes read the same bytes and inodes, and receive the same messages, so they act alike. Serving is wrong in the second run. Waiting makes
 a site's availability depend on the others after every restart. No rule gives both, without state outside the volumes, so serving is a choice between two promises. An independent reviewer (a model) confirmed that. Copies made under 0.3.0 are not detected. For the same reason, a loss that no other site has logged is invisible.
 
+The kernel's boot id and mount id are such state: while both are unchanged, no volume was exchanged. But a power failure changes them as a rollback does, so a site would then wait for the others after one.
+The `ctime` of a file shows a copy into place, but a snapshot restores it too. Neither was built.
+
 **Cost.** About 12 bytes in an entry for each site whose position has advanced, and up to 800 bytes in the `lineage` record of every 2 s.
 A site that was moved by copying its files needs all other sites once, or the deletion of its `inode` files.
 

@@ -25,6 +25,7 @@ rewrite did. A replicated table gets several. The site admits no transaction mea
 
 A rewrite by 0.3.0 cannot be repeated. `ALTER x TYPE int USING x + 1`, the same with `x + 2`, and `TRUNCATE` all leave a descriptor that differs only in random key spaces, and the statement's
 text is not logged. The repair used to drop the rows. It now keeps them in `recovered_*`, unless a marker shows a `TRUNCATE` of cluster version 4.
+Reads of the table lack those rows meanwhile. Refusing the table was considered: it would also refuse the `INSERT` that brings them back, and every table whose `TRUNCATE` by 0.3.0 was lost.
 
 ## Cost
 

@@ -17,15 +17,26 @@ The repair's transaction fills every entry table that a site lacks.
 Lost row writes also left older keys wrong: a surviving row lacked its entry, or a surviving entry its row. So after each forced recovery the site compares every global key with its
 table, and writes only the differences. Emptying and refilling would exceed a transaction's 64 MiB. Until then the site also refuses the transactions of other sites, which could enter a duplicate.
 
-If a third site is down, or the comparison fails, the site serves and tries again, up to 10 times while all sites answer. It then logs the key. Duplicates are possible in that time.
-Snapshot reads from other sites are not refused, and can miss such a row until the comparison commits. A lost deletion can bring back a row whose key another row has taken; both stay.
+If a third site is down, or the comparison fails, the site serves, and tries again. Reads used to miss rows in that time. Now the transaction that lets it serve suspends its entry tables,
+by a suffix on their version rows. Every operation checks that row, so locked reads, writes, snapshots and mirrors all get 40001. A comparison removes the suffix at every site in its own transaction,
+so two recovered sites do not block each other. The entries of the site's rows at the reachable sites are repaired without the missing one. Before it serves, the site also sends nothing to mirrors, and makes other sites' snapshot reads wait, for up to 5 s after its election.
+
+Rejected: waiting for all sites would stop tables without a global key too. A check in the leader's memory would not cover mirrors.
+
+## What remains
+
+- After 10 failures while all sites answer, the site logs the key and ends the suspension. A key that is too large to compare cannot be created again either, so its table would stay unusable.
+- A lost `DELETE` or `UPDATE` brings back a row whose entry may be at the missing site. That site does not know of the loss, and answers as the lost transaction left it, until the comparison. Another row may take the key; both stay.
+- A snapshot from between the forced recovery and the first repair, that reads the site afterwards, sees the unsuspended entries.
+- Before cluster version 4 nothing is suspended, because an earlier release would never end it.
 
 ## Cost
 
 The repair blocks the table for as long as the lost statement did. The comparison scans each such table and its entries twice, within one transaction's deadline.
 With a million rows at two sites, four clients inserting and a busy machine, the site served 10.6 s after its restart (one run).
+While a site is down, statements that need an entry at the recovered site fail, including its inserts with a global identity key.
 
 ## Tests
 
-`test_repaired_global_key_has_all_rows` in tests/regression/test_forced_recovery_repair.py, and the four tests of global keys in test_forced_recovery_rows.py.
-`test_global_key_finds_rows_while_a_site_is_missing` there shows the remainder, and is expected to fail.
+`test_repaired_global_key_has_all_rows` in tests/regression/test_forced_recovery_repair.py, and the tests of global keys in test_forced_recovery_rows.py.
+`test_returning_site_finds_a_row_whose_deletion_was_lost` there shows the second remainder, and is expected to fail.

@@ -78,7 +78,7 @@ class LocalCommandBuilder {
     add_recovery_options(*command, backup, arguments_->options.recovery);
     command->callback([arguments = arguments_] {
       const auto cluster = LocalCluster::configure(arguments->data_directory, arguments->options);
-      cluster.start();
+      cluster.start(arguments->options.backup_directory.has_value());
       print_connection_help(cluster);
     });
   }

@@ -34,6 +34,8 @@ inline constexpr std::string_view estimate_sizes = "estimate_sizes";
 // Cluster version 4. Arguments: the two bounds of a key range. Returns one value: a write batch
 // of what prepared transactions write in it.
 inline constexpr std::string_view read_prepared_writes = "read_prepared_writes";
+// Cluster version 4. Returns one value: the site's encoded proto::SiteLineage.
+inline constexpr std::string_view read_lineage = "read_lineage";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

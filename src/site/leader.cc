@@ -81,7 +81,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     backup_,
                     resources.row_store,
                     resources.mirror_controller,
-                    exporter_} {
+                    exporter_,
+                    resources.state} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version

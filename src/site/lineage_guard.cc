@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/serialization.h"
+#include "kv/forced_recovery.h"
 
 namespace interlock::site {
 namespace {
@@ -47,16 +48,13 @@ bool have_same_leader(const proto::SitePosition& left, const proto::SitePosition
 // every committed entry unless an operator forced it. Earlier leaders count too, because a site on
 // old disks soon grows its log past `known`.
 bool has_lost_entries(const proto::SitePosition& known, const proto::LineageStamp& stamp) {
-  const auto contradicts_known = [&](Term term, std::uint64_t nonce, LogIndex first_index) {
-    return term == known.term() ? nonce != known.leader_nonce()
-                                : term > known.term() && first_index <= known.applied_index();
-  };
-  return stamp.forced_recovery_term() <= known.term() &&
-         (contradicts_known(stamp.position().term(), stamp.position().leader_nonce(),
-                            stamp.first_index()) ||
-          std::ranges::any_of(stamp.term_starts(), [&](const proto::SitePosition& start) {
-            return contradicts_known(start.term(), start.leader_nonce(), start.applied_index());
-          }));
+  if (stamp.forced_recovery_term() > known.term()) return false;
+  proto::SitePosition current_start = stamp.position();
+  current_start.set_applied_index(stamp.first_index());
+  return kv::lacks_position(current_start, known) ||
+         std::ranges::any_of(stamp.term_starts(), [&](const proto::SitePosition& start) {
+           return kv::lacks_position(start, known);
+         });
 }
 
 std::string describe_site_conflict(SiteId site, SiteId refusing_site,
@@ -349,6 +347,9 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
   lineage.set_earlier_release_term(leadership_->earlier_release_term);
   lineage.set_repair_term(get_repair_term());
+  *lineage.mutable_recovered_sites() = lineage.repair_term() == state_.get_lineage().repair_term()
+                                           ? state_.get_lineage().recovered_sites()
+                                           : state_.get_lineage().sites();
   const std::uint64_t site_id = state_.get_lineage().site_id();
   lineage.set_site_id(site_id != 0 ? site_id : options_.seed | 1);
   for (SiteId site = 1; site <= options_.site_count; ++site) {
@@ -403,8 +404,11 @@ std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerpri
   if (!parse_message(state, message)) {
     throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
   }
-  // The state may be from between a forced recovery and its repair. Its rows tell.
-  const std::uint64_t repair_term = message.lineage().repair_term();
+  // The state may be from between a forced recovery and its repair. Its rows tell, unless an
+  // earlier release wrote them.
+  const std::uint64_t repair_term = message.lineage().term_starts().empty()
+                                        ? kv::unknown_recovery_term
+                                        : message.lineage().repair_term();
   message.clear_lineage();
   message.mutable_lineage()->set_repair_term(repair_term);
   message.clear_log_readers();  // They follow the history that ends here.

@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "kv/error_conversion.h"
+#include "kv/forced_recovery.h"
 #include "kv/site_calls.h"
 #include "site/commit_reply_cache.h"
 #include "site/leader.h"
@@ -30,8 +31,6 @@ namespace {
 constexpr Duration drain_timeout = 500ms;     // Running transactions are aborted.
 constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
 constexpr Duration handover_timeout = 3s;
-// After a forced recovery, requests wait this long for the repair. Later ones are refused.
-constexpr Duration repair_timeout = 5s;
 constexpr Duration garbage_collection_interval = 500ms;
 constexpr Duration stop_record_timeout = 750ms;  // From the end of the other steps.
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
@@ -239,7 +238,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
     unrepaired_term_ = lineage_guard_.get_repair_term();
-    repair_deadline_ = environment_.get_time() + repair_timeout;
+    repair_deadline_ = environment_.get_time() + kv::repair_timeout;
     state_.get_versions().start_history(environment_.get_time());
     mirror_controller_.publish_own_view(state_.get_versions());
     const LeaderResources resources{options_,
@@ -288,8 +287,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void receive_stream_message(NodeAddress source, proto::StreamMessage message) {
-    // Only an accepted site's data may enter a mirror.
-    if (leader_ && get_status().is_serving)
+    // Only an accepted and repaired site's data may enter a mirror.
+    if (leader_ && get_status().is_serving && !awaits_repair())
       leader_->receive_stream_message(source, std::move(message));
   }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/serialization.h"
 #include "kv/site_calls.h"
 #include "kv/text_table.h"
 #include "kv/write_batch.h"
@@ -200,6 +201,8 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   if (call.name() == kv::site_call::estimate_sizes) return estimate_sizes(*this, call, on_result);
   if (call.name() == kv::site_call::read_prepared_writes)
     return on_result(read_prepared_writes(*this, call));
+  if (call.name() == kv::site_call::read_lineage)
+    return on_result(make_value_table(serialize_message(state.get_lineage())));
   if (call.name() == kv::site_call::get_next_backup_id) {
     return on_result(make_value_table(backup.get_marked_id() + 1));
   }

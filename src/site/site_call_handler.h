@@ -9,6 +9,7 @@
 #include "site/log_exporter.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
+#include "site/replicated_state.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator/coordinator.h"
 #include "txn/leader_context.h"
@@ -33,6 +34,7 @@ struct SiteCallHandler {
   const kv::RowStore& row_store;
   const MirrorController& mirror_controller;
   LogExporter& exporter;
+  const ReplicatedState& state;
 };
 
 }  // namespace interlock::site

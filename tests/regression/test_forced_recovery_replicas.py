@@ -46,15 +46,23 @@ def test_two_forced_sites_copy_from_the_third(start_cluster):
     assert count_fares(lose_fare_at_site_1(start_cluster, 3), 3) == [1, 1, 1]
 
 
+@pytest.mark.parametrize("old_sites", [[1], [2], [1, 2]], ids=["first", "second", "both"])
+def test_copies_are_equal_if_all_sites_are_forced(start_cluster, old_sites):
+    site_count = len(old_sites) + 1
+    sites = range(1, site_count + 1)
+    cluster, connection = create_fares(start_cluster, site_count)
+    connection.execute("INSERT INTO fares VALUES (1), (2)")
+    with replace_with_old_disks(cluster, old_sites, forced_sites=sites):
+        for site in sites:
+            wait_until_repaired(cluster, site)
+        connection = cluster.connect(1)
+        commit_statement(connection, "INSERT INTO fares VALUES (3) ON CONFLICT DO NOTHING")
+        commit_statement(connection, "DELETE FROM fares WHERE id = 1")
+        commit_statement(connection, "SELECT FROM fares FOR UPDATE")
+    assert count_fares(cluster, site_count) == [2] * site_count
+    for site in sites:
+        assert cluster.connect(site).execute("TABLE fares ORDER BY id").fetchall() == [(2,), (3,)]
+
+
 def test_complete_copy_survives_if_all_sites_are_forced(start_cluster):
-    cluster = lose_fare_at_site_1(start_cluster, 2)
-    assert count_fares(cluster, 2)[1] == 1
-    commit_statement(cluster.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (1)")
-    assert count_fares(cluster, 2) == [1, 1]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-210: if all sites are forced, none is known to have a complete copy")
-def test_copies_are_equal_if_all_sites_are_forced(start_cluster):
-    if count_fares(lose_fare_at_site_1(start_cluster, 2), 2) != [1, 1]:
-        pytest.fail("the copies differ")
+    assert count_fares(lose_fare_at_site_1(start_cluster, 2), 2) == [1, 1]

@@ -9,7 +9,7 @@ from local_cluster import REPOSITORY
 from support import (BY_SITE, SUCCESS, assert_script_results, fetch_value, insert_series,
                      try_statement, wait_until)
 from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
-                                         replace_with_old_disks)
+                                         is_repaired, replace_with_old_disks)
 from test_stored_releases import install_data_directories
 
 
@@ -69,24 +69,87 @@ def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
     assert wait_until(lambda: count_found_rows() == 40, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-84: a global key lacks entries until every site is reachable")
-def test_global_key_finds_rows_while_a_site_is_missing(start_cluster):
+def list_found_codes(connection, sql, codes):
+    """Returns the codes for which `sql` finds a row, and those for which it finds none."""
+    found_codes, missing_codes = [], []
+    for code in codes:
+        with contextlib.suppress(psycopg.OperationalError):
+            row_count = connection.execute(sql.format(code)).rowcount
+            (found_codes if row_count else missing_codes).append(code)
+    return found_codes, missing_codes
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["plain", "mirrored"])
+def test_global_key_finds_rows_while_a_site_is_missing(start_cluster, is_mirrored):
     cluster = start_cluster(3, 1)
     connection = cluster.connect()
     connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
-    commit_statement(connection, "INSERT INTO wagons VALUES (2, NULL)")
+    commit_statement(connection, f"ALTER TABLE wagons SET (mirrored = {is_mirrored})")
+    commit_statement(connection, "INSERT INTO wagons SELECT 2, n FROM generate_series(21, 40) n "
+                     "ON CONFLICT DO NOTHING")
     commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
     with replace_with_old_disks(cluster, [2]):
-        commit_statement(connection, "INSERT INTO wagons SELECT 1, n FROM generate_series(1, 40) n "
+        commit_statement(connection, "INSERT INTO wagons SELECT 1, n FROM generate_series(1, 20) n "
                          "ON CONFLICT DO NOTHING")
+        commit_statement(connection, "DELETE FROM wagons WHERE site = 2")
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         cluster.run_local("kill", "--site", 3)
     commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
-    connection = cluster.connect(2)
-    for code in range(1, 41):
-        with contextlib.suppress(psycopg.OperationalError):
-            if not connection.execute(f"SELECT FROM wagons WHERE code = {code}").rowcount:
-                pytest.fail(f"the row with code={code} is missing")
+    lookup = "SELECT FROM wagons WHERE code = {}"
+    codes = range(1, 41)
+
+    def finds_restored_row():
+        return list_found_codes(connection, lookup + " FOR UPDATE", range(21, 41))[0]
+
+    assert wait_until(finds_restored_row, 60)
+    assert list_found_codes(cluster.connect(2), lookup + " FOR UPDATE", codes)[1] == []
+    for site in (1, 2):
+        assert list_found_codes(cluster.connect(site), lookup, range(1, 21))[1] == []
+    for code in range(1, 21):
+        assert try_statement(connection, f"INSERT INTO wagons VALUES (2, {code})") != SUCCESS
+
+    cluster.run_local("kill", "--site", 2)
+    cluster.run_local("restart", "--site", 2)
+    cluster.run_local("restart", "--site", 3)
+    assert wait_until(lambda: list_found_codes(connection, lookup, codes) == ([*codes], []), 60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-84: a site that was down does not know of another's forced recovery")
+def test_returning_site_finds_a_row_whose_deletion_was_lost(start_cluster):
+    cluster = start_cluster(3, 1)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
+    commit_statement(connection, "INSERT INTO wagons SELECT 2, n FROM generate_series(1, 20) n "
+                     "ON CONFLICT DO NOTHING")
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    with replace_with_old_disks(cluster, [2]):
+        commit_statement(connection, "DELETE FROM wagons")
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        cluster.run_local("kill", "--site", 3)
+    commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
+    cluster.run_local("kill", "--site", 2)
+    cluster.run_local("restart", "--site", 3)
+    commit_statement(connection, "SELECT FROM wagons WHERE site = 3 FOR UPDATE")
+    lookup = "SELECT FROM wagons WHERE code = {}"
+    if wait_until(lambda: list_found_codes(connection, lookup, range(1, 21))[1], 30):
+        pytest.fail("a lookup finds no row, although site 2 has one")
+
+
+def test_global_key_is_repaired_after_two_sites_served_without_a_third(start_cluster):
+    cluster = start_cluster(4, 1)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    with replace_with_old_disks(cluster, [2, 3]):
+        commit_statement(connection, "INSERT INTO wagons SELECT 1, n FROM generate_series(1, 40) n "
+                         "ON CONFLICT DO NOTHING")
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        cluster.run_local("kill", "--site", 4)
+    commit_statement(connection, "SELECT FROM wagons WHERE site IN (2, 3) FOR UPDATE")
+    cluster.run_local("restart", "--site", 4)
+    assert wait_until(lambda: len(list_found_codes(
+        connection, "SELECT FROM wagons WHERE code = {}", range(1, 41))[0]) == 40, 60)
 
 
 def test_replicated_copies_are_equal_after_forced_recovery(start_cluster):
@@ -133,6 +196,28 @@ ALTER TABLE t2 ALTER v TYPE text
         ("free", "open", "P1DT2H", "ab ")]
 
 
+def test_repair_repeats_a_conversion_from_a_dropped_enum(start_cluster):
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect()
+    connection.execute(f"""CREATE TABLE wagons (site int NOT NULL) {BY_SITE};
+        CREATE TYPE state AS ENUM ('open', 'closed');
+        CREATE TABLE loads (site int NOT NULL, state state, note int) {BY_SITE};
+        CREATE TABLE doors (site int NOT NULL, state state) {BY_SITE};
+        INSERT INTO loads VALUES (2, 'closed'); INSERT INTO doors VALUES (2, 'open')""")
+    with replace_with_old_disks(cluster, [2]):
+        for sql in ("ALTER TABLE loads ALTER note TYPE text USING state::text",
+                    "ALTER TABLE doors ALTER state TYPE text", "DROP TYPE state CASCADE"):
+            commit_statement(connection, sql)
+    assert wait_until(lambda: is_repaired(cluster), 60)
+    # Only the table that keeps the dropped column has a type of its own.
+    assert_script_results(cluster.connect(2), """
+SELECT note, state FROM loads, doors
+-- expected: closed | open
+SELECT count(*) FROM pg_type WHERE typtype = 'e'
+-- expected: 1
+""")
+
+
 def test_repair_exceeds_the_size_of_a_transaction(start_cluster):
     cluster, connection = create_wagons(start_cluster)
     tables = ["manifests", "permits"]
@@ -155,33 +240,44 @@ SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'
 """)
 
 
-@pytest.mark.parametrize("options", ["MAXVALUE 200", "MAXVALUE 200 CYCLE",
-                                     "INCREMENT -3 MINVALUE -600"])
-def test_small_sequence_does_not_repeat_lost_values(start_cluster, options):
-    cluster, connection = create_wagons(start_cluster)
-    cluster.connect(2).execute(f"CREATE SEQUENCE numbers {options}")
-    connection.execute(
-        f"CREATE TABLE bookings (site int, id bigint DEFAULT nextval('numbers')) {BY_SITE}")
-    insert = "INSERT INTO bookings (site) SELECT 1 FROM generate_series(1, 40)"
-    with force_recovery_after(cluster, is_lost=True) as leader:
-        cluster.connect(2, leader).execute(insert)
-    cluster.connect(2).execute(insert)
-    assert_script_results(connection, """
-SELECT count(*), count(DISTINCT id) FROM bookings
--- expected: 80 | 80
-""")
+def lose_sequence_values(start_cluster, sequence_options):
+    """Site 2 loses 40 calls of each sequence. Returns the cluster and their values by name."""
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect(2)
+    connection.execute(f"CREATE TABLE wagons (site int NOT NULL) {BY_SITE}")
+    for name, options in sequence_options.items():
+        connection.execute(f"CREATE SEQUENCE {name} {options}")
+    with replace_with_old_disks(cluster, [2]):
+        commit_statement(cluster.connect(1), "INSERT INTO wagons VALUES (2)")
+        connection = cluster.connect(2)
+        lost_values = {name: fetch_value(
+            connection, f"SELECT array_agg(nextval('{name}')) FROM generate_series(1, 40)")
+            for name in sequence_options}
+    commit_statement(cluster.connect(1), "INSERT INTO wagons VALUES (2)")
+    return cluster, lost_values
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-85: no site knows the lost values that no column of a sequence has")
-def test_small_sequence_does_not_repeat_values_that_only_a_client_has(start_cluster):
-    cluster, _ = create_wagons(start_cluster)
-    cluster.connect(2).execute("CREATE SEQUENCE numbers MAXVALUE 200")
-    with force_recovery_after(cluster, is_lost=True) as leader:
-        last_value = fetch_value(cluster.connect(2, leader),
-                                 "SELECT max(nextval('numbers')) FROM generate_series(1, 40)")
-    if fetch_value(cluster.connect(2), "SELECT nextval('numbers')") <= last_value:
-        pytest.fail("the sequence repeats a value")
+def test_small_sequence_does_not_repeat_lost_values(start_cluster):
+    cluster, lost_values = lose_sequence_values(start_cluster, {
+        "ascending": "MAXVALUE 200", "cycling": "MAXVALUE 200 CYCLE", "short": "AS smallint",
+        "descending": "INCREMENT -3 MINVALUE -600", "late": "AS integer START 2147483400"})
+    connection = cluster.connect(2)
+    log_path = cluster.directory / "site2-node1.log"
+    for name, values in lost_values.items():
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="setval"):
+            connection.execute(f"SELECT nextval('{name}')")
+        assert fetch_value(connection, f"SELECT last_value FROM {name}") not in values
+        assert wait_until(lambda: f'{name}\\" has too few values' in log_path.read_text(), 60)
+        connection.execute(f"SELECT setval('{name}', {values[-1]})")
+        assert fetch_value(connection, f"SELECT nextval('{name}')") == 2 * values[-1] - values[-2]
+
+
+def test_large_sequence_skips_lost_values(start_cluster):
+    cluster, lost_values = lose_sequence_values(start_cluster, {
+        "plain": "AS integer", "cycling": "CYCLE", "sparse": "INCREMENT 100000000",
+        "descending": "INCREMENT -1 CYCLE"})
+    for name, values in lost_values.items():
+        assert abs(fetch_value(cluster.connect(2), f"SELECT nextval('{name}')")) > abs(values[-1])
 
 
 def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(create_cluster):

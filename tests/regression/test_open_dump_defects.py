@@ -1,38 +1,15 @@
-"""A dump must succeed and restore after a repair, and beside a waiting schema change."""
+"""A dump must succeed beside a waiting schema change."""
 
 import subprocess
 import time
 
 import pytest
 
-from support import BY_SITE, SUCCESS, start_call, try_statement, wait_until
-from test_forced_recovery_repair import commit_statement, is_repaired, replace_with_old_disks
+from support import SUCCESS, start_call, try_statement
 
 
 def run_dump(cluster):
     return subprocess.run(["pg_dump", cluster.get_url(2)], capture_output=True, text=True)
-
-
-@pytest.mark.parametrize("drops_type", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="BUG-237: a recovered table keeps a dropped enum"))],
-    ids=["control", "dropped_enum"])
-def test_dump_restores_after_a_lost_drop(start_cluster, drops_type):
-    cluster = start_cluster(2, 1)
-    connection = cluster.connect()
-    connection.execute(f"""CREATE TABLE wagons (site int NOT NULL) {BY_SITE};
-        CREATE TYPE state AS ENUM ('open');
-        CREATE TABLE loads (site int NOT NULL, state state) {BY_SITE};
-        INSERT INTO loads VALUES (2, 'open')""")
-    with replace_with_old_disks(cluster, [2]):
-        commit_statement(connection, "DROP TABLE loads")
-        if drops_type:
-            commit_statement(connection, "DROP TYPE state")
-    assert wait_until(lambda: is_repaired(cluster), 60)
-    dump = run_dump(cluster)
-    assert dump.returncode == 0, dump.stderr
-    restore = subprocess.run(["psql", "-q", "-v", "ON_ERROR_STOP=1", start_cluster(2, 1).get_url()],
-                             input=dump.stdout, capture_output=True, text=True)
-    assert restore.returncode == 0, restore.stderr
 
 
 @pytest.mark.parametrize("has_change", [False, pytest.param(True, marks=pytest.mark.xfail(

@@ -1,10 +1,12 @@
 """A site that is restored to a time between a loss and its repair serves only after that repair."""
 
 import contextlib
+import shutil
 import subprocess
 
 import psycopg
 
+from local_cluster import REPOSITORY
 from port_reservation import reserve_ports
 from support import BY_SITE, EXECUTABLE, LocalCluster, fetch_value, run_interlock, wait_until
 from test_forced_recovery_repair import create_wagons, force_recovery_after, is_repaired
@@ -64,3 +66,35 @@ def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
             assert connection.execute("TABLE fares").fetchall() == [(1,)]
         finally:
             restored.close()
+
+
+def test_site_restored_from_an_earlier_release_repairs_before_it_serves(create_cluster):
+    """`tools/write_release_fixture --old-site 2 lost_truncation/0.3.0` wrote the fixture."""
+    fixture = REPOSITORY / "tests" / "fixtures" / "lost_truncation" / "0.3.0"
+    cluster = create_cluster(site_count=2, nodes_per_site=1)
+    cluster.stop()
+    for site in cluster.sites:
+        data_directory = cluster.directory / f"site{site}-node1"
+        shutil.rmtree(data_directory)
+        run_interlock("restore", "--backup", fixture / "backup", "--archive", fixture / "archive",
+                      "--to-time", (fixture / "restore_time.txt").read_text().strip(),
+                      "--config", cluster.directory / "cluster.toml", "--site", site, "--node", 1,
+                      "--data-dir", data_directory)
+
+    def try_insert():
+        with contextlib.suppress(psycopg.Error), cluster.connect(site=2) as connection:
+            return connection.execute("INSERT INTO holds VALUES (2, 9)")
+
+    cluster.run_command("restart", site=2)
+    cluster.wait_for_leader(2)
+    is_inserted = wait_until(try_insert, 5)
+    cluster.start()
+    assert is_inserted or wait_until(try_insert, 120)
+
+    def try_schema_change():
+        with contextlib.suppress(psycopg.Error), cluster.connect(site=2) as connection:
+            return connection.execute("COMMENT ON TABLE holds IS 'repaired'")
+
+    assert wait_until(try_schema_change, 120)
+    with cluster.connect(site=2) as connection:
+        assert connection.execute("SELECT DISTINCT id FROM holds").fetchall() == [(9,)]

@@ -134,7 +134,7 @@ void LocalCluster::reconfigure(const LocalClusterOptions& options) {
   config_ = std::move(config);
 }
 
-void LocalCluster::start() const {
+void LocalCluster::start(bool is_restored) const {
   std::vector<NodeAddress> stopped_nodes = config_.list_nodes();
   std::erase_if(stopped_nodes, [&](NodeAddress node) { return get_node_daemon(node).find_pid(); });
   for (const NodeAddress address : stopped_nodes) check_node_ports(address);
@@ -150,7 +150,7 @@ void LocalCluster::start() const {
     }
     for (const NodeAddress address : stopped_nodes) start_node(address, false);
     wait_for_nodes(config_.list_nodes(), [](const NodeHealth& node) { return node.is_serving; });
-    wait_for_links();
+    wait_for_links(is_restored);
   } catch (...) {
     Daemon::stop_all(started_daemons, SIGKILL, stop_timeout);
     throw;
@@ -335,12 +335,16 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
   }
 }
 
-void LocalCluster::wait_for_links() const {
+void LocalCluster::wait_for_links(bool is_restored) const {
   const auto deadline = std::chrono::steady_clock::now() + start_timeout;
   run_in_parallel(config_.sites.size(), [&](SiteId index) {
     for (;; std::this_thread::sleep_for(poll_interval)) {
       try {
-        return check_links(get_connection_string(select_nodes(index + 1)));
+        const std::string connection_string = get_connection_string(select_nodes(index + 1));
+        check_links(connection_string);
+        // It logs a commit, which a site refuses until its repair.
+        if (is_restored) SqlConnection(connection_string).execute("SELECT pg_current_xact_id()");
+        return;
       } catch (const Error& error) {
         const bool is_transient =
             error.is_retryable() || error.code == error_code::cannot_connect_now;

@@ -38,8 +38,8 @@ class LocalCluster {
                                 const LocalClusterOptions& options);
 
   // Starts the processes that are not running, and returns when every site commits. After a
-  // failure, stops the processes that it started.
-  void start() const;
+  // failure, stops the processes that it started. A site that `is_restored` may await a repair.
+  void start(bool is_restored = false) const;
   void stop() const;
 
   // Returns `node`, or all nodes of `site`. Throws if they do not exist.
@@ -80,7 +80,7 @@ class LocalCluster {
   void wait_for_nodes(const std::vector<NodeAddress>& addresses,
                       bool (*is_ready)(const NodeHealth&)) const;
   // Polls until every site can reach every other. Throws after a timeout.
-  void wait_for_links() const;
+  void wait_for_links(bool is_restored) const;
 
   ClusterDirectory directory_;
   node::ClusterConfig config_;

@@ -1,5 +1,7 @@
 #include "sql/catalog/sequence.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -7,6 +9,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/sequence_suspension.h"
 #include "sql/types/cast.h"
 #include "sql/types/row_encoding.h"
 
@@ -94,6 +97,14 @@ SiteId Sequence::get_counter_site(SiteId home_site) const {
 
 std::int64_t Sequence::get_value(SiteId site, const proto::CounterState& counter,
                                  std::uint64_t position) const {
+  if (position >= suspended_position) {
+    Error error(error_code::object_not_in_prerequisite_state,
+                fmt::format("nextval: sequence \"{}\" may have lost its position in the forced "
+                            "recovery of site {}",
+                            name, site));
+    error.hint = "Call setval() with a value beyond all that the sequence has handed out.";
+    throw error;
+  }
   const proto::SequenceOrigin& current = get_origin(*this, counter);
   const Wide step = get_step(*this, site, current, position);
   if (!is_cycling && step > get_last_step(*this, current)) {
@@ -133,10 +144,23 @@ proto::SequenceOrigin Sequence::find_last_value(
         std::max(last_step, get_step(*this, sites[index], last, counters[index].position() - 1));
   }
   if (last_step < 0) return last;
-  if (!is_cycling) last_step = std::min(last_step, get_last_step(*this, last));
+  const bool is_suspended = std::ranges::any_of(counters, [](const proto::CounterState& counter) {
+    return counter.position() >= suspended_position;
+  });
+  if (!is_cycling || is_suspended) last_step = std::min(last_step, get_last_step(*this, last));
   last.set_value(get_step_value(*this, last, last_step));
   last.set_is_called(true);
   return last;
+}
+
+std::uint64_t count_remaining_values(const Sequence& sequence, SiteId site,
+                                     const proto::CounterState& counter) {
+  if (counter.position() >= suspended_position) return 0;
+  if (sequence.is_cycling)
+    return static_cast<std::uint64_t>(std::min<Wide>(count_values(sequence), INT64_MAX));
+  const std::uint64_t end = sequence.find_position_after(
+      site, counter, sequence.increment > 0 ? sequence.max_value : sequence.min_value);
+  return end - std::min(end, counter.position());
 }
 
 Sequence resolve_site_count(Sequence sequence, SiteId site_count) {

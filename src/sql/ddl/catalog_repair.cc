@@ -13,6 +13,7 @@
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/backfill.h"
+#include "sql/ddl/entry_repair.h"
 #include "sql/ddl/row_repair.h"
 #include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
@@ -128,7 +129,8 @@ bool is_truncated_since(const Table& table, const Table& stale) {
 }
 
 std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
-                                        const Catalog& newest, Environment& environment) {
+                                        const Catalog& newest, Environment& environment,
+                                        CatalogChange& change) {
   std::vector<RowRepair> repairs;
   for (const auto& [name, table] : newest.get_tables()) {
     for (SiteId site = 1; site <= sites.size(); ++site) {
@@ -141,7 +143,8 @@ std::vector<RowRepair> list_row_repairs(const std::vector<SiteCatalog>& sites,
         repairs.push_back({table, site});
       } else if (stale != nullptr && !is_truncated_since(*table, *stale) &&
                  (table->fixed_site == 0 || table->fixed_site == site)) {
-        repairs.push_back({table, site, make_recovered_table(newest, *stale, site, environment)});
+        repairs.push_back(
+            {table, site, make_recovered_table(newest, *stale, site, environment, change)});
       }
     }
     for (const Index& index : table->indexes) {
@@ -185,7 +188,7 @@ Task<std::vector<std::string>> retain_dropped_rows(JobContext& context, const Ca
         table == nullptr || is_truncated_since(*table, stale) || has_dropped_column(*table, stale);
     if (stale.is_internal() || !is_dropped) continue;
     if (!co_await has_stored_rows(context, stale, site)) continue;
-    Table retained = make_recovered_table(newest, stale, site, environment);
+    Table retained = make_recovered_table(newest, stale, site, environment, change);
     messages.push_back(fmt::format(
         R"(site {} lost a DROP, TRUNCATE or DROP COLUMN of table "{}". Its earlier rows are in table "{}")",
         site, stale.name, retained.name));
@@ -227,15 +230,15 @@ Task<> run_row_repair(JobTransaction& transaction, const Catalog& catalog, const
   }
 }
 
-// Applies `completion` to the catalogs of `version`, drops the recovered tables of `conversions`,
+// Applies `completion` to `catalog` at every site, drops the recovered tables of `conversions`,
 // and commits.
-Task<> commit_conversions(JobTransaction& transaction, std::uint64_t version,
+Task<> commit_conversions(JobTransaction& transaction, const Catalog& catalog,
                           CatalogChange completion, std::vector<const RowRepair*> conversions) {
   for (const RowRepair* repair : conversions) {
-    completion.drop_table(*repair->recovered);
+    drop_recovered_table(catalog, *repair->recovered, completion);
     if (repair->retained) completion.put_table(*repair->retained);
   }
-  completion.version = version;
+  const std::uint64_t version = completion.version = catalog.get_version();
   SiteOperations completions;
   for (SiteId site = 1; site <= transaction.get_site_count(); ++site) {
     // Another site may have to keep its rows of the same key space.
@@ -291,8 +294,8 @@ Task<> run_deferred_repair(RepairContext& context, const RowRepair& repair, Site
   completion.put_table(*table);
   std::vector<const RowRepair*> conversions;
   if (repair.recovered) conversions.push_back(&repair);
-  Task<> commit = commit_conversions(*transaction, start.version, std::move(completion),
-                                     std::move(conversions));
+  Task<> commit =
+      commit_conversions(*transaction, started, std::move(completion), std::move(conversions));
   co_await commit;
 }
 
@@ -328,12 +331,13 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
   std::vector<SiteCatalog> sites;
   for (const proto::OperationResult& result : results) {
     sites.push_back({decode_scanned_rows(result), decode_catalog(result)});
+    remove_suspensions(sites.back().rows);
   }
   const SiteCatalog& newest = choose_newest(sites);
   Environment& environment = context.get_environment();
   CatalogChange rebuild = restart_index_builds(sites, newest.catalog, environment);
   const Catalog final_catalog = newest.catalog.apply_change(rebuild);
-  std::vector<RowRepair> repairs = list_row_repairs(sites, final_catalog, environment);
+  std::vector<RowRepair> repairs = list_row_repairs(sites, final_catalog, environment, rebuild);
   std::vector<std::string> retention_messages;
   for (SiteId site = 1; site <= context.get_site_count(); ++site) {
     Task<std::vector<std::string>> retention = retain_dropped_rows(
@@ -388,8 +392,8 @@ Task<std::vector<std::string>> repair_catalogs(RepairContext& context, RepairFai
     }
     if (repair.recovered) conversions.push_back(&repair);
   }
-  Task<> commit = commit_conversions(*transaction, rebuild.version, std::move(completion),
-                                     std::move(conversions));
+  Task<> commit =
+      commit_conversions(*transaction, repaired, std::move(completion), std::move(conversions));
   co_await commit;
 
   for (const RowRepair& repair : repairs) {

@@ -15,6 +15,7 @@ namespace interlock::sql {
 class RepairContext : public JobContext {
  public:
   virtual std::unique_ptr<JobTransaction> begin_transaction() = 0;
+  virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
 };
 
 // How often the repair of a table's rows has failed, and why. It outlives an attempt, so that one

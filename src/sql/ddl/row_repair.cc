@@ -15,9 +15,8 @@
 
 #include "kv/write_batch.h"
 #include "sql/catalog/expression_text.h"
-#include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
-#include "sql/ddl/global_keys.h"
+#include "sql/catalog/objects.h"
 #include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/expression/expression_builder.h"
@@ -60,18 +59,26 @@ RowConversion apply_rewrite(const TableRewrite& rewrite, const Table& table, Row
   return converted;
 }
 
-// Returns `recovered`, in which each enum column that is converted has the labels of that time.
-Table restore_labels(Table recovered, std::span<const TableRewrite> rewrites) {
+// Returns `recovered`, in which each enum column that is converted, or that `table` has dropped,
+// has the labels with which a conversion first read it.
+Table restore_labels(Table recovered, const Table& table, std::span<const TableRewrite> rewrites) {
   for (std::uint32_t position = 0; position < recovered.columns.size(); ++position) {
-    const auto rewrite = std::ranges::find_if(rewrites, [&](const TableRewrite& candidate) {
-      return candidate.conversions.contains(position);
-    });
-    if (rewrite == rewrites.end() || !recovered.columns[position].type.is_user_defined()) continue;
-    Expression conversion = rewrite->conversions.at(position);
-    rewrite_nodes(conversion, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::column && node.index == position)
-        recovered.columns[position].type = node.type;
-    });
+    if (!recovered.columns[position].type.is_user_defined()) continue;
+    std::optional<Type> read_type;
+    bool is_replaced = table.columns[position].is_hidden;
+    for (const TableRewrite& rewrite : rewrites) {
+      std::optional<Type> type;
+      for (auto [target, conversion] : rewrite.conversions) {
+        rewrite_nodes(conversion, [&](const Expression& node) {
+          if (node.kind == ExpressionKind::column && node.index == position) type = node.type;
+        });
+      }
+      if (!read_type) read_type = type;
+      if (!rewrite.conversions.contains(position)) continue;
+      is_replaced = true;
+      break;
+    }
+    if (is_replaced && read_type) recovered.columns[position].type = *read_type;
   }
   return recovered;
 }
@@ -116,22 +123,59 @@ Task<std::optional<std::string>> compare_replica_page(JobTransaction& transactio
   co_return writes;
 }
 
+std::string make_recovered_type_name(const Table& recovered, std::uint32_t position) {
+  return fmt::format("{}_type_{}", recovered.name, position + 1);
+}
+
+// Returns the current version of the enum `id`, which may have gained labels. If `catalog` lacks
+// it, `change` gets a copy with the name `copy_name`.
+TypeId find_or_copy_enum(const Catalog& catalog, TypeId id, const std::string& copy_name,
+                         CatalogChange& change) {
+  EnumType definition = get_enum_type(id);
+  for (const auto& [name, type] : catalog.get_types()) {
+    if (!type->is_domain && definition.oid == type->column.type.get_oid())
+      return type->column.type.id;
+  }
+  definition.name = copy_name;
+  definition.oid = reserve_type_oid(catalog.apply_change(change), copy_name, change);
+  UserType copy{copy_name};
+  copy.column.type = intern_enum_type(std::move(definition));
+  change.put_type(copy);
+  return copy.column.type.id;
+}
+
 }  // namespace
 
 Table make_recovered_table(const Catalog& catalog, const Table& stale, SiteId site,
-                           Environment& environment) {
+                           Environment& environment, CatalogChange& change) {
   Table recovered = make_source_table(catalog, stale, site, "recovered", environment);
   recovered.is_replicated = false;
-  // An enum may have gained labels.
-  for (Column& column : recovered.columns) {
-    for (const auto& [name, type] : catalog.get_types()) {
-      if (!type->is_domain && column.type.is_user_defined() &&
-          get_enum_type(column.type.id).oid == type->column.type.get_oid())
-        column.type =
-            column.type.is_array() ? get_array_type(type->column.type.id) : type->column.type.id;
-    }
+  // An operator may write the table, so its key must get a value.
+  for (const std::uint32_t position : stale.get_primary_key().columns) {
+    Column& column = recovered.columns[position];
+    column.is_not_null = stale.columns[position].is_not_null;
+    if (column.is_hidden) column.default_value = stale.columns[position].default_value;
+  }
+  for (std::uint32_t position = 0; position < recovered.columns.size(); ++position) {
+    Column& column = recovered.columns[position];
+    if (column.is_hidden || !column.type.is_user_defined()) continue;
+    const TypeId id = find_or_copy_enum(catalog, column.type.id,
+                                        make_recovered_type_name(recovered, position), change);
+    column.type = column.type.is_array() ? get_array_type(id) : id;
   }
   return recovered;
+}
+
+void drop_recovered_table(const Catalog& catalog, const Table& recovered, CatalogChange& change) {
+  change.drop_table(recovered);
+  for (std::uint32_t position = 0; position < recovered.columns.size(); ++position) {
+    const Type type = recovered.columns[position].type;
+    const std::string name = make_recovered_type_name(recovered, position);
+    if (!type.is_user_defined() || get_enum_type(type.id).name != name) continue;
+    change.drop_type(name);
+    const CatalogObject object{ObjectClass::type, catalog.split_name(name)};
+    change.writes[make_object_record_key(object.get_identity())] = std::nullopt;
+  }
 }
 
 Task<bool> copy_recovered_page(JobTransaction& transaction, kv::KeyRange& range,
@@ -158,7 +202,7 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
                                              &TableRewrite::source),
                            table.rewrites.end());
   refuse_if(rewrites.empty(), "repeating a rewrite that the catalog does not record");
-  const Table source = restore_labels(recovered, rewrites);
+  const Table source = restore_labels(recovered, table, rewrites);
   RowConversion values;
   for (const Column& column : source.columns)
     values.emplace_back(make_column(values.size(), column.type));
@@ -252,26 +296,6 @@ Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteI
     co_await transaction->commit_writes();
     if (!writes || !writes->empty()) co_return !writes.has_value();
   }
-}
-
-Task<> repair_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
-                          const Index& index) {
-  const EntryQuery query = make_entry_query(catalog, table, index);
-  const std::string entry_table = "public." + query.entry_table_name;
-  std::vector<std::string> columns;
-  while (columns.size() < get_entry_table(catalog, index)->columns.size())
-    columns.push_back(fmt::format("c{}", columns.size()));
-  Task<StatementResult> removal = transaction.run_query(
-      fmt::format("DELETE FROM {0} WHERE ({1}) IN (SELECT * FROM {0} EXCEPT {2})", entry_table,
-                  fmt::join(columns, ", "), query.select_text),
-      query.catalog);
-  co_await removal;
-  // A lost transaction may have removed a duplicate.
-  Task<StatementResult> insert = transaction.run_query(
-      fmt::format("INSERT INTO {0} {1} EXCEPT SELECT * FROM {0} ON CONFLICT DO NOTHING",
-                  entry_table, query.select_text),
-      query.catalog);
-  co_await insert;
 }
 
 }  // namespace interlock::sql

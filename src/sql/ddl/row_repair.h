@@ -9,9 +9,12 @@
 // repaired one. The tasks throw Error.
 namespace interlock::sql {
 
-// Returns a table with a new id and name that has the rows which `site` stores for `stale`.
+// Returns a table with a new id and name that has the rows which `site` stores for `stale`. For
+// each enum that `catalog` lacks, it adds a type of that table's own to `change`.
 Table make_recovered_table(const Catalog& catalog, const Table& stale, SiteId site,
-                           Environment& environment);
+                           Environment& environment, CatalogChange& change);
+// Drops `recovered` and its own types.
+void drop_recovered_table(const Catalog& catalog, const Table& recovered, CatalogChange& change);
 
 // Copies the first rows of `range`, at the site of `recovered`, into that table, and removes them
 // from `range`. Returns false if it has none.
@@ -36,9 +39,5 @@ Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, S
 
 Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteId site,
                                SiteId other_site);
-
-// Makes the entries of the global key `index` match the rows. It writes only the differences.
-Task<> repair_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
-                          const Index& index);
 
 }  // namespace interlock::sql

@@ -1,30 +1,24 @@
 #include "sql/ddl/sequence_recovery.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cstdint>
-#include <memory>
-#include <optional>
 #include <string>
-#include <string_view>
 #include <utility>
 
 #include "base/serialization.h"
+#include "sql/catalog/sequence_suspension.h"
 #include "sql/execute/sequence_counters.h"
-#include "sql/parse/quoting.h"
-#include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
 namespace {
 
 constexpr std::uint64_t skipped_share_divisor = 8;
 constexpr std::uint64_t max_skipped_position_count = std::uint64_t{1} << 36;
-// A larger skip makes it unnecessary to scan the tables.
-constexpr std::uint64_t min_safe_position_count = std::uint64_t{1} << 22;
+// More values than a site is assumed to lose.
+constexpr std::uint64_t min_skipped_position_count = std::uint64_t{1} << 22;
 
-std::uint64_t find_unused_position(const Sequence& sequence, SiteId site,
-                                   const proto::CounterState& counter) {
+std::uint64_t compute_skipped_share(const Sequence& sequence, SiteId site,
+                                    const proto::CounterState& counter) {
   const auto find_position = [&](std::int64_t magnitude) {
     return sequence.find_position_after(site, counter,
                                         sequence.increment > 0 ? magnitude : -magnitude);
@@ -33,8 +27,15 @@ std::uint64_t find_unused_position(const Sequence& sequence, SiteId site,
   const std::uint64_t end =
       find_position(counter.position() < find_position(INT32_MAX / 2) ? INT32_MAX : INT64_MAX);
   const std::uint64_t remaining_count = end - std::min(end, counter.position());
+  return std::min(remaining_count / skipped_share_divisor, max_skipped_position_count);
+}
+
+std::uint64_t find_unused_position(const Sequence& sequence, SiteId site,
+                                   const proto::CounterState& counter) {
+  if (count_remaining_values(sequence, site, counter) < 2 * min_skipped_position_count)
+    return suspended_position;
   return counter.position() +
-         std::min(remaining_count / skipped_share_divisor, max_skipped_position_count);
+         std::max(compute_skipped_share(sequence, site, counter), min_skipped_position_count);
 }
 
 proto::CounterCommand make_write_command(JobTransaction& transaction, const Sequence& sequence) {
@@ -75,33 +76,15 @@ Task<std::vector<proto::CounterState>> update_origins(JobTransaction& transactio
   co_return counters;
 }
 
-// Returns a query for the furthest value of `sequence` in each column that it fills or belongs to.
-std::vector<std::string> list_value_queries(const Catalog& catalog, const Sequence& sequence) {
-  std::vector<std::string> queries;
-  for (const auto& [name, table] : catalog.get_tables()) {
-    for (std::uint32_t position = 0; position < table->columns.size(); ++position) {
-      const Column& column = table->columns[position];
-      const bool is_filled =
-          (column.identity != Identity::none && get_sequence_id(*table, position) == sequence.id) ||
-          (table->id == sequence.owner_table_id && position == sequence.owner_column);
-      if (!is_filled || column.is_hidden || !column.type.is_integer()) continue;
-      queries.push_back(fmt::format(
-          "SELECT {0}({1})::bigint FROM {2} WHERE {1} BETWEEN '{3}'::bigint AND '{4}'::bigint",
-          sequence.increment > 0 ? "max" : "min", quote_identifier(column.name),
-          catalog.format_qualified_name(name), sequence.min_value, sequence.max_value));
-    }
-  }
-  return queries;
-}
-
 }  // namespace
 
-Task<> skip_lost_values(JobTransaction& transaction, std::vector<Sequence> sequences, SiteId site,
-                        SiteId other_site) {
-  std::erase_if(sequences, [&](const Sequence& sequence) {
-    return sequence.is_cycling || sequence.get_counter_site(site) != site;
-  });
-  if (sequences.empty()) co_return;
+Task<std::vector<std::string>> skip_lost_values(JobTransaction& transaction,
+                                                std::vector<Sequence> sequences, SiteId site,
+                                                SiteId other_site) {
+  std::erase_if(sequences,
+                [&](const Sequence& sequence) { return sequence.get_counter_site(site) != site; });
+  std::vector<std::string> suspended_names;
+  if (sequences.empty()) co_return suspended_names;
   Task<std::vector<proto::CounterState>> update =
       update_origins(transaction, sequences, site, other_site);
   const std::vector<proto::CounterState> counters = co_await update;
@@ -109,34 +92,20 @@ Task<> skip_lost_values(JobTransaction& transaction, std::vector<Sequence> seque
   for (std::size_t index = 0; index < sequences.size(); ++index) {
     proto::CounterCommand command = make_write_command(transaction, sequences[index]);
     command.set_min_position(find_unused_position(sequences[index], site, counters[index]));
+    if (command.min_position() == suspended_position)
+      suspended_names.push_back(sequences[index].name);
     writes.push_back({site, make_counter_operation(command)});
   }
   co_await transaction.run_operations(std::move(writes), Continuation::more_rounds);
+  co_return suspended_names;
 }
 
-Task<> skip_stored_values(JobTransaction& transaction, const Catalog& catalog,
-                          const Sequence& sequence, SiteId site, SiteId other_site) {
-  const std::vector<Sequence> sequences = {sequence};
-  Task<std::vector<proto::CounterState>> update =
-      update_origins(transaction, sequences, site, other_site);
-  const std::vector<proto::CounterState> counters = co_await update;
-  const proto::CounterState& counter = counters.front();
-  if (!sequence.is_cycling &&
-      find_unused_position(sequence, site, counter) - counter.position() >= min_safe_position_count)
-    co_return;
+Task<> skip_share_of_values(JobTransaction& transaction, const Sequence& sequence, SiteId site) {
   proto::CounterCommand command = make_write_command(transaction, sequence);
-  for (const std::string& text : list_value_queries(catalog, sequence)) {
-    Task<StatementResult> query =
-        transaction.run_query(text, std::make_shared<const Catalog>(catalog));
-    const StatementResult result = co_await query;
-    std::string_view bytes = result.rows.get_bytes();
-    Row row;
-    consume_row(bytes, row);
-    if (row.front().is_null()) continue;
-    command.set_min_position(
-        std::max(command.min_position(),
-                 sequence.find_position_after(site, counter, row.front().get_integer())));
-  }
+  Task<proto::OperationResult> read =
+      transaction.run_operation(site, make_counter_operation(command));
+  const proto::CounterState counter = decode_counter_state(co_await read);
+  command.set_min_position(counter.position() + compute_skipped_share(sequence, site, counter));
   Task<proto::OperationResult> write =
       transaction.run_operation(site, make_counter_operation(command));
   co_await write;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "sql/ddl/job_context.h"
@@ -7,14 +8,15 @@
 namespace interlock::sql {
 
 // After a forced recovery, a counter may be behind values that it has handed out, and no site knows
-// by how much. This advances the counters of `sequences` at `site` by a share of their remaining
-// values. It first repeats any setval() that only `other_site` has. Throws Error.
-Task<> skip_lost_values(JobTransaction& transaction, std::vector<Sequence> sequences, SiteId site,
-                        SiteId other_site);
+// by how much. This advances the counters of `sequences` at `site` by millions of values, and
+// suspends those that have too few. It first repeats any setval() that only `other_site` has.
+// Returns the names of the suspended sequences. Throws Error.
+Task<std::vector<std::string>> skip_lost_values(JobTransaction& transaction,
+                                                std::vector<Sequence> sequences, SiteId site,
+                                                SiteId other_site);
 
-// Advances the counter of `sequence` at `site` past the values in the columns that it fills, unless
-// skip_lost_values() skips millions. Reads every site. Throws Error.
-Task<> skip_stored_values(JobTransaction& transaction, const Catalog& catalog,
-                          const Sequence& sequence, SiteId site, SiteId other_site);
+// For the repair of a lost rewrite, which needs new values from a counter that may be intact.
+// Advances it by a share of its remaining values, however few. Throws Error.
+Task<> skip_share_of_values(JobTransaction& transaction, const Sequence& sequence, SiteId site);
 
 }  // namespace interlock::sql

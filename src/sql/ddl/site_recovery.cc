@@ -6,8 +6,12 @@
 #include <memory>
 #include <vector>
 
+#include "base/serialization.h"
+#include "kv/forced_recovery.h"
+#include "kv/site_calls.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
+#include "sql/ddl/entry_repair.h"
 #include "sql/ddl/row_repair.h"
 #include "sql/ddl/sequence_recovery.h"
 #include "sql/execute/raw_operations.h"
@@ -45,6 +49,37 @@ Task<std::vector<SiteId>> list_confirming_sites(JobContext& context, const Catal
   co_return sites;
 }
 
+// Returns the sites that have lost nothing which the surviving
+// log of another site had heard of. A site logs a commit no earlier than the positions of the other
+// sites' prepares, so each of these has every surviving write of a replicated table. That needs
+// `has_evidence`: cluster version 4, and that every site awaits a repair. Otherwise returns all.
+Task<std::vector<SiteId>> list_complete_sites(RepairContext& context, bool has_evidence) {
+  std::vector<proto::SiteLineage> lineages(context.get_site_count().get_value());
+  for (SiteId site = 1; has_evidence && site <= context.get_site_count(); ++site) {
+    proto::SiteCall call;
+    call.set_site(site);
+    call.set_name(std::string(kv::site_call::read_lineage));
+    Task<proto::TextTable> answer = context.call_site(std::move(call));
+    const proto::TextTable table = co_await answer;
+    if (!parse_message(table.rows(0).values(0), lineages[site - 1]))
+      throw_error(error_code::protocol_violation, "the lineage of site {} is malformed", site);
+  }
+  std::vector<SiteId> sites;
+  for (int index = 0; std::cmp_less(index, lineages.size()); ++index) {
+    const auto shows_loss = [&](const proto::SiteLineage& other) {
+      if (index >= other.recovered_sites_size()) return false;
+      const proto::SitePosition& known = other.recovered_sites(index);
+      return known.term() != 0 &&
+             std::ranges::any_of(lineages[index].term_starts(), [&](const auto& start) {
+               return kv::lacks_position(start, known);
+             });
+    };
+    if (std::ranges::none_of(lineages, shows_loss)) sites.emplace_back(index + 1);
+  }
+  if (sites.empty()) co_return co_await list_complete_sites(context, /*has_evidence=*/false);
+  co_return sites;
+}
+
 std::vector<Sequence> list_sequences(const Catalog& catalog, SiteId site_count) {
   std::vector<Sequence> sequences;
   for (const auto& [id, sequence] : catalog.get_sequences().get_all())
@@ -63,34 +98,46 @@ Task<> SiteRecovery::advance_recovery() {
   // A catalog without a version has no table that could lose rows.
   const Catalog catalog = co_await context_.read_home_catalog();
   const SiteId home_site = context_.get_home_site();
+  const bool is_forced = term_ != kv::unknown_recovery_term;
   SiteId witness = home_site;
   bool is_compared = context_.get_site_count() == 1 || catalog.get_version() == 0;
   if (!is_compared) {
     const std::vector<SiteId> sites = co_await list_confirming_sites(context_, catalog);
     if (sites.empty()) co_return;
-    const bool has_all_sites =
-        std::cmp_equal(sites.size() + 1, context_.get_site_count().get_value());
-    const std::vector<Source> sources = co_await list_sources(sites);
-    if (!sources.empty()) witness = sources.front().site;
-    if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
-    if (has_all_sites) is_compared = co_await compare_rows(catalog, witness);
+    is_compared = !is_forced;
+    if (is_forced) {
+      const bool has_all_sites =
+          std::cmp_equal(sites.size() + 1, context_.get_site_count().get_value());
+      const std::vector<Source> sources = co_await list_sources(sites);
+      if (!sources.empty()) witness = sources.front().site;
+      if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
+      is_compared = co_await compare_global_keys(catalog, sites, has_all_sites);
+    }
   }
   if (is_serving && !is_compared) co_return;
 
   const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
-  if (!is_serving) {
-    Task<> skip = skip_lost_values(*transaction, list_sequences(catalog, context_.get_site_count()),
-                                   home_site, witness);
-    co_await skip;
+  std::vector<std::string> suspended_names;
+  if (!is_serving && is_forced) {
+    Task<std::vector<std::string>> skip = skip_lost_values(
+        *transaction, list_sequences(catalog, context_.get_site_count()), home_site, witness);
+    suspended_names = co_await skip;
     const KeyValue divergence{make_divergence_key(), divergent_tables_};
     Task<proto::OperationResult> recording =
         transaction->run_operation(home_site, make_put_operation({divergence}));
     co_await recording;
-    co_await record_term(*transaction, make_recovery_key());
   }
+  if (is_forced) co_await update_suspensions(*transaction, catalog, is_compared);
+  if (!is_serving) co_await record_term(*transaction, make_recovery_key());
   if (is_compared) co_await record_term(*transaction, make_comparison_key());
   co_await transaction->commit_writes();
   is_finished_ = is_compared;
+  for (const std::string& name : suspended_names) {
+    log_event_(fmt::format(
+        R"(the sequence "{}" has too few values to skip those that site {} may have lost. It )"
+        "hands out none there until setval()",
+        name, home_site));
+  }
 }
 
 // A site that awaits its own repair may have lost what this one has, so nothing is copied from it.
@@ -130,43 +177,52 @@ Task<> SiteRecovery::record_term(JobTransaction& transaction, std::string key) {
   co_await recording;
 }
 
-// A lost transaction keeps its writes at other sites. So a row there may lack its entry here or
-// have a value of this site's counter, and an entry there may lack its row here.
-Task<bool> SiteRecovery::compare_rows(const Catalog& catalog, SiteId other_site) {
-  const SiteId home_site = context_.get_home_site();
-  bool is_complete = true;
+// A lost transaction keeps its writes at other sites. So a row there may lack its entry here, and
+// an entry there may differ from the rows here. Without all sites, only the latter can be repaired.
+Task<bool> SiteRecovery::compare_global_keys(const Catalog& catalog,
+                                             const std::vector<SiteId>& other_sites,
+                                             bool has_all_sites) {
+  bool is_complete = has_all_sites;
   for (const auto& entry : catalog.get_tables()) {
     const Table& table = *entry.second;
     for (const Index& index : table.indexes) {
       if (!index.is_global()) continue;
+      const Table& entries = *get_entry_table(catalog, index);
+      const auto repair = [&](JobTransaction& transaction) {
+        return has_all_sites ? repair_entry_table(transaction, catalog, table, index)
+                             : repair_entries_of_site(transaction, catalog, table, index,
+                                                      context_.get_home_site(), other_sites);
+      };
       Task<bool> step = run_step(
-          get_entry_table_id(index),
-          fmt::format(R"(the global key "{}". Drop it and create it again)", index.name), [&] {
-            return commit_work([&](JobTransaction& transaction) {
-              return repair_entry_table(transaction, catalog, table, index);
-            });
-          });
+          has_all_sites ? entries.id
+                        : static_cast<std::uint64_t>(entries.get_primary_key().key_space),
+          fmt::format(R"(the global key "{}"{})", index.name,
+                      has_all_sites ? ". Drop it and create it again" : " without all sites"),
+          [&] { return commit_work(repair); });
       if (!co_await step) is_complete = false;
     }
-  }
-  for (const Sequence& sequence : list_sequences(catalog, context_.get_site_count())) {
-    if (sequence.get_counter_site(home_site) != home_site) continue;
-    Task<bool> step = run_step(
-        sequence.id, fmt::format(R"(the sequence "{}". Advance it with setval())", sequence.name),
-        [&] {
-          return commit_work([&](JobTransaction& transaction) {
-            return skip_stored_values(transaction, catalog, sequence, home_site, other_site);
-          });
-        });
-    if (!co_await step) is_complete = false;
   }
   co_return is_complete;
 }
 
+// Suspends the entries of the keys that are not compared yet. A comparison resumes them. So does
+// its final failure, because a key that is too large to compare cannot be created again either.
+Task<> SiteRecovery::update_suspensions(JobTransaction& transaction, const Catalog& catalog,
+                                        bool is_compared) {
+  if (context_.get_cluster_version() < ClusterVersion::v4) co_return;
+  for (const auto& entry : catalog.get_tables()) {
+    const Table& entries = *entry.second;
+    if (!entries.is_internal()) continue;
+    const bool is_suspended = !is_compared && !finished_ids_.contains(entries.id);
+    co_await set_entries_suspended(transaction, entries, context_.get_home_site(), is_suspended);
+  }
+}
+
 // A write commits at every copy, so a source has all that this site has lost. None commits until
-// this site serves. Without a source, any copy may be the only one with a write, so all stay.
+// this site serves.
 Task<bool> SiteRecovery::repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
                                          bool has_all_sites) {
+  std::vector<SiteId> complete_sites;
   for (const auto& entry : catalog.get_tables()) {
     const Table& table = *entry.second;
     if (!table.is_replicated) continue;
@@ -174,11 +230,15 @@ Task<bool> SiteRecovery::repair_replicas(const Catalog& catalog, const std::vect
       return candidate.divergent_tables.find(get_key_prefix(table)) == std::string::npos;
     });
     if (source == sources.end() && !has_all_sites) co_return false;
+    if (source == sources.end() && complete_sites.empty()) {
+      complete_sites = co_await list_complete_sites(
+          context_, sources.empty() && context_.get_cluster_version() >= ClusterVersion::v4);
+    }
     Task<bool> step = run_step(
         table.id, fmt::format(R"(the copy of the replicated table "{}")", table.name),
         [&] {
           return source == sources.end()
-                     ? compare_replicas(table)
+                     ? repair_replica(table, complete_sites)
                      : copy_replica(context_, table, source->site, context_.get_home_site());
         },
         /*is_required=*/true);
@@ -187,9 +247,14 @@ Task<bool> SiteRecovery::repair_replicas(const Catalog& catalog, const std::vect
   co_return true;
 }
 
-Task<> SiteRecovery::compare_replicas(const Table& table) {
+// If the copies of `complete_sites` differ, any may be the only one with a write, so all stay.
+Task<> SiteRecovery::repair_replica(const Table& table, const std::vector<SiteId>& complete_sites) {
   const SiteId home_site = context_.get_home_site();
-  for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
+  if (std::ranges::count(complete_sites, home_site) == 0) {
+    co_await copy_replica(context_, table, complete_sites.front(), home_site);
+    co_return;
+  }
+  for (const SiteId site : complete_sites) {
     if (site == home_site) continue;
     if (co_await have_equal_replicas(context_, table, home_site, site)) continue;
     divergent_tables_ += get_key_prefix(table);

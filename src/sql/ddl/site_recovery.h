@@ -24,8 +24,8 @@ class SiteRecovery {
       : context_(context), term_(term), log_event_(std::move(log_event)), is_finished_(term == 0) {}
 
   // Does what the reachable sites allow. The site serves once another one has confirmed that its
-  // catalog is current. The comparison of rows needs all, and follows later if one is missing.
-  // Throws Error.
+  // catalog is current. The comparison of global keys needs all. If one is missing, it follows
+  // later, and the site refuses its entries until then. Throws Error.
   Task<> advance_recovery();
   bool is_finished() const { return is_finished_; }
 
@@ -40,10 +40,12 @@ class SiteRecovery {
   Task<bool> is_recorded(std::string key);
   Task<> record_term(JobTransaction& transaction, std::string key);
   // Returns false if a step is left for a later call.
-  Task<bool> compare_rows(const Catalog& catalog, SiteId other_site);
+  Task<bool> compare_global_keys(const Catalog& catalog, const std::vector<SiteId>& other_sites,
+                                 bool has_all_sites);
+  Task<> update_suspensions(JobTransaction& transaction, const Catalog& catalog, bool is_compared);
   Task<bool> repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
                              bool has_all_sites);
-  Task<> compare_replicas(const Table& table);
+  Task<> repair_replica(const Table& table, const std::vector<SiteId>& complete_sites);
   Task<> commit_work(std::function<Task<>(JobTransaction&)> work);
   // Runs `step` unless the object `id` is done. Returns false if it should be tried again. If
   // `is_required`, no number of transient failures ends it.
@@ -55,7 +57,7 @@ class SiteRecovery {
   const std::function<void(std::string_view)> log_event_;
   bool is_finished_;
   RepairFailures failures_;
-  std::set<std::uint64_t> finished_ids_;  // Of tables and sequences.
+  std::set<std::uint64_t> finished_ids_;  // Of run_step().
   // The concatenated key prefixes of the replicated tables whose copies differ, and had no source.
   std::string divergent_tables_;
 };

@@ -67,7 +67,7 @@ class BackgroundTransaction final : public JobTransaction {
         *catalog_->get_sequences().find_by_id(get_sequence_id(table, column)), get_site_count());
     const SiteId site = sequence.get_counter_site(get_home_site());
     if (advanced_sequence_ids_.insert(sequence.id).second) {
-      Task<> skip = skip_lost_values(*this, {sequence}, site, site);
+      Task<> skip = skip_share_of_values(*this, sequence, site);
       co_await skip;
     }
     proto::CounterCommand command;

@@ -163,6 +163,14 @@ std::unique_ptr<JobTransaction> SchemaMaintenance::begin_transaction() {
   return begin_background_transaction(transactions_, resources_, environment_);
 }
 
+Task<proto::TextTable> SchemaMaintenance::call_site(proto::SiteCall call) {
+  const Future<Result<proto::TextTable>> answered;
+  transactions_.call_site(std::move(call), answered.get_resolver());
+  Result<proto::TextTable> answer = co_await answered;
+  if (!answer.has_value()) throw answer.error();
+  co_return std::move(*answer);
+}
+
 Task<> SchemaMaintenance::sleep_for(Duration duration) {
   const Future<bool> woken;
   const auto timer = timers_.start_timer(get_time_() + duration,

@@ -55,6 +55,7 @@ class SchemaMaintenance final : private RepairContext {
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;
   std::unique_ptr<JobTransaction> begin_transaction() override;
+  Task<proto::TextTable> call_site(proto::SiteCall call) override;
 
   Task<> inspect_schema();
   Task<> create_missing_jobs();

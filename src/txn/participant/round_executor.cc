@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "kv/forced_recovery.h"
 #include "kv/transaction_service.h"
 #include "txn/errors.h"
 #include "txn/participant/lock_plan.h"
@@ -507,9 +508,8 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     round.result.add_results();
     return true;
   }
-  if (!has_current_versions(branch, operation)) {
-    *round.result.mutable_error() = kv::encode_error(
-        Error(error_code::stale_catalog, "a table changed after the statement was planned"));
+  if (const std::optional<Error> error = find_version_error(branch, operation)) {
+    *round.result.mutable_error() = kv::encode_error(*error);
     return true;
   }
   if (round.reserving_run) {
@@ -539,17 +539,20 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   return false;
 }
 
-bool RoundExecutor::has_current_versions(const Branch& branch,
-                                         const proto::Operation& operation) const {
+std::optional<Error> RoundExecutor::find_version_error(const Branch& branch,
+                                                       const proto::Operation& operation) const {
   const WriteBuffer::RowMap& written_rows = branch.workspace->writes.get_rows();
   std::string version;
-  return std::ranges::all_of(operation.version_checks(), [&](const proto::VersionCheck& check) {
-    const auto written = written_rows.find(check.key());
-    if (written != written_rows.end())
-      return written->second.value_or("") == check.expected_value();
-    if (!rows_.read_row(check.key(), version)) version.clear();
-    return version == check.expected_value();
-  });
+  for (const proto::VersionCheck& check : operation.version_checks()) {
+    if (const auto written = written_rows.find(check.key()); written != written_rows.end()) {
+      version = written->second.value_or("");
+    } else if (!rows_.read_row(check.key(), version)) {
+      version.clear();
+    }
+    if (version != check.expected_value())
+      return kv::make_version_error(version, check.expected_value());
+  }
+  return std::nullopt;
 }
 
 void RoundExecutor::run_on_worker(Branch& branch) {

@@ -116,7 +116,8 @@ class RoundExecutor {
   lock::LockStatus request_lock(const Branch& branch, LockStep& step);
   void release_unused_assignments(Branch& branch, OperationRun& run);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
-  bool has_current_versions(const Branch& branch, const proto::Operation& operation) const;
+  std::optional<Error> find_version_error(const Branch& branch,
+                                          const proto::Operation& operation) const;
   void wait_for_pending_rows(Branch& branch);
   void run_on_worker(Branch& branch);
   void apply_backpressure(Branch& branch, RoundStep retry);

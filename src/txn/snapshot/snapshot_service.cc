@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kv/error_conversion.h"
+#include "kv/forced_recovery.h"
 #include "txn/errors.h"
 
 namespace interlock::txn {
@@ -12,6 +13,14 @@ constexpr Duration clock_sample_retention = 1h;
 constexpr Duration hold_interval = 500ms;
 // Stale reads may need the timestamp before a prepare that has been undecided for this long.
 constexpr Duration min_blocked_age = 1s;
+
+proto::SnapshotReply make_failed_reply(const proto::SnapshotRead& read, const Error& error) {
+  proto::SnapshotReply reply;
+  reply.set_read_id(read.read_id());
+  reply.set_state(proto::SnapshotReply::FAILED);
+  *reply.mutable_error() = kv::encode_error(error);
+  return reply;
+}
 
 }  // namespace
 
@@ -45,11 +54,8 @@ void SnapshotService::relay_read(const proto::GatewayAddress& gateway, proto::Sn
   if (site == context_.site) return reads_.receive_read({site, gateway}, std::move(read));
   if (!context_.is_valid_site(site) || !context_.is_reachable(site) ||
       (read.is_optional() && context_.is_suspected(site))) {
-    proto::SnapshotReply reply;
-    reply.set_read_id(read.read_id());
-    reply.set_state(proto::SnapshotReply::FAILED);
-    *reply.mutable_error() = kv::encode_error(make_unreachable_error(site));
-    return send_reply({context_.site, gateway}, std::move(reply));
+    return send_reply({context_.site, gateway},
+                      make_failed_reply(read, make_unreachable_error(site)));
   }
   proto::SnapshotCall& call =
       *context_.outbox.get_message(site, read.part().size()).add_snapshot_calls();
@@ -59,7 +65,10 @@ void SnapshotService::relay_read(const proto::GatewayAddress& gateway, proto::Sn
 
 void SnapshotService::receive_site_message(SiteId source, proto::SiteMessage& message) {
   for (proto::SnapshotCall& call : *message.mutable_snapshot_calls()) {
-    if (call.has_read()) {
+    if (call.has_read() && (context_.awaits_repair() || !early_reads_.empty())) {
+      early_reads_.emplace_back(ReadOrigin{source, call.gateway()},
+                                std::move(*call.mutable_read()));
+    } else if (call.has_read()) {
       reads_.receive_read({source, call.gateway()}, std::move(*call.mutable_read()));
     } else {
       send_reply({context_.site, call.gateway()}, std::move(*call.mutable_reply()));
@@ -69,6 +78,19 @@ void SnapshotService::receive_site_message(SiteId source, proto::SiteMessage& me
   const proto::SnapshotStatus& status = message.snapshot_status();
   resolved_timestamps_[source] = status.resolved_timestamp();
   other_held_timestamps_.insert(status.held_timestamps().begin(), status.held_timestamps().end());
+}
+
+void SnapshotService::release_early_reads() {
+  if (early_reads_.empty()) return;
+  const bool awaits_repair = context_.awaits_repair();
+  if (awaits_repair && context_.now < context_.term_start_time + kv::repair_timeout) return;
+  for (auto& [origin, read] : std::exchange(early_reads_, {})) {
+    if (awaits_repair) {
+      send_reply(origin, make_failed_reply(read, make_unrepaired_error(context_.site)));
+    } else {
+      reads_.receive_read(origin, std::move(read));
+    }
+  }
 }
 
 void SnapshotService::send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) {
@@ -141,6 +163,7 @@ LogicalTime SnapshotService::get_oldest_allowed_timestamp(Duration age) const {
 }
 
 void SnapshotService::sweep_timeouts() {
+  release_early_reads();
   reads_.sweep_timeouts();
   // A sample must be above all that this node has received, also while it did not lead.
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {

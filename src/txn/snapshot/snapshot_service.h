@@ -40,6 +40,7 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
   void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) override;
 
+  void release_early_reads();
   void relay_read(const proto::GatewayAddress& gateway, proto::SnapshotRead read);
   LogicalTime choose_stale_timestamp(const proto::StaleTimestampRequest& request) const;
   // Returns the newest timestamp at which the mirror of `site` has no undecided write, or 0.
@@ -53,6 +54,8 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   const mvcc::VersionStore& versions_;
   const GatewaySender send_to_gateway_;
   SnapshotExecutor reads_;
+  // Other sites' reads that wait for the repair after a forced recovery.
+  std::vector<std::pair<ReadOrigin, proto::SnapshotRead>> early_reads_;
 
   std::vector<LogicalTime> resolved_timestamps_;                 // By SiteId, as last heard.
   std::deque<std::pair<TimePoint, LogicalTime>> clock_samples_;  // Oldest first.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "kv/error_conversion.h"
+#include "kv/forced_recovery.h"
 #include "mvcc/change.h"
 #include "txn/errors.h"
 
@@ -176,9 +177,8 @@ class SnapshotView final : public kv::TransactionView {
     std::string version;
     for (const proto::VersionCheck& check : operation.version_checks()) {
       if (!read_row(check.key(), kv::Access::shared, version)) version.clear();
-      if (version != check.expected_value()) {
-        throw Error(error_code::stale_catalog, "a table changed after the statement was planned");
-      }
+      if (version != check.expected_value())
+        throw kv::make_version_error(version, check.expected_value());
     }
   }
 
