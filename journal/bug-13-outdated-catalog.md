@@ -22,8 +22,13 @@ a plan found, but nothing checked the names that it did not find, a description,
 one read. No serial order gives that. So a plan has a version check, at the home site, that each name which it passed over in an existing schema is absent. Tables are stored by id,
 so a new table also writes a row under its name. That needs cluster version 4. It costs such a statement what a view does: one more operation at its home site.
 
-**Remaining.** A schema that does not exist, or lacks `USAGE`, is no part of the resolved path, and is not checked. The default path names one, so the check would add that operation to
-every statement, and take every write off its fast path. A sequence or an index that hides a table is not checked either. `test_hidden_names.py` has the fixed cases, and that of a new schema.
+**Schemas that are missing or unusable.** A plan also checks that each missing schema which its path names is still absent, and checks the names in a schema without `USAGE`. If that schema
+has an object of the name, the plan checks the catalog's version, because a grant, a membership or a new owner can each give `USAGE`. Such a statement conflicts with every schema change.
+Indexes and sequences write the row under their name too.
+
+**Remaining.** The default path names `$user`, which is usually missing. A site's check of it would add an operation to every statement, and take every write off its fast path.
+So only the gateway checks it: a later batch of a transaction gets 40001 once that schema exists. A batch that is already running can still miss it. Making the creator lock the objects that it hides
+was rejected, because the owner of any schema could then block other users' tables. `test_hidden_names.py` has the fixed cases, and that one.
 
 **Alternatives and failed attempts.** Considered, not built:
 

@@ -12,4 +12,6 @@ which under that lock would bring back [BUG-148](bug-148-schema-change-behind-du
 
 **Cost.** Such an attempt takes one more round trip, and other schema changes wait while it binds.
 
+**Replaced** by the schema lock of [BUG-233](bug-233-table-locker-livelock.md), which covers every change.
+
 **Test.** `test_slow_schema_change_ends_beside_unrelated_schema_changes` in `tests/regression/test_long_planning.py`.

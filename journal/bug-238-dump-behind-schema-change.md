@@ -4,8 +4,11 @@
 
 **How it showed.** `ALTER TABLE` waited for a read-only lock, and a plain `pg_dump` started. Its `COPY` got 40001, and it exited with 1. A deferrable dump succeeded.
 
-**Cause.** From reading: the dump reads the catalog, and its `LOCK TABLE` then waits until the change has committed.
+**Cause.** The dump reads the catalog on its snapshot, and its `LOCK TABLE` then waits until the change has committed. `COPY` was planned with the new definition, which the snapshot lacks.
 
-**Open.** No fix was attempted yet. The fix of BUG-232 stays, because a repeated dump succeeds, while the change could starve.
+**Fix.** A read-only transaction that has read `pg_catalog` plans with that catalog, as a deferrable one does. It still checks the current catalog for privileges.
+Letting the dump pass the waiting change was rejected, because overlapping dumps would starve the change again.
 
-**Test.** `test_dump_succeeds_behind_a_waiting_schema_change[waiting_change]` in `tests/regression/test_open_dump_defects.py`, expected to fail. The mark is not strict: on a busy machine the dump can start late.
+**Also fixed.** A read-only `LOCK TABLE` behind an open schema change waited for the site's timeout, whatever its `lock_timeout`. The request for a lease now carries it, and at least 100 ms.
+
+**Tests.** The last three in `tests/regression/test_weak_table_locks.py`.

@@ -161,6 +161,9 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   for (const std::uint64_t id : message.blocking_ids()) {
     coordinator_.abort_if_stalled(TransactionId{id});
   }
+  for (const proto::Preemption& preemption : message.preemptions()) {
+    coordinator_.receive_preemption(preemption);
+  }
   for (const proto::TimeoutNotice& notice : message.timeout_notices()) {
     participant_.receive_timeout_notice(notice);
   }

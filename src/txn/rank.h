@@ -36,6 +36,11 @@ constexpr RankClass get_rank_class(Rank rank) {
   return RankClass{static_cast<std::uint64_t>(rank) >> rank_class_shift};
 }
 
+// Orders transactions by their first attempts, whatever their classes.
+constexpr std::uint64_t get_rank_time(Rank rank) {
+  return static_cast<std::uint64_t>(rank) & ((std::uint64_t{1} << rank_class_shift) - 1);
+}
+
 // Returns the rank that `rank` would have as an old retry, unless it is higher already.
 constexpr Rank add_priority(Rank rank) {
   if (get_rank_class(rank) != RankClass::ordinary) return rank;

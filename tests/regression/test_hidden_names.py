@@ -10,6 +10,8 @@ CREATE TABLE flags (id integer PRIMARY KEY, amount integer);
 INSERT INTO flags VALUES (1, 0);
 CREATE VIEW numbers AS SELECT 1 AS id;
 CREATE TYPE mood AS ENUM ('calm');
+CREATE FUNCTION add_note() RETURNS void LANGUAGE plpgsql SET search_path = branch, public
+    AS 'BEGIN INSERT INTO notes VALUES (1); END';
 CREATE FUNCTION get_number() RETURNS integer LANGUAGE sql AS 'SELECT 1'"""
 INSERT = "INSERT INTO notes VALUES (1)"
 RAISE_FLAG = "UPDATE public.flags SET amount = 1 WHERE id = 1"
@@ -33,12 +35,14 @@ def start_sessions(start_cluster, has_schema=True):
      "CREATE FUNCTION tenant.get_number() RETURNS integer LANGUAGE sql AS 'SELECT 2'"),
     ("INSERT INTO public.notes VALUES (length('calm'::mood::text))",
      "CREATE TYPE tenant.mood AS ENUM ('glad')"),
-    pytest.param(INSERT, "CREATE SCHEMA tenant; CREATE TABLE tenant.notes (id integer)",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                         reason="BUG-13: a new schema is not checked")),
-], ids=["table", "view", "rename", "table_over_view", "routine", "type", "schema"])
+    (INSERT, "CREATE SCHEMA tenant; CREATE TABLE tenant.notes (id integer)"),
+    ("SELECT add_note()", "CREATE SCHEMA branch; CREATE TABLE branch.notes (id integer)"),
+    (INSERT, "CREATE SEQUENCE tenant.notes"),
+    (INSERT, "CREATE TABLE tenant.drafts (id integer); CREATE INDEX notes ON tenant.drafts (id)"),
+], ids=["table", "view", "rename", "table_over_view", "routine", "type", "schema",
+        "schema_of_routine", "sequence", "index"])
 def test_transaction_does_not_see_half_of_a_creation(start_cluster, statement, creation):
-    _, user, creator = start_sessions(start_cluster, "CREATE SCHEMA" not in creation)
+    _, user, creator = start_sessions(start_cluster, "CREATE SCHEMA tenant" not in creation)
     user.execute(f"BEGIN; {statement}")
     assert try_statement(creator, f"{creation}; {RAISE_FLAG}") in (SUCCESS, *RETRYABLE_ABORTS)
     assert fetch_value(user, "SELECT amount FROM flags") == 0
@@ -46,9 +50,47 @@ def test_transaction_does_not_see_half_of_a_creation(start_cluster, statement, c
     creator.execute(f"RESET lock_timeout; {creation}")
 
 
-def test_statement_uses_table_that_is_created_while_it_waits(start_cluster):
+@pytest.mark.parametrize("grant", [
+    "GRANT USAGE ON SCHEMA tenant TO clerk", "GRANT staff TO clerk",
+    "GRANT USAGE ON SCHEMA branch TO clerk; CREATE TABLE branch.notes (id integer)"])
+def test_transaction_does_not_see_half_of_a_grant(start_cluster, grant):
     cluster, user, creator = start_sessions(start_cluster)
-    creator.execute(f"BEGIN; CREATE TABLE tenant.notes (id integer); {RAISE_FLAG}")
+    schema = "branch" if "branch" in grant else "tenant"
+    user.execute("CREATE USER clerk PASSWORD 'secret'; CREATE ROLE staff; CREATE SCHEMA branch; "
+                 "GRANT ALL ON notes, flags TO clerk; GRANT USAGE ON SCHEMA tenant TO staff; "
+                 "CREATE TABLE tenant.notes (id integer)")
+    clerk = cluster.connect(1, user="clerk", password="secret")
+    clerk.execute(f"SET search_path = {schema}, public")
+    clerk.execute(f"BEGIN; {INSERT}")
+    assert try_statement(creator, f"{grant}; {RAISE_FLAG}") in (SUCCESS, *RETRYABLE_ABORTS)
+    assert fetch_value(clerk, "SELECT amount FROM flags") == 0
+    clerk.execute("COMMIT")
+    creator.execute(f"RESET lock_timeout; {grant}")
+
+
+def make_role_schema_creation(connection):
+    schema = fetch_value(connection, "SELECT quote_ident(current_user)")
+    return f"CREATE SCHEMA {schema}; CREATE TABLE {schema}.notes (id integer); {RAISE_FLAG}"
+
+
+def test_new_schema_of_the_user_aborts_a_later_batch(start_cluster):
+    _, user, creator = start_sessions(start_cluster)
+    user.execute("RESET search_path")
+    user.execute(f"BEGIN; {INSERT}")
+    creator.execute(f"RESET lock_timeout; {make_role_schema_creation(creator)}")
+    assert try_statement(user, "SELECT amount FROM flags") == "40001"
+
+
+@pytest.mark.parametrize("has_default_path", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason='BUG-13: no site checks the schema of "$user"'))],
+    ids=["table", "role_schema"])
+def test_statement_uses_table_that_is_created_while_it_waits(start_cluster, has_default_path):
+    cluster, user, creator = start_sessions(start_cluster)
+    creation = f"CREATE TABLE tenant.notes (id integer); {RAISE_FLAG}"
+    if has_default_path:
+        user.execute("RESET search_path")
+        creation = make_role_schema_creation(creator)
+    creator.execute(f"BEGIN; {creation}")
     user.execute("SET lock_timeout = '20s'")
     insertion = start_call(user.execute, "INSERT INTO notes SELECT amount FROM flags")
     observer = cluster.connect()
@@ -56,7 +98,7 @@ def test_statement_uses_table_that_is_created_while_it_waits(start_cluster):
                       15)
     creator.execute("COMMIT")
     insertion.result()
-    assert creator.execute("TABLE tenant.notes").fetchall() == [(1,)]
+    assert user.execute("TABLE notes").fetchall() == [(1,)]
 
 
 def test_other_names_and_own_changes_do_not_conflict(start_cluster):
@@ -71,3 +113,14 @@ def test_other_names_and_own_changes_do_not_conflict(start_cluster):
                       "DROP SCHEMA tenant CASCADE; CREATE SCHEMA tenant", INSERT):
         user.execute(statement)
     assert fetch_value(user, "SELECT count(*) FROM public.notes") == 4
+
+
+def test_name_is_usable_after_the_relation_that_hid_it_is_gone(start_cluster):
+    _, user, _ = start_sessions(start_cluster)
+    user.execute("CREATE TABLE tenant.drafts AS SELECT 1 AS id FROM generate_series(1, 2)")
+    assert try_statement(user, "CREATE UNIQUE INDEX notes ON drafts (id)") == "23505"
+    user.execute(INSERT)
+    for statement in ("CREATE SEQUENCE notes", "DROP SEQUENCE notes", INSERT,
+                      "CREATE INDEX notes ON drafts (id)", "DROP TABLE drafts", INSERT):
+        user.execute(statement)
+    assert fetch_value(user, "SELECT count(*) FROM public.notes") == 3

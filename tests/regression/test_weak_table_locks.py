@@ -1,6 +1,7 @@
 """LOCK TABLE in a mode below SHARE must keep the table's definition from changing."""
 
 import concurrent.futures
+import subprocess
 import time
 
 import psycopg
@@ -166,3 +167,47 @@ def test_read_only_transaction_takes_a_strong_lock_after_a_read(start_cluster):
     connection.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
     for statement in ("BEGIN READ ONLY", "TABLE notes", "LOCK TABLE notes"):
         connection.execute(statement)
+
+
+def test_read_only_lock_waits_at_the_site_for_its_lock_timeout(start_cluster):
+    cluster = start_cluster()
+    connection, reader, observer = (cluster.connect() for _ in range(3))
+    connection.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
+    connection.execute("BEGIN; ALTER TABLE notes ADD body text")
+    lock = start_call(try_statement, reader,
+                      f"BEGIN READ ONLY; SET LOCAL lock_timeout = '20s'; {LOCK_NOTES}")
+    assert wait_until(lambda: observer.execute(
+        "SELECT FROM interlock_lock_waits WHERE timeout_ms >= 20000").rowcount, 10)
+    connection.execute("ROLLBACK")
+    assert lock.result() == SUCCESS
+
+
+@pytest.mark.parametrize("statement", [
+    "ALTER TABLE notes ADD body text", "ALTER TABLE notes ALTER id TYPE text", "TRUNCATE notes",
+    "DROP TABLE notes"])
+def test_dump_succeeds_behind_a_waiting_schema_change(start_cluster, statement):
+    cluster = start_cluster(2)
+    connection, holder, observer = cluster.connect(), cluster.connect(2), cluster.connect(2)
+    connection.execute("CREATE TABLE notes AS SELECT 4711 AS id; SET lock_timeout = '20s'")
+    holder.execute(f"BEGIN READ ONLY; {LOCK_NOTES}")
+    change = start_call(try_statement, connection, statement)
+    dump = start_call(lambda: subprocess.run(["pg_dump", cluster.get_url(2)], capture_output=True,
+                                             text=True))
+    assert wait_until(lambda: dump.done() or observer.execute(
+        "SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'LOCK%'").rowcount, 15)
+    holder.execute("COMMIT")
+    assert change.result() == SUCCESS
+    assert dump.result().returncode == 0, dump.result().stderr
+    assert "    id integer\n);" in dump.result().stdout and "\n4711\n" in dump.result().stdout
+
+
+def test_read_only_transaction_keeps_the_catalog_that_it_has_listed(start_cluster):
+    cluster = start_cluster(2)
+    connection, reader = cluster.connect(1), cluster.connect(2)
+    connection.execute("CREATE TABLE notes AS SELECT 1 AS id")
+    reader.execute("BEGIN READ ONLY; SELECT count(*) FROM pg_class")
+    connection.execute("ALTER TABLE notes ADD body text; INSERT INTO notes VALUES (2, 'later')")
+    reader.execute(LOCK_NOTES)
+    assert reader.execute("TABLE notes").fetchall() == [(1,)]
+    reader.execute("COMMIT")
+    assert reader.execute("TABLE notes").rowcount == 2

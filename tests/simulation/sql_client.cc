@@ -37,7 +37,7 @@ std::string prepend_length(const std::string& body) {
 std::string format_statement(const Statement& statement) {
   std::string text;
   for (std::size_t index = 0; index < statement.text.size(); ++index) {
-    if (statement.text[index] != '$') {
+    if (statement.text[index] != '$' || statement.parameters.empty()) {
       text += statement.text[index];
       continue;
     }

@@ -10,6 +10,7 @@
 #include "sql/catalog/keys.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
+#include "sql/parse/quoting.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -164,10 +165,24 @@ namespace {
 
 // Makes the plan stale once an earlier schema of the search path has an object that hides `found`.
 void require_unhidden_name(const BindContext& context, NameKind kind, QualifiedName found) {
-  for (const std::string& schema : context.get_search_path()) {
+  const Catalog& catalog = context.catalog;
+  const std::optional<std::string> setting = context.shared->scopes.get_setting(context.path_frame);
+  for (const std::string& schema : setting ? parse_identifier_list(*setting).value_or(SearchPath())
+                                           : catalog.get_role_schemas().declared_path) {
+    if (schema == found.schema) break;
+    if (catalog.is_missing_schema(schema)) context.require_definition(make_schema_key(schema), "");
+  }
+  for (const std::string& schema : context.get_unfiltered_search_path()) {
     if (schema == found.schema) return;
-    if (!context.catalog.has_schema(schema)) continue;
-    const std::string name = context.catalog.resolve_name(kind, {schema, found.name});
+    if (!catalog.has_schema(schema)) continue;
+    const std::string name = catalog.resolve_name(kind, {schema, found.name});
+    if (catalog.has_object(kind, name)) {
+      // Only USAGE is lacking, and a grant, a membership or a new owner can each give it. A catalog
+      // without a version is that of a schema change, which has locked it.
+      if (const std::uint64_t version = catalog.get_version(); version != 0)
+        context.require_definition(make_catalog_version_key(), encode_version(version));
+      continue;
+    }
     if (kind == NameKind::routine) context.require_definition(make_routine_key(name), "");
     if (kind == NameKind::type) context.require_definition(make_type_key(name), "");
     if (kind != NameKind::relation) continue;

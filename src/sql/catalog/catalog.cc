@@ -140,6 +140,11 @@ bool Catalog::has_schema(std::string_view name) const {
   return name == public_schema || schemas_.contains(to_absl(name));
 }
 
+bool Catalog::is_missing_schema(std::string_view name) const {
+  return !name.empty() && name != "$user" && !name.starts_with("pg_") && !is_system_schema(name) &&
+         !has_schema(name);
+}
+
 QualifiedName Catalog::split_name(std::string_view stored_name) const {
   const std::size_t dot = stored_name.find('.');
   if (dot == std::string_view::npos || !schemas_.contains(to_absl(stored_name.substr(0, dot))))

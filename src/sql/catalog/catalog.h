@@ -65,6 +65,8 @@ struct RoleSchemas {
   std::string administrator;  // The catalog does not store the name of the bootstrap role.
   // The search path with the schemas that the current role may not use. Empty if it has none.
   SearchPath unfiltered_path;
+  // The names in the setting search_path. Empty unless one, other than "$user", has no schema.
+  SearchPath declared_path;
   // The schemas that the current role may not use, for the search paths of routines. Empty if no
   // routine sets one, so that roles share their plans.
   std::vector<std::string> unusable_schemas;
@@ -114,6 +116,8 @@ class Catalog {
   // place of "$user".
   SearchPath resolve_search_path(std::string_view setting, std::string_view role_name) const;
   bool has_schema(std::string_view name) const;
+  // True if a new schema could give a meaning to `name`, an element of the setting search_path.
+  bool is_missing_schema(std::string_view name) const;
   const absl::btree_set<std::string>& get_schemas() const { return schemas_; }  // Without public.
   // The result points into `stored_name`.
   QualifiedName split_name(std::string_view stored_name) const;

@@ -11,6 +11,7 @@ constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
 constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
 constexpr KeySpace backfill_marker_key_space{0x0100'0000'0000'0011};
 constexpr KeySpace recovery_key_space{0x0100'0000'0000'0012};
+constexpr KeySpace schema_lock_key_space{0x0100'0000'0000'0013};
 constexpr KeySpace advisory_lock_key_space{0x0100'0000'0000'0040};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
 
@@ -148,6 +149,8 @@ std::string make_job_progress_key(KeySpace index) { return get_job_range(index).
 kv::KeyRange get_backfill_marker_range(KeySpace index) {
   return make_prefix_range(make_key_prefix(backfill_marker_key_space) + make_key_prefix(index));
 }
+
+std::string make_schema_lock_key() { return make_key_prefix(schema_lock_key_space); }
 
 std::string make_recovery_key() { return make_key_prefix(recovery_key_space); }
 

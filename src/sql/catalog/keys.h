@@ -52,8 +52,8 @@ std::string make_standalone_marker_key();
 std::string make_truncation_marker_key(std::uint64_t table_id);
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
-// From cluster version 4, it has a row once a table gets `name`, and until no table has it. So a
-// plan can check that no such table has appeared.
+// From cluster version 4, it has a row once a table, an index or a sequence gets `name`, and until
+// none has it. So a plan can check that no such relation has appeared.
 std::string make_table_name_key(std::string_view name);
 std::string make_routine_key(std::string_view name);
 std::string make_view_key(std::string_view name);
@@ -73,6 +73,9 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id);
 std::string make_advisory_lock_key(std::string_view name);
 // Likewise, of a table lease (sql/session/table_leases.h).
 std::string make_table_lease_key(std::uint64_t table_id);
+
+// Never has a row. It is locked at schema_lock_site; see StatementContext::lock_schema().
+std::string make_schema_lock_key();
 
 // Its row has the term of the last forced recovery that the site has repaired.
 std::string make_recovery_key();

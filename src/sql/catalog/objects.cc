@@ -54,6 +54,19 @@ void append_table(const Table& table, QualifiedName name, std::vector<CatalogObj
   append_parts(ObjectClass::trigger, table.triggers, is_any);
 }
 
+// Returns the stored names of all relations but views, whose own rows are stored by name.
+std::set<std::string> list_relation_names(const Catalog& catalog) {
+  std::set<std::string> names;
+  for (const auto& [id, sequence] : catalog.get_sequences().get_all()) names.insert(sequence->name);
+  for (const auto& [name, table] : catalog.get_tables()) {
+    names.insert(name);
+    if (table->is_internal()) continue;
+    const std::string prefix = name.substr(0, name.size() - catalog.split_name(name).name.size());
+    for (const Index& index : table->indexes) names.insert(prefix + index.name);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string CatalogObject::get_identity() const {
@@ -152,6 +165,17 @@ void update_object_records(const Catalog& catalog, CatalogChange& change, bool i
     change.writes[make_object_record_key(object.get_identity())] = encode_object_record(record);
     next_oid += object.kind == ObjectClass::type ? 2 : 1;  // A type has an array type.
     change.writes[make_object_record_key("")] = encode_object_record({next_oid});
+  }
+}
+
+void update_relation_names(const Catalog& catalog, CatalogChange& change) {
+  const std::set<std::string> old_names = list_relation_names(catalog);
+  const std::set<std::string> new_names = list_relation_names(catalog.apply_change(change));
+  for (const std::string& name : old_names) {
+    if (!new_names.contains(name)) change.writes[make_table_name_key(name)] = std::nullopt;
+  }
+  for (const std::string& name : new_names) {
+    if (!old_names.contains(name)) change.writes[make_table_name_key(name)] = "1";
   }
 }
 

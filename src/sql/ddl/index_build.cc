@@ -10,6 +10,7 @@
 #include "base/serialization.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/objects.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
@@ -298,6 +299,7 @@ Task<> IndexBuild::finish_build() {
   Environment& environment = context_.get_environment();
   table.version = environment.draw_random_bits();
   change.put_table(table);
+  if (context_.get_cluster_version() >= ClusterVersion::v4) update_relation_names(catalog_, change);
   change.version = catalog_.make_next_version(environment.draw_random_bits());
   add_history_row(catalog_, context_.get_cluster_version(), change);
   change.writes[make_standalone_marker_key()] = std::nullopt;

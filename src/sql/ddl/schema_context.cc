@@ -93,14 +93,25 @@ std::shared_ptr<const Statement> prepare_text(std::string_view text,
   }
 }
 
-// Maintains the rows of make_table_name_key().
-void update_table_names(const Catalog& catalog, CatalogChange& change) {
-  const Catalog after = catalog.apply_change(change);
-  for (const auto& [name, table] : catalog.get_tables()) {
-    if (!after.find_table(name)) change.writes[make_table_name_key(name)] = std::nullopt;
-  }
-  for (const auto& [name, table] : after.get_tables()) {
-    if (!catalog.find_table(name)) change.writes[make_table_name_key(name)] = "1";
+proto::Precedence choose_precedence(const Node& node, bool is_superuser) {
+  const proto::Precedence ordinary =
+      is_superuser ? proto::PRECEDENCE_SUPERUSER : proto::PRECEDENCE_SCHEMA_CHANGE;
+  const proto::Precedence revoking = is_superuser ? proto::PRECEDENCE_REVOCATION : ordinary;
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+      return is_superuser ? revoking : proto::PRECEDENCE_UNPRIVILEGED;
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
+      return is_superuser ? ordinary : proto::PRECEDENCE_UNPRIVILEGED;
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return node.grant_stmt->is_grant != 0 ? ordinary : revoking;
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+      return node.grant_role_stmt->is_grant != 0 ? ordinary : revoking;
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+    case PG_QUERY__NODE__NODE_DROP_OWNED_STMT:
+      return revoking;
+    default:
+      return ordinary;
   }
 }
 
@@ -225,7 +236,8 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
                           get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   }
   update_access(*this, change);
-  if (session_.get_cluster_version() >= ClusterVersion::v4) update_table_names(*catalog_, change);
+  if (session_.get_cluster_version() >= ClusterVersion::v4)
+    update_relation_names(*catalog_, change);
   catalog_->check_size(change);
   change.version = catalog_->make_next_version(draw_id());
   if (session_.get_cluster_version() < ClusterVersion::v3) {
@@ -233,7 +245,9 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
   }
   add_history_row(*catalog_, session_.get_cluster_version(), change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
-  const proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
+  proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
+  operation.set_precedence(
+      choose_precedence(get_node(), RolePrivileges(*catalog_, role_).is_superuser()));
   std::vector<std::shared_ptr<const Table>> leasable_tables;
   if (session_.get_cluster_version() >= ClusterVersion::v4) {
     for (const auto& [name, table] : catalog_->get_tables()) {
@@ -245,6 +259,8 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
     Task<> wait = session_.wait_for_table_leases(leasable_tables);
     co_await wait;
   }
+  // It follows that wait, which must block no other change.
+  co_await session_.lock_schema(catalog_->get_version(), operation.precedence());
   SiteOperations operations;
   for (SiteId site = 1; site <= session_.get_site_count(); ++site) {
     for (const std::shared_ptr<const Table>& table : leasable_tables) {

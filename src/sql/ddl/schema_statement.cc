@@ -2,13 +2,11 @@
 
 #include <optional>
 
-#include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_block.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/type_commands.h"
-#include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
 namespace {
@@ -120,34 +118,10 @@ std::optional<Command> find_command(const Node& node) {
   }
 }
 
-// The others are left out because they may wait for table leases, or build an index online, which
-// they must do without the catalog's lock.
-bool may_bind_query(const Command& command) {
-  return command.execute == create_view || command.execute == create_table_as ||
-         command.execute == create_routine;
-}
-
-// Locks the catalog at every site, as its change does. They fail with stale_catalog unless
-// `catalog` is current.
-SiteOperations make_catalog_locks(const Catalog& catalog, SiteId site_count) {
-  proto::Operation operation =
-      make_check_operation(make_catalog_version_key(), encode_version(catalog.get_version()));
-  proto::Lock& lock = *operation.add_locks();
-  lock.set_key(make_catalog_version_key());
-  lock.set_is_exclusive(true);
-  SiteOperations operations;
-  for (SiteId site = 1; site <= site_count; ++site) operations.push_back({site, operation});
-  return operations;
-}
-
 class SchemaStatement final : public Statement {
  public:
-  SchemaStatement(Command command, ParsedStatement parsed, PrepareEnvironment environment,
-                  bool locks_first)
-      : command_(command),
-        parsed_(std::move(parsed)),
-        environment_(std::move(environment)),
-        locks_first_(locks_first) {
+  SchemaStatement(Command command, ParsedStatement parsed, PrepareEnvironment environment)
+      : command_(command), parsed_(std::move(parsed)), environment_(std::move(environment)) {
     description_ = {.command = std::string(command.tag),
                     .has_row_count = command.tag == "SELECT",
                     .effect = StatementEffect::schema_change};
@@ -156,11 +130,6 @@ class SchemaStatement final : public Statement {
   Task<StatementResult> execute(StatementContext& session, Row) const override {
     SchemaContext context(session, parsed_, environment_);
     check_statement_permitted(context);
-    // A catalog without a version has no row to check, and no view that could be slow to bind.
-    if (locks_first_ && context.get_catalog().get_version() != 0) {
-      SiteOperations locks = make_catalog_locks(context.get_catalog(), session.get_site_count());
-      co_await session.run_operations(std::move(locks), Continuation::more_rounds);
-    }
     co_await command_.execute(context);
     co_return StatementResult{.row_count = context.row_count, .tag = context.tag};
   }
@@ -169,18 +138,15 @@ class SchemaStatement final : public Statement {
   Command command_;
   ParsedStatement parsed_;
   PrepareEnvironment environment_;
-  bool locks_first_;
 };
 
 }  // namespace
 
 std::shared_ptr<const Statement> prepare_schema_statement(const ParsedStatement& parsed,
-                                                          const PrepareEnvironment& environment,
-                                                          bool is_contended) {
+                                                          const PrepareEnvironment& environment) {
   const std::optional<Command> command = find_command(*parsed.node);
   if (!command) return nullptr;
-  return std::make_shared<SchemaStatement>(*command, parsed, environment,
-                                           is_contended && may_bind_query(*command));
+  return std::make_shared<SchemaStatement>(*command, parsed, environment);
 }
 
 bool is_schema_statement(const Node& node) {

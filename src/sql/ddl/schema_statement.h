@@ -8,12 +8,9 @@
 namespace interlock::sql {
 
 // Returns null unless `parsed` is CREATE, ALTER, DROP or TRUNCATE of a table, an index or a
-// routine. Names are resolved when the statement executes. With `is_contended`, a statement that
-// may take long to bind locks the catalog first, so that no other change can outdate it. Throws
-// Error.
+// routine. Names are resolved when the statement executes. Throws Error.
 std::shared_ptr<const Statement> prepare_schema_statement(const ParsedStatement& parsed,
-                                                          const PrepareEnvironment& environment,
-                                                          bool is_contended = false);
+                                                          const PrepareEnvironment& environment);
 
 class SchemaContext;
 

@@ -136,6 +136,7 @@ class IndexAddition {
       }
     }
     is_start_certain_ = !may_have_committed;
+    schema_.get_session().release_schema_lock();
     // This makes the session reload its shared catalog after the statement.
     schema_.set_catalog(build_->get_catalog());
   }
@@ -243,6 +244,7 @@ Task<> wait_for_index_builds(SchemaContext& context,
       throw_error(error_code::serialization_failure, "index \"{}\" is still being built",
                   index->name);
     }
+    context.get_session().release_schema_lock();
     try {
       Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
       context.set_catalog(std::move(catalog));

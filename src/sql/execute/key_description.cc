@@ -49,7 +49,8 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
   if (key.starts_with(get_sequence_range(0).begin.substr(0, kv::key_space_size))) {
     return {"sequence", "(counter)"};
   }
-  if (get_catalog_range().contains(key)) return {"catalog", "(schema)"};
+  if (get_catalog_range().contains(key) || key == make_schema_lock_key())
+    return {"catalog", "(schema)"};
   return {"unknown", fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
 }
 

@@ -188,6 +188,7 @@ proto::Operation make_replication_operation(std::string_view writes) {
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change) {
   proto::Operation operation = make_operation(Opcode::change_catalog);
+  operation.set_precedence(proto::PRECEDENCE_SCHEMA_CHANGE);
   append_varint(*operation.mutable_arguments(), expected_version);
   add_write(operation,
             {kv::WriteKind::put, make_catalog_version_key(), encode_version(change.version)});
@@ -198,6 +199,14 @@ proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
   for (const kv::KeyRange& range : change.dropped_ranges) {
     add_write(operation, {kv::WriteKind::erase_range, range.begin, range.end});
   }
+  return operation;
+}
+
+proto::Operation make_schema_lock_operation(proto::Precedence precedence) {
+  proto::Operation operation = make_operation(Opcode::check_only);
+  add_exclusive_lock(operation, make_schema_lock_key());
+  operation.set_has_locking_clause(true);
+  operation.set_precedence(precedence);
   return operation;
 }
 

@@ -43,6 +43,8 @@ Catalog decode_catalog(const proto::OperationResult& result);
 // Send it to every site in one transaction.
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change);
+inline constexpr SiteId schema_lock_site = 1;
+proto::Operation make_schema_lock_operation(proto::Precedence precedence);
 
 // Runs one of these operations at its site. Throws Error.
 proto::OperationResult run_raw_operation(const proto::Operation& operation,

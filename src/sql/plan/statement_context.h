@@ -42,6 +42,9 @@ struct SessionScope {
   std::function<void()> restore_settings;  // Undoes later changes. For the gateway's thread.
 };
 
+// Thrown by StatementContext::lock_schema(). It is no Error, which the statement might handle.
+struct OutdatedSchemaChange {};
+
 // Runs operations in one transaction.
 class RoundRunner {
  public:
@@ -133,6 +136,15 @@ class StatementContext : public RoundRunner {
     co_return;
   }
   virtual std::uint32_t get_process_id() const { return 0; }
+
+  // Takes the schema lock, unless the transaction has it. Schema changes queue for that one lock
+  // before they lock the catalog at every site, so they neither deadlock nor outdate each other.
+  // Throws OutdatedSchemaChange if the catalog no longer has `planned_version` by then.
+  virtual Task<> lock_schema(std::uint64_t /*planned_version*/, proto::Precedence /*precedence*/) {
+    co_return;
+  }
+  // Requires is_whole_transaction(), and that the statement has only written autonomously.
+  virtual void release_schema_lock() {}
 
   // Replaces the catalog with which the rest of this transaction is prepared. When the transaction
   // commits, the session must reload its shared catalog.

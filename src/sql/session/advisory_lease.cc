@@ -83,6 +83,7 @@ Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
   request_.expiry_time = request_.current_time + advisory_lease_duration / 1us;
   proto::Round round;
   round.set_commit(true);
+  if (action == Action::acquire) round.set_lock_timeout_us(row_lock_timeout_.count());
   proto::Part& part = *round.add_parts();
   part.set_site(site_);
   *part.add_operations() = make_advisory_lock_operation(request_);

@@ -30,6 +30,8 @@ class AdvisoryLease {
 
   // The session holds other locks, so its position in the queue may close a cycle.
   void mark_session_as_holder() { is_session_holder_ = true; }
+  // The timeout of an acquisition's wait for the lock's row, in place of the site's. 0 is that.
+  void set_row_lock_timeout(Duration timeout) { row_lock_timeout_ = timeout; }
   bool is_valid() const;
   void request_release();
   void set_transaction_deadline(TimePoint deadline) { transaction_deadline_ = deadline; }
@@ -49,6 +51,7 @@ class AdvisoryLease {
   Engine& engine_;
   SiteId site_;
   AdvisoryLockRequest request_;
+  Duration row_lock_timeout_{};
   TimePoint renewal_time_;
   TimePoint transaction_deadline_ = TimePoint::max();
   bool may_be_listed_ = false;  // In the lock's row, as a holder or a waiter.

@@ -29,6 +29,8 @@ namespace {
 constexpr std::size_t max_lock_count = 1000;
 // A write or a setting can move the transaction's deadline.
 constexpr Duration deadline_check_interval = 1s;
+// Holders that do not conflict with a request also lock the lock's row, each for one commit.
+constexpr Duration min_row_lock_timeout = 100ms;
 
 std::string encode_lock_key(const Row& key) {
   std::string name;
@@ -83,6 +85,8 @@ Task<bool> AdvisoryLocks::acquire_lease(Session& session, SiteId site, AdvisoryL
   if (!locks_.empty() || session.get_scheduler().has_written()) lease->mark_session_as_holder();
   const Duration lock_timeout = session.get_settings().get_lock_timeout();
   const Duration timeout = lock_timeout != 0s ? lock_timeout : kv::transaction_timeout;
+  if (request.should_wait && lock_timeout != 0s)
+    lease->set_row_lock_timeout(std::max(lock_timeout, min_row_lock_timeout));
   // It runs after `answered` is destroyed, whose interrupted waiter it would otherwise resume.
   absl::Cleanup abandon_lease = [&lease] { lease->request_release(); };
   const Future<Result<bool>> answered;

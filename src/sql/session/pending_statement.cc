@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sql/execute/raw_operations.h"
 #include "sql/session/catalog_tables.h"
 #include "sql/session/result_padding.h"
 #include "sql/session/session.h"
@@ -368,6 +369,31 @@ Task<> PendingStatement::wait_for_table_leases(std::vector<std::shared_ptr<const
 }
 
 std::uint32_t PendingStatement::get_process_id() const { return session_.get_process_id(); }
+
+Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Precedence precedence) {
+  Scheduler& scheduler = session_.get_scheduler();
+  TransactionState& transaction = session_.get_transaction();
+  const bool takes_lock =
+      !scheduler.has_schema_lock() && get_cluster_version() >= ClusterVersion::v4;
+  if (takes_lock) {
+    SiteOperations operations;
+    operations.push_back({schema_lock_site, make_schema_lock_operation(precedence)});
+    co_await run_operations(std::move(operations), Continuation::more_rounds);
+    transaction.discard_catalogs();
+    Task<> check =
+        request_void_task(session_.check_catalog_for_change(), TaskOrder::after_earlier_statements);
+    co_await check;
+  }
+  scheduler.record_schema_lock();
+  transaction.begin_schema_change(session_.get_catalog());
+  if (takes_lock && session_.get_catalog()->get_version() != planned_version)
+    throw OutdatedSchemaChange();
+}
+
+void PendingStatement::release_schema_lock() {
+  CHECK(is_whole_transaction_);
+  session_.get_scheduler().release_attempt();
+}
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
   session_.get_transaction().set_catalog(std::move(catalog));

@@ -76,6 +76,8 @@ class PendingStatement final : public StatementContext {
   Task<bool> acquire_table_lease(std::shared_ptr<const Table> table, bool refuses_waits) override;
   Task<> wait_for_table_leases(std::vector<std::shared_ptr<const Table>> tables) override;
   std::uint32_t get_process_id() const override;
+  Task<> lock_schema(std::uint64_t planned_version, proto::Precedence precedence) override;
+  void release_schema_lock() override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   void hide_row(Error& error) override;

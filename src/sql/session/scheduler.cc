@@ -369,11 +369,16 @@ void Scheduler::discard_statements() {
   end_client_steps();
 }
 
+void Scheduler::release_attempt() {
+  transaction_.reset();
+  has_sent_round_ = false;
+  has_schema_lock_ = false;
+}
+
 void Scheduler::abort() {
   discard_statements();
-  transaction_.reset();
+  release_attempt();
   has_written_ = false;
-  has_sent_round_ = false;
   has_speculated_ = false;
   can_restart_ = true;
   is_id_revealed_ = false;

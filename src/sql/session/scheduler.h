@@ -80,6 +80,9 @@ class Scheduler {
   // Of all of the session's rounds so far.
   const kv::RoundTripCounts& get_round_trips() const { return round_trips_; }
   bool has_sent_round() const { return has_sent_round_; }  // In this attempt.
+  // See StatementContext::lock_schema(). The attempt's end releases it.
+  bool has_schema_lock() const { return has_schema_lock_; }
+  void record_schema_lock() { has_schema_lock_ = true; }
   bool has_written() const { return has_written_; }
   // True if the pending statements have committed observably, so none of them may fail.
   bool has_committed() const { return has_committed_; }
@@ -87,6 +90,8 @@ class Scheduler {
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
   void abort();
+  // Ends an attempt that has no writes, and its deadline. The pending statement continues.
+  void release_attempt();
   // As abort(), but the next attempt keeps the deadline.
   void restart();
 
@@ -183,6 +188,7 @@ class Scheduler {
   TimePoint start_time_;      // Of transaction_.
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
+  bool has_schema_lock_ = false;
   bool has_speculated_ = false;  // So its commit may fail, even if it has not written.
   // Bit N is set if the pending statements have results of site N that no lock protects.
   std::uint64_t speculative_sites_ = 0;

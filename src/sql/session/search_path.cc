@@ -8,6 +8,7 @@
 
 #include "base/ascii.h"
 #include "sql/catalog/role_privileges.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 
@@ -34,6 +35,10 @@ std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
   role_schemas.unfiltered_path = path;
   remove_unusable_schemas(*catalog, role, path);
   if (role_schemas.unfiltered_path == path) role_schemas.unfiltered_path.clear();
+  SearchPath declared_path = parse_identifier_list(setting).value_or(SearchPath());
+  if (std::ranges::any_of(
+          declared_path, [&](const std::string& name) { return catalog->is_missing_schema(name); }))
+    role_schemas.declared_path = std::move(declared_path);
   if (has_routine_path(*catalog))
     role_schemas.unusable_schemas = list_unusable_schemas(*catalog, role);
   if (path == catalog->get_search_path() && role_schemas == catalog->get_role_schemas())

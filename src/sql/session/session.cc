@@ -7,13 +7,11 @@
 #include <utility>
 
 #include "sql/bind/privilege_collector.h"
-#include "sql/ddl/ownership.h"
-#include "sql/ddl/schema_statement.h"
 #include "sql/parse/large_parse.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/work_limit.h"
-#include "sql/session/access_statement.h"
+#include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/sliced_step.h"
 #include "sql/session/system_catalog.h"
@@ -22,8 +20,6 @@ namespace interlock::sql {
 namespace {
 
 constexpr int max_repeat_count = 5;
-// After this many repetitions, a schema change may take a round trip to lock the catalog first.
-constexpr int contended_repeat_count = 2;
 constexpr kv::Work max_planning_work = 5s;
 constexpr kv::Work max_short_planning_work = 50ms;
 
@@ -77,7 +73,8 @@ bool Session::needs_catalog_check() const {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
   return !is_catalog_checked_ && !transaction_.get_catalog() &&
          transaction_.get_status() != TransactionStatus::failed &&
-         (!transaction_.get_pinned_catalog() || scheduler_.can_restart());
+         (!transaction_.get_pinned_catalog() || scheduler_.can_restart() ||
+          !transaction_.is_long_read());
 }
 
 Task<> Session::check_catalog() {
@@ -94,6 +91,34 @@ Task<> Session::check_catalog() {
   marked_catalog_ = std::move(check.marked_catalog);
   step_catalog_.reset();
   is_catalog_checked_ = true;
+  if (transaction_.is_open()) check_role_schema();
+}
+
+// No plan checks at a site that the schema of "$user" is still absent, because the default search
+// path would add that operation to every statement.
+void Session::check_role_schema() {
+  std::shared_ptr<const Catalog>& first = transaction_.get_first_catalog();
+  const std::shared_ptr<const Catalog>& current = get_shared_catalog();
+  if (!first || scheduler_.can_restart()) first = current;
+  if (first == current) return;
+  const std::string& role_name = settings_.get_role_name();
+  if (first->has_schema(role_name) || !current->has_schema(role_name) ||
+      settings_.get_search_path().find("$user") == std::string::npos) {
+    return;
+  }
+  throw_error(error_code::serialization_failure,
+              "schema \"{}\" of the search path was created during the transaction", role_name);
+}
+
+Task<> Session::check_catalog_for_change() {
+  // After a schema change the transaction holds the catalog's lock, so its copy is current.
+  if (transaction_.get_catalog()) co_return;
+  // A refresh would wait for an open schema change, without the priority of the schema lock.
+  if (engine_.transactions.get_cluster_version() >= ClusterVersion::v4) {
+    co_await check_catalog();
+    if (!is_catalog_in_doubt()) co_return;
+  }
+  co_await refresh_catalog(InDoubtChange::fail);
 }
 
 const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
@@ -269,18 +294,11 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
     transaction_.visit_cursors(&Cursor::include_routine_reads);
   }
   co_await complete_cursors(false);
-  co_await refresh_catalog(InDoubtChange::fail);
-  std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, *this);
-  if (!plan) {
-    plan = prepare_schema_statement(parsed, make_schema_environment(*this),
-                                    repeat_count_ >= contended_repeat_count);
-    if (!plan) throw_unsupported(describe_node(*parsed.node));
-    if (!is_checked_by_ownership(*parsed.node))
-      authorization_.check_superuser(plan->get_description().command);
-  }
+  co_await check_catalog_for_change();
+  std::shared_ptr<const Statement> plan =
+      prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
   check_writable(plan->get_description());
   settings_.forbid_read_write_mode();
-  transaction_.begin_schema_change(get_catalog());
   const std::shared_ptr<const Catalog> earlier_catalog = get_catalog();
   scheduler_.start_statement(
       std::move(plan), {},

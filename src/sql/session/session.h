@@ -44,6 +44,7 @@ class SessionClient {
   virtual void prepare_commit() = 0;
   virtual void record_commit() = 0;  // Called once it has succeeded.
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
+  virtual void discard_notices() = 0;  // Those of the running statement, which starts again.
   // An empty `name` means all. These throw Error for an unknown name.
   virtual void deallocate_statement(std::string_view name) = 0;
   virtual void close_portal(std::string_view name) = 0;
@@ -92,6 +93,8 @@ class Session {
   // Makes the catalog include every schema change that was acknowledged before this call. Throws
   // Error.
   Task<> check_catalog();
+  // Likewise, but also fails while a schema change is in doubt.
+  Task<> check_catalog_for_change();
   // Call it for each batch, and for each wait whose end may tell the client of a schema change.
   void expire_catalog_check() {
     is_catalog_checked_ = false;
@@ -217,6 +220,7 @@ class Session {
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
+  void check_role_schema();
   Task<> complete_cursors(bool only_holdable);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.

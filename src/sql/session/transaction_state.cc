@@ -49,6 +49,10 @@ void TransactionState::fail(const Error& error) {
 void TransactionState::restart_attempt() {
   scheduler_.restart();
   read_catalog_.reset();
+  discard_catalogs();
+}
+
+void TransactionState::discard_catalogs() {
   catalog_.reset();
   for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
 }
@@ -67,18 +71,21 @@ void TransactionState::end_transaction(bool is_committed) {
   catalog_snapshot_.reset();
   catalog_.reset();
   pinned_catalog_.reset();
+  first_catalog_.reset();
   read_catalog_.reset();
+}
+
+bool TransactionState::is_long_read() const {
+  return settings_.get_transaction_modes().is_deferrable ||
+         settings_.get_transaction_timeout() > kv::transaction_timeout;
 }
 
 const std::shared_ptr<const Catalog>& TransactionState::pin_catalog(
     const std::shared_ptr<const Catalog>& current) {
-  const TransactionModes modes = settings_.get_transaction_modes();
-  const bool may_run_long =
-      modes.is_deferrable || settings_.get_transaction_timeout() > kv::transaction_timeout;
-  if (!may_run_long) {
-    pinned_catalog_.reset();
+  if (!is_long_read()) {
+    pinned_catalog_ = read_catalog_ && settings_.is_read_only() ? read_catalog_ : nullptr;
     // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `current` belongs to the engine.
-    return current;
+    return pinned_catalog_ ? pinned_catalog_ : current;
   }
   if (!pinned_catalog_ || scheduler_.can_restart()) pinned_catalog_ = current;
   return pinned_catalog_;

@@ -98,12 +98,18 @@ class TransactionState {
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   void set_catalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
   // Returns the catalog to plan with. A long read keeps the one of its first result, because its
-  // snapshot has no later definition of a table.
+  // snapshot has no later definition of a table. So does a read-only transaction with
+  // get_read_catalog().
   const std::shared_ptr<const Catalog>& pin_catalog(const std::shared_ptr<const Catalog>& current);
   // Returns null unless plans use another catalog than the current one, or may come to.
   const Catalog* get_pinned_catalog() const { return catalog_ ? nullptr : pinned_catalog_.get(); }
+  bool is_long_read() const;
+  // The catalog of the first check on which the attempt's results depend. Null until then.
+  std::shared_ptr<const Catalog>& get_first_catalog() { return first_catalog_; }
   // The catalog that the attempt has read like a table's rows, for pg_catalog. Null until then.
   std::shared_ptr<const Catalog>& get_read_catalog() { return read_catalog_; }
+  // Forgets the transaction's copies of the catalog, which must have no change that it keeps.
+  void discard_catalogs();
   // A schema change that was planned with `catalog` is about to lock it.
   void begin_schema_change(const std::shared_ptr<const Catalog>& catalog);
 
@@ -141,6 +147,7 @@ class TransactionState {
   AdvisoryLocks advisory_locks_;
   std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
   std::shared_ptr<const Catalog> pinned_catalog_;
+  std::shared_ptr<const Catalog> first_catalog_;
   std::shared_ptr<const Catalog> read_catalog_;
   std::shared_ptr<const Catalog> catalog_;
 };

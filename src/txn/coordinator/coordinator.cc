@@ -229,6 +229,25 @@ void Coordinator::abort_if_stalled(TransactionId id) {
   }
 }
 
+void Coordinator::receive_preemption(const proto::Preemption& preemption) {
+  Transaction* transaction = find_transaction(TransactionId{preemption.transaction_id()});
+  if (transaction == nullptr || transaction->phase == Phase::committing ||
+      !transaction->attempt.has_client) {
+    return;
+  }
+  const bool is_older_retry =
+      (transaction->attempt.retry_count > 0 ||
+       aborted_changes_.contains(transaction->attempt.signature.session_hash) ||
+       get_rank_class(transaction->rank) == RankClass::old_retry) &&
+      get_rank_time(transaction->rank) < get_rank_time(decode_rank(preemption.waiter_rank()));
+  if (is_older_retry && !preemption.is_forced()) return;
+  Error error(error_code::serialization_failure,
+              "the transaction was aborted, because a schema change waited for its lock on the "
+              "catalog");
+  error.hint = "Retry the transaction.";
+  abort_transaction(*transaction, kv::encode_error(error));
+}
+
 void Coordinator::forget_gateways(NodeId node) {
   absl::erase_if(gateway_heard_times_,
                  [node](const auto& entry) { return std::get<0>(entry.first) == node; });
@@ -286,6 +305,11 @@ void Coordinator::update_rank(Transaction& transaction) {
           static_cast<std::int64_t>(serial_time.get_value()) + shift.count(), 0);
     }
     if (transaction.request.is_schema_change()) rank_class = RankClass::schema_change;
+  }
+  if (rank_class == RankClass::schema_change) {
+    const auto aborted = aborted_changes_.find(attempt.signature.session_hash);
+    if (aborted != aborted_changes_.end())
+      transaction.rank = std::min(transaction.rank, aborted->second.rank);
   }
   transaction.rank = std::min(transaction.rank, make_rank(rank_class, serial_time, context_.site));
 }
@@ -673,7 +697,9 @@ void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause)
   RememberedLocks* locks = retries_.record_abort(transaction.attempt, context_.now, backoff);
   if (locks == nullptr) return;
   // After a futile wait for a predicted lock, the next attempt shows whether it is still needed.
+  // A schema change must request no lock on the catalog before it has the schema lock.
   if (cause == AbortCause::failure || transaction.is_preliminary_round ||
+      get_rank_class(transaction.rank) == RankClass::schema_change ||
       !context_.contention.remembers_locks || !context_.is_version_active(ClusterVersion::v3)) {
     *locks = {};
     return;
@@ -726,6 +752,13 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   tuner_.record_attempt_end(context_.now, outcome, transaction.remote_round_count,
                             transaction.lock_count);
   if (!transaction.expects_retry) retries_.record_completion(transaction.attempt, context_.now);
+  if (transaction.attempt.has_client &&
+      get_rank_class(transaction.rank) == RankClass::schema_change) {
+    const std::uint64_t session_hash = transaction.attempt.signature.session_hash;
+    aborted_changes_.erase(session_hash);
+    if (transaction.expects_retry)
+      aborted_changes_[session_hash] = {transaction.rank, context_.now};
+  }
   backoff_queue_.record_end(transaction.id);
   running_serials_.erase(transaction.serial);
   transactions_.erase(TransactionId{transaction.id});
@@ -756,6 +789,9 @@ void Coordinator::sweep_timeouts() {
   admission_queue_.insert(admission_queue_.begin(), postponed_ids_.begin(), postponed_ids_.end());
   postponed_ids_.clear();
   retries_.remove_expired_transactions(context_.now);
+  absl::erase_if(aborted_changes_, [&](const auto& entry) {
+    return context_.now >= entry.second.abort_time + retry_timeout;
+  });
   try_finish_rounds(assigner_clocks_.sweep_timeouts());
   absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
     return context_.now - entry.second >= progress_timeout;

@@ -68,6 +68,7 @@ class Coordinator {
 
   // Aborts `id`, which blocks another transaction, if it waits for a reply from a suspected site.
   void abort_if_stalled(TransactionId id);
+  void receive_preemption(const proto::Preemption& preemption);
 
   // Makes the next sweep abort the transactions of the gateways of `node`.
   void forget_gateways(NodeId node);
@@ -203,6 +204,13 @@ class Coordinator {
   AssignerClocks assigner_clocks_{context_};
   absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
   RetryTracker retries_;
+  // By session hash. A retry's operations differ once one of its tables has changed, so retries_
+  // does not recognize it beside other schema changes.
+  struct AbortedChange {
+    Rank rank = lowest_rank;
+    TimePoint abort_time;
+  };
+  absl::btree_map<std::uint64_t, AbortedChange> aborted_changes_;
   BackoffQueue backoff_queue_;
   std::deque<TransactionId> admission_queue_;
   std::vector<TransactionId> postponed_ids_;  // They need a suspected site.

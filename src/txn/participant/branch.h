@@ -42,6 +42,9 @@ struct LockWait {
   bool is_notice_pending = false;  // The timer is for the TimeoutNotice, not for the timeout.
   bool has_priority_timeout = false;
   bool has_awaited_abort = false;  // It was extended for the announced aborts of its holders.
+  // For a lock with a precedence: its holders at the start, or at the last extension.
+  std::vector<TransactionId> earlier_holders;
+  bool has_preempted = false;
 };
 
 // A lock or a reservation that a later operation may upgrade.
@@ -125,6 +128,7 @@ struct Branch {
   TransactionId id{};
   std::uint64_t serial = 0;  // 0 if it was restored from the log.
   Rank rank = lowest_rank;
+  proto::Precedence precedence = proto::PRECEDENCE_NONE;  // The highest of its operations.
   State state = State::executing;
   std::uint32_t round_number = 0;
   std::unique_ptr<RoundProgress> round;

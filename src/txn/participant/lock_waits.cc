@@ -23,6 +23,19 @@ const lock::LockRequest& get_request(const Branch& branch) {
   return branch.round->steps[branch.round->next_step].request;
 }
 
+proto::Precedence get_wait_precedence(const Branch& branch) {
+  const LockStep& step = branch.round->steps[branch.round->next_step];
+  const proto::Operation& operation = branch.round->part->operations(step.operation_index);
+  return !operation.locks().empty() && operation.locks(0).key() == step.request.key
+             ? operation.precedence()
+             : proto::PRECEDENCE_NONE;
+}
+
+bool may_preempt(proto::Precedence waiter, proto::Precedence holder) {
+  if (waiter == proto::PRECEDENCE_REVOCATION) return holder < proto::PRECEDENCE_SUPERUSER;
+  return waiter >= proto::PRECEDENCE_SCHEMA_CHANGE && holder < proto::PRECEDENCE_SCHEMA_CHANGE;
+}
+
 // True if the client chose the timeout, which is then never extended.
 bool has_fixed_timeout(const Branch& branch) {
   return branch.round->request.timeouts_us_size() <= 1;
@@ -65,6 +78,8 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
       timeout_us * context_.random.draw_uniform(min_factor, 1 + timeout_jitter)));
   LockWait& wait = round.wait.emplace(
       LockWait{context_.now, std::min(timeout, round.deadline - context_.now), held_lock_count});
+  if (get_wait_precedence(branch) != proto::PRECEDENCE_NONE)
+    wait.earlier_holders = lock_table_.get_blocking_holders(branch.id);
   const Duration notice_lead = get_notice_lead(branch);
   wait.is_notice_pending = notice_lead > 0us;
   set_timer(branch, context_.now + std::max(wait.timeout - notice_lead, Duration{}));
@@ -93,7 +108,10 @@ void LockWaits::run_next_timer() {
     send_timeout_notice(branch);
     return set_timer(branch, wait.start_time + wait.timeout);
   }
-  const TimePoint time = std::min(extend_wait(branch), branch.round->deadline);
+  TimePoint time = extend_wait(branch);
+  if (time <= context_.now && extend_catalog_wait(branch))
+    time = context_.now + max_priority_timeout_with_locks;
+  time = std::min(time, branch.round->deadline);
   if (time <= context_.now) return expire_wait(branch);
   set_timer(branch, time);
 }
@@ -175,11 +193,12 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
       wait.timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
     }
     // In a cycle with a table locker of higher rank or a starving retry, it must abort well before
-    // that one.
+    // that one. A schema change may so far have locked only as a reader here.
     const auto must_win = [&](TransactionId id) {
       const Branch& blocker = *find_branch(branches_, id);
-      return table_lockers_.contains(id) ? outranks(blocker, branch)
-                                         : is_starving_beside(blocker, branch);
+      return table_lockers_.contains(id) || get_rank_class(blocker.rank) == RankClass::schema_change
+                 ? outranks(blocker, branch)
+                 : is_starving_beside(blocker, branch);
     };
     if (holds_locks && context_.now >= wait.start_time + wait.timeout / 2 &&
         std::ranges::any_of(list_blockers(branch.id), must_win)) {
@@ -196,6 +215,46 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
     release_time = std::max(release_time, holder.expected_abort_time);
   }
   return release_time;
+}
+
+bool LockWaits::extend_catalog_wait(Branch& branch) {
+  const proto::Precedence precedence = get_wait_precedence(branch);
+  if (precedence == proto::PRECEDENCE_NONE || has_fixed_timeout(branch) ||
+      !context_.is_version_active(ClusterVersion::v4)) {
+    return false;
+  }
+  LockWait& wait = *branch.round->wait;
+  std::vector<TransactionId> holders = lock_table_.get_blocking_holders(branch.id);
+  const std::vector<TransactionId> earlier_holders = std::exchange(wait.earlier_holders, holders);
+  std::erase_if(holders,
+                [&](TransactionId id) { return std::ranges::count(earlier_holders, id) == 0; });
+  // The queue advances. A waiter without locks blocks nobody, and is in no cycle.
+  if (holders.empty()) {
+    wait.has_preempted = false;
+    return wait.held_lock_count == 0;
+  }
+  if (std::exchange(wait.has_preempted, true) ||
+      !std::ranges::all_of(holders, [&](TransactionId id) {
+        const Branch& holder = *find_branch(branches_, id);
+        // It has read the catalog here, and waits for the schema lock. Ranks decide that cycle.
+        if (holder.precedence == proto::PRECEDENCE_NONE &&
+            get_rank_class(holder.rank) == RankClass::schema_change && outranks(holder, branch) &&
+            precedence != proto::PRECEDENCE_REVOCATION) {
+          return false;
+        }
+        return may_preempt(precedence, holder.precedence);
+      })) {
+    return false;
+  }
+  // Only its coordinator can abort a holder, which may commit within this site's lease.
+  for (const TransactionId id : holders) {
+    proto::Preemption& preemption =
+        *context_.outbox.get_message(get_home_site(id)).add_preemptions();
+    preemption.set_transaction_id(to_integer(id));
+    preemption.set_waiter_rank(static_cast<std::uint64_t>(branch.rank));
+    preemption.set_is_forced(precedence == proto::PRECEDENCE_REVOCATION);
+  }
+  return true;
 }
 
 void LockWaits::expire_wait(Branch& branch) {

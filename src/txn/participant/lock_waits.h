@@ -64,6 +64,9 @@ class LockWaits {
   void send_timeout_notice(const Branch& branch);
   // Returns the time until which `branch`, whose timeout has passed, still waits.
   TimePoint extend_wait(Branch& branch);
+  // Returns true if `branch`, whose extended timeout has passed, waits on for a lock on the
+  // catalog.
+  bool extend_catalog_wait(Branch& branch);
   void expire_wait(Branch& branch);
   // Returns false if `waiter` is not waiting any more.
   bool break_local_deadlocks(TransactionId waiter);

@@ -178,6 +178,8 @@ void RoundExecutor::abort_malformed_round(Branch& branch) {
 }
 
 void RoundExecutor::apply_savepoints(Branch& branch) {
+  for (const proto::Operation& operation : branch.round->part->operations())
+    branch.precedence = std::max(branch.precedence, operation.precedence());
   upgrades_.revise_steps(branch, context_.site);
   Workspace& workspace = *branch.workspace;
   if (!workspace.undo_log.is_expensive(*branch.round->part, workspace.writes)) {

@@ -31,6 +31,14 @@ bool is_deferrable(const proto::Round& round) {
   });
 }
 
+bool locks_catalog(const proto::Round& round) {
+  return std::ranges::any_of(round.parts(), [](const proto::Part& part) {
+    return std::ranges::any_of(part.operations(), [](const proto::Operation& operation) {
+      return operation.precedence() != proto::PRECEDENCE_NONE;
+    });
+  });
+}
+
 proto::RoundResult defer_round(proto::Round& round, Speculation& speculation) {
   proto::RoundResult result;
   for (proto::Part& part : *round.mutable_parts()) {
@@ -151,6 +159,10 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
   // A coordinator of an earlier version would not pass on the expected results.
   if (router_.environment.get_cluster_version() < ClusterVersion::v3) {
     co_return LocalAnswer{.cause = Cause::speculation_off};
+  }
+  if (round.is_schema_change() && locks_catalog(round)) {
+    round.set_may_speculate(false);
+    co_return LocalAnswer{.cause = Cause::not_mirrored};
   }
   Speculation& speculation = get_speculation();
   if (speculation.get_byte_count() > max_listed_bytes) {

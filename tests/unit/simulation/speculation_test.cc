@@ -204,6 +204,11 @@ TEST_F(SpeculationTest, CallOfFunctionDoesNotMakeReaderSpeculate) {
 }
 
 TEST_F(SpeculationTest, ThousandsOfRowsAndLongPauseCostNoRoundTrip) {
+  // A follower's mirrors would be on standby after the pause.
+  while (client.get_node() != cluster.get_cluster().find_leader(1)) {
+    client.disconnect();
+    run_query(client, "BEGIN");
+  }
   run_at_home("INSERT INTO items SELECT 2, id, id, 'new' FROM generate_series(10, 3009) id");
   cluster.get_context().loop.run_for(15s);
   EXPECT_EQ(run_at_home("SELECT * FROM items WHERE site = 2").rows.size(), 3002);

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "sql/parse/parser.h"
+#include "sql/plan/statement.h"
+
+namespace interlock::sql {
+
+class Session;
+
+// Prepares a change of the schema, of a role or of a privilege. It takes the schema lock at its
+// first write to the catalog, and plans again under that lock if the catalog has changed meanwhile.
+// So a statement that fails or changes nothing locks nothing.
+//
+// A DO block may have other effects by then. It fails with stale_catalog instead if
+// `may_repeat_batch`, and otherwise takes the lock before it starts. Throws Error.
+std::shared_ptr<const Statement> prepare_schema_change(const ParsedStatement& parsed,
+                                                       Session& session, bool may_repeat_batch);
+
+}  // namespace interlock::sql
