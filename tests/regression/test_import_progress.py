@@ -2,8 +2,10 @@
 
 import pytest
 
-from support import fetch_value
+from local_cluster import REPOSITORY
+from support import fetch_value, run_interlock
 from test_import_resume import import_file
+from test_stored_releases import open_data_directories
 
 
 def read_rows(connection, table):
@@ -66,3 +68,36 @@ def test_renamed_column_and_later_conventions_do_not_stop_resumption(start_clust
     result = cluster.import_text("fees", "Code;Price\n1;2\n2;2,5\n")
     assert result.returncode == 0, result.stderr
     assert read_rows(connection, "fees") == [(1, 2), (2, 2.5)]
+
+
+def test_import_refuses_a_title_that_names_a_column(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE cities (name text, code text)")
+    assert "can be the header" in cluster.import_text("cities", "name\nname;code\na;b\n").stderr
+    assert cluster.import_text("cities", 'name\n"name;code"\n').returncode == 0
+    assert read_rows(connection, "cities") == [("name;code", None)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="BUG-329: the row counts as empty")
+def test_import_keeps_a_row_of_empty_strings(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE cities (name text)")
+    cluster.import_text("cities", 'name\n""\na\n').check_returncode()
+    assert read_rows(connection, "cities") == [("",), ("a",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-329: release 0.3.0 did not record the table's earlier id")
+def test_import_resumes_after_a_rewrite_by_an_earlier_release(create_cluster, tmp_path):
+    """`tools/write_release_fixture stored_definitions/0.3.0-import` wrote the fixture."""
+    cluster = open_data_directories(
+        create_cluster, REPOSITORY / "tests" / "fixtures" / "stored_definitions" / "0.3.0-import")
+    path = tmp_path.resolve() / "counts.csv"
+    path.write_text("amount\n1\n")
+    with cluster.connect() as connection:
+        connection.execute("UPDATE import_progress SET file_path = %s", [str(path)])
+        run_interlock("import", "--data-dir", cluster.directory, "--table", "counts", path,
+                      check=False).check_returncode()
+        assert read_rows(connection, "counts") == [(1,)]

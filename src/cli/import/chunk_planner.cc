@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace interlock::cli {
@@ -32,7 +33,10 @@ std::optional<CsvReader> match_chunk(const Chunk& chunk, CsvReader reader) {
 }
 
 // The key of a chunk in the import log: its line and content_hash.
-using ChunkKeys = absl::btree_set<std::pair<std::size_t, std::int64_t>>;
+using ChunkKey = std::pair<std::size_t, std::int64_t>;
+using ChunkKeys = absl::btree_set<ChunkKey>;
+
+ChunkKey get_key(const Chunk& chunk) { return {chunk.position.line, chunk.content_hash}; }
 
 ChunkKeys find_unmoved_chunks(CsvReader reader, const ChunkIndex& chunks) {
   ChunkKeys keys;
@@ -41,69 +45,126 @@ ChunkKeys find_unmoved_chunks(CsvReader reader, const ChunkIndex& chunks) {
     for (auto entry = begin; entry != end; ++entry) {
       const Chunk& chunk = entry->second;
       if (chunk.position.line == record.position.line && match_chunk(chunk, reader))
-        keys.emplace(chunk.position.line, chunk.content_hash);
+        keys.insert(get_key(chunk));
     }
   }
   return keys;
 }
 
-// If one of `chunks` starts with `first_record`, removes and returns it, and advances `reader` past
-// its end. An unmoved chunk matches only at its own line. Otherwise the records there would form a
-// new chunk with its key, which the log would take as imported.
-std::optional<Chunk> skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader,
-                                         ChunkIndex& chunks, const ChunkKeys& unmoved_keys) {
-  if (chunks.empty()) return std::nullopt;
-  const auto [begin, end] = chunks.equal_range(hash_record(first_record));
-  for (const bool is_moved : {false, true}) {
-    for (auto entry = begin; entry != end; ++entry) {
-      const std::size_t line = entry->second.position.line;
-      if (is_moved ? unmoved_keys.contains({line, entry->second.content_hash})
-                   : line != first_record.position.line) {
+// Equal records can match imported chunks in several ways, and a greedy choice can leave no match
+// for a later chunk. These strategies are tried in order.
+enum class MatchStrategy {
+  // An unmoved chunk matches only at its own line, so concurrent imports plan the same new chunks.
+  keep_lines,
+  any_order,
+  recorded_order,  // It finds every chunk if rows were only added or removed between them.
+};
+
+class ChunkMatcher {
+ public:
+  // `imported_chunks` are sorted by line.
+  ChunkMatcher(const CsvReader& reader, std::span<const Chunk> imported_chunks,
+               MatchStrategy strategy)
+      : imported_chunks_(imported_chunks), strategy_(strategy) {
+    for (const Chunk& chunk : imported_chunks)
+      unseen_chunks_.emplace(chunk.first_record_hash, chunk);
+    if (strategy == MatchStrategy::keep_lines)
+      unmoved_keys_ = find_unmoved_chunks(reader, unseen_chunks_);
+  }
+
+  // Returns the chunks of the records that match no imported one.
+  std::vector<Chunk> list_new_chunks(CsvReader reader, std::size_t max_row_count) {
+    std::vector<Chunk> chunks;
+    bool is_chunk_open = false;
+    for (CsvRecord record; reader.read_record(record);) {
+      if (skip_imported_chunk(record, reader)) {
+        is_chunk_open = false;
         continue;
       }
-      const std::optional<CsvReader> advanced_reader = match_chunk(entry->second, reader);
-      if (!advanced_reader) continue;
-      reader = *advanced_reader;
-      Chunk chunk = chunks.extract(entry).mapped();
-      chunk.position = first_record.position;
-      return chunk;
+      if (!is_chunk_open) chunks.push_back({record.position, 0, hash_record(record)});
+      Chunk& chunk = chunks.back();
+      chunk.content_hash = hash_record(record, chunk.content_hash);
+      is_chunk_open = ++chunk.row_count < max_row_count &&
+                      reader.get_position().offset - chunk.position.offset < max_chunk_bytes;
     }
+    // The log would take a new chunk with a recorded key as imported. Its records equal those that
+    // the recorded chunk matched, so those become the new chunk. No position is matched twice.
+    for (Chunk& chunk : chunks) {
+      while (matched_chunks_.contains(get_key(chunk)))
+        chunk.position = matched_chunks_.at(get_key(chunk)).position;
+    }
+    return chunks;
   }
-  return std::nullopt;
-}
+
+  // By their recorded key, with their current position.
+  const absl::btree_map<ChunkKey, Chunk>& get_matched_chunks() const { return matched_chunks_; }
+
+  // Returns the first imported chunk that matched no records.
+  std::optional<Chunk> find_missing_chunk() const {
+    const auto missing = std::ranges::find_if(imported_chunks_, [&](const Chunk& chunk) {
+      return !matched_chunks_.contains(get_key(chunk));
+    });
+    return missing != imported_chunks_.end() ? std::optional(*missing) : std::nullopt;
+  }
+
+ private:
+  bool may_move(const Chunk& chunk) const {
+    return strategy_ == MatchStrategy::recorded_order
+               ? get_key(chunk) == get_key(imported_chunks_[matched_chunks_.size()])
+               : !unmoved_keys_.contains(get_key(chunk));
+  }
+
+  // If an unseen chunk starts with `first_record`, advances `reader` past its end.
+  bool skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader) {
+    if (unseen_chunks_.empty()) return false;
+    const auto [begin, end] = unseen_chunks_.equal_range(hash_record(first_record));
+    for (const bool is_moved : {false, true}) {
+      if (!is_moved && strategy_ != MatchStrategy::keep_lines) continue;
+      for (auto entry = begin; entry != end; ++entry) {
+        const Chunk& chunk = entry->second;
+        if (is_moved ? !may_move(chunk) : chunk.position.line != first_record.position.line)
+          continue;
+        const std::optional<CsvReader> advanced_reader = match_chunk(chunk, reader);
+        if (!advanced_reader) continue;
+        reader = *advanced_reader;
+        (matched_chunks_[get_key(chunk)] = chunk).position = first_record.position;
+        unseen_chunks_.erase(entry);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  std::span<const Chunk> imported_chunks_;
+  MatchStrategy strategy_;
+  ChunkIndex unseen_chunks_;
+  ChunkKeys unmoved_keys_;
+  absl::btree_map<ChunkKey, Chunk> matched_chunks_;
+};
 
 }  // namespace
 
 std::vector<Chunk> plan_chunks(CsvReader reader, const std::vector<Chunk>& imported_chunks,
                                std::size_t max_row_count,
                                absl::FunctionRef<void(const Chunk&)> check_imported_chunk) {
-  ChunkIndex unseen_chunks;
-  for (const Chunk& chunk : imported_chunks) unseen_chunks.emplace(chunk.first_record_hash, chunk);
-  const ChunkKeys unmoved_keys = find_unmoved_chunks(reader, unseen_chunks);
-
-  std::vector<Chunk> chunks;
-  bool is_chunk_open = false;
-  for (CsvRecord record; reader.read_record(record);) {
-    if (const auto imported = skip_imported_chunk(record, reader, unseen_chunks, unmoved_keys)) {
-      check_imported_chunk(*imported);
-      is_chunk_open = false;
+  std::vector<Chunk> sorted_chunks = imported_chunks;
+  std::ranges::sort(sorted_chunks, {}, get_key);
+  std::optional<Chunk> changed;
+  for (const MatchStrategy strategy :
+       {MatchStrategy::keep_lines, MatchStrategy::any_order, MatchStrategy::recorded_order}) {
+    ChunkMatcher matcher(reader, sorted_chunks, strategy);
+    std::vector<Chunk> chunks = matcher.list_new_chunks(reader, max_row_count);
+    if (const std::optional<Chunk> missing = matcher.find_missing_chunk()) {
+      if (!changed) changed = missing;
       continue;
     }
-    if (!is_chunk_open) chunks.push_back({record.position, 0, hash_record(record)});
-    Chunk& chunk = chunks.back();
-    chunk.content_hash = hash_record(record, chunk.content_hash);
-    is_chunk_open = ++chunk.row_count < max_row_count &&
-                    reader.get_position().offset - chunk.position.offset < max_chunk_bytes;
+    for (const auto& [key, chunk] : matcher.get_matched_chunks()) check_imported_chunk(chunk);
+    return chunks;
   }
-  if (unseen_chunks.empty()) return chunks;
-
-  const Chunk changed = std::ranges::min_element(unseen_chunks, {}, [](const auto& entry) {
-                          return entry.second.position.line;
-                        })->second;
-  throw CsvError(changed.position.line, "",
+  throw CsvError(changed.value().position.line, "",
                  fmt::format("the {} rows from here were imported earlier and have changed since; "
                              "restore them, or pass --restart to import every row as new",
-                             changed.row_count));
+                             changed.value().row_count));
 }
 
 }  // namespace interlock::cli

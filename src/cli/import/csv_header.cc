@@ -130,6 +130,16 @@ CsvLayout read_header(std::string_view text, std::span<const ColumnDescription> 
   }
   if (!is_header(candidate)) return make_layout(first, table_columns, skipped_names);
 
+  // A title can equal the name of a column, and a value of one column can be a list of names.
+  if (candidate.value_count == 1) {
+    const HeaderCandidate next = read_candidate(text, candidate.end, table_columns);
+    if (next.value_count > 1 && next.match_count == next.value_count) {
+      throw CsvError(candidate.record.position.line, "",
+                     "both this record and the next can be the header; remove this one if it is a "
+                     "title, or quote the next if it is one value");
+    }
+  }
+
   // A record with as many values as the header may be data, so it is never skipped.
   CsvReader reader(text.substr(0, candidate.record.position.offset), candidate.delimiter);
   for (CsvRecord title; reader.read_record(title);) {
