@@ -52,6 +52,19 @@ def test_feed_has_whole_transaction_whose_decision_was_lost(start_cluster):
     assert [change["site"] for change in fetch_first_changes(cluster, cursor)] == [1, 2]
 
 
+def test_feed_resumes_after_more_changes_than_the_catalog_history_has(start_cluster):
+    cluster = start_cluster(settings=["raft.batch_interval_us=50"])
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fares (price integer); CREATE SEQUENCE numbers")
+    cursor = fetch_cursor(cluster)
+    connection.execute("INSERT INTO fares VALUES (5)")
+    connection.execute("DROP TABLE fares")
+    for _ in range(66_000 // 200):
+        connection.execute("ALTER SEQUENCE numbers CYCLE; ALTER SEQUENCE numbers NO CYCLE;" * 100)
+    [change] = fetch_first_changes(cluster, cursor)
+    assert (change["table"], change["row"]["price"]) == ("fares", "5")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="BUG-91: cluster version 2 stored no earlier definitions")
 def test_feed_resumes_across_a_truncation_at_cluster_version_2(create_cluster):

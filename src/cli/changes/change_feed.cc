@@ -81,11 +81,16 @@ class ChangeFeed {
     const std::uint64_t version = cursor.format_version() != 0
                                       ? cursor.catalog_version()
                                       : sql::get_early_version(current_version);
-    const sql::RowsByKey history_rows = fetch_rows(sql::get_catalog_history_range(), 0);
-    if (!sql::roll_back_tables(rows, history_rows, version)) {
-      throw Error(site::invalid_position,
-                  "the reader fell too far behind: the catalog has changed too often since");
+    if (sql::Catalog::is_later_version(version, current_version)) {
+      throw_error(site::invalid_position,
+                  "--cursor has catalog_version={}, which is later than the cluster's, {}", version,
+                  current_version);
     }
+    sql::CatalogRollback rollback(version, current_version);
+    const sql::RowsByKey history_rows = fetch_rows(sql::get_catalog_history_range(), 0);
+    rollback.add_stored_rows(history_rows);
+    if (!rollback.is_complete()) read_logged_history(cursor, rollback);
+    rollback.restore_rows(rows);
     apply_catalog_rows(kv::WriteKind::put, rows);
     encoder_.require_history_through(current_version);
     if (!sql::has_complete_history(history_rows, version, current_version)) {
@@ -214,6 +219,19 @@ class ChangeFeed {
     merger_->update_cursor(cursor_);
     fetcher_.emplace(create_follower_,
                      std::vector(cursor_.positions().begin(), cursor_.positions().end()));
+  }
+
+  // The log after `cursor` has every history row that the ring has replaced since. This reports no
+  // progress, so the sites keep that log for the second reading.
+  void read_logged_history(const proto::ChangeCursor& cursor, sql::CatalogRollback& rollback) {
+    while (!rollback.is_complete()) {
+      if (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
+        rollback.add_logged_writes(transaction->sites.front().writes);
+      } else {
+        read_needed_page();
+      }
+    }
+    seek_cursor(cursor);
   }
 
   // `range` is a whole key space of site 1.

@@ -1,7 +1,6 @@
 #include "sql/catalog/catalog_history.h"
 
 #include <algorithm>
-#include <functional>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -88,27 +87,52 @@ void add_history_row(const Catalog& catalog, ClusterVersion cluster_version,
   change.writes[key] = std::move(row);
 }
 
-bool roll_back_tables(RowsByKey& catalog_rows, const RowsByKey& history_rows,
-                      std::uint64_t version) {
-  absl::btree_map<std::uint32_t, std::string_view, std::greater<>> undo_batches;  // Newest first.
-  for (const auto& [key, row] : history_rows) {
-    const std::uint64_t row_version = load_big_endian(row.substr(0, sizeof(version)));
-    if (!Catalog::is_later_version(row_version, version)) continue;
-    // This row may have replaced one that is needed.
-    if (count_changes(version, row_version) > slot_count) return false;
-    undo_batches[count_changes(version, row_version)] =
-        std::string_view(row).substr(sizeof(version));
+CatalogRollback::CatalogRollback(std::uint64_t version, std::uint64_t current_version)
+    : version_(version),
+      current_version_(current_version),
+      change_count_(count_changes(version, current_version)) {}
+
+void CatalogRollback::add_stored_rows(const RowsByKey& history_rows) {
+  for (const auto& [key, row] : history_rows) add_row(row);
+}
+
+bool CatalogRollback::is_complete() const {
+  return change_count_ <= std::uint64_t{logged_change_count_} + slot_count;
+}
+
+void CatalogRollback::add_logged_writes(std::string_view writes) {
+  const kv::KeyRange history = get_catalog_history_range();
+  const std::string version_key = make_catalog_version_key();
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.kind != kv::WriteKind::put) return;
+    if (history.contains(write.key)) add_row(write.value);
+    if (write.key == version_key)
+      logged_change_count_ = count_changes(version_, load_big_endian(write.value));
+  });
+}
+
+void CatalogRollback::add_row(std::string_view history_row) {
+  const std::uint64_t row_version = load_big_endian(history_row.substr(0, sizeof(version_)));
+  const std::uint32_t change_count = count_changes(version_, row_version);
+  // is_later_version() spans fewer changes than a log can have.
+  if (change_count == 0 || (change_count > count_changes(version_, current_version_) &&
+                            !Catalog::is_later_version(row_version, current_version_)))
+    return;
+  change_count_ = std::max(change_count_, change_count);
+  kv::visit_writes(history_row.substr(sizeof(version_)), [&](const kv::Write& write) {
+    const auto [entry, is_new] = earlier_rows_.try_emplace(std::string(write.key));
+    if (!is_new && entry->second.change_count < change_count) return;
+    entry->second = {change_count};
+    if (write.kind == kv::WriteKind::put) entry->second.value = write.value;
+  });
+}
+
+void CatalogRollback::restore_rows(RowsByKey& catalog_rows) const {
+  catalog_rows[make_catalog_version_key()] = encode_version(version_);
+  for (const auto& [key, row] : earlier_rows_) {
+    catalog_rows.erase(key);
+    if (row.value) catalog_rows.emplace(key, *row.value);
   }
-  std::string& version_row = catalog_rows[make_catalog_version_key()];
-  if (count_changes(version, load_big_endian(version_row)) > slot_count) return false;
-  version_row = encode_version(version);
-  for (const auto& [change_count, batch] : undo_batches) {
-    kv::visit_writes(batch, [&](const kv::Write& write) {
-      catalog_rows.erase(std::string(write.key));
-      if (write.kind == kv::WriteKind::put) catalog_rows.emplace(write.key, write.value);
-    });
-  }
-  return true;
 }
 
 bool has_complete_history(const RowsByKey& history_rows, std::uint64_t version,
