@@ -43,6 +43,13 @@ VIEW_QUERIES = [
     "SELECT * FROM (SELECT * FROM loads, (SELECT 1 AS a, 2 AS a) s) t (a, b, c, d)",
     "SELECT * FROM list_wagons() WITH ORDINALITY",
     "SELECT weight, amount FROM list_wagons() w (a), loads",
+    "SELECT (list_wagons()).weight",
+    'SELECT ((list_wagons()))."weight"::text, (list_wagons()) . "id"FROM loads ORDER BY weight, id',
+    "SELECT weight, id FROM (SELECT (list_wagons()).weight, (list_wagons()).id + 1 AS id) s",
+    "SELECT w.weight FROM ROWS FROM (list_wagons(), generate_series(1, 1)) w",
+    "SELECT * FROM ROWS FROM (generate_series(1, 3), list_wagons(), upper('a')) WITH ORDINALITY",
+    "SELECT b, weight, n FROM ROWS FROM (json_each('{}'), list_wagons()) w (a, x, b), "
+    "ROWS FROM (list_wagons(), abs(1)) WITH ORDINALITY v (c, d, e, f, n) WHERE b = c",
     "SELECT 'now'::timestamptz, '{2030-01-01}'::timestamptz[] AS days, "
     "'2030-01-01 00:00+09'::timestamptz IN ('2030-01-01', E'2031-01-01') AS is_listed",
     "SELECT now() - now() + '2030-01-01'::timestamptz AS at UNION SELECT '2031-01-01'",
@@ -68,6 +75,19 @@ CREATE FUNCTION load_wagons(amount integer) RETURNS bigint BEGIN ATOMIC
   WITH changed AS (UPDATE wagons SET weight = weight * 2 RETURNING weight)
     SELECT sum(weight) + (SELECT sum(loads.amount) FROM loads) FROM changed;
   END""", "SELECT load_wagons(100)"),
+    "nested_function_bodies": ("""
+CREATE FUNCTION count_loads() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM loads'
+CREATE VIEW counts AS SELECT count_loads() AS total
+CREATE FUNCTION get_total() RETURNS bigint RETURN (TABLE counts)
+CREATE FUNCTION negate(total bigint DEFAULT count_loads()) RETURNS bigint RETURN -total
+CREATE VIEW report AS SELECT total, get_total(), negate() FROM counts""", "TABLE report"),
+    "result_field_in_routine": ("""
+CREATE FUNCTION get_wagon() RETURNS wagons LANGUAGE plpgsql AS 'BEGIN END'
+CREATE FUNCTION add_weight(base integer DEFAULT (get_wagon()).weight) RETURNS integer
+  RETURN base + (get_wagon()).weight
+CREATE OR REPLACE FUNCTION get_wagon() RETURNS wagons LANGUAGE plpgsql
+  AS 'DECLARE car cars; BEGIN SELECT * INTO car FROM cars WHERE number = 1; RETURN car; END'""",
+                                "SELECT add_weight()"),
     "named_arbiter": ("""
 CREATE FUNCTION add_wagon() RETURNS integer BEGIN ATOMIC
   INSERT INTO wagons VALUES (1) ON CONFLICT ON CONSTRAINT wagons_pkey DO UPDATE SET weight = 7

@@ -162,7 +162,7 @@ struct BindContext {
 
   // True if the text is bound to be stored or printed, so that its plan never runs.
   bool is_definition_only() const {
-    return recorded_bindings != nullptr || text_references != nullptr;
+    return recorded_bindings != nullptr || text_references != nullptr || is_within_definition;
   }
   LogicalPlan& get_plan() const { return shared->plan; }
   TableColumns allocate_columns(std::shared_ptr<const Table> table) const;
@@ -199,6 +199,7 @@ struct BindContext {
   NameBindings* recorded_bindings = nullptr;
   std::optional<Environment> literal_environment;
   TextReferences* text_references = nullptr;  // Set if the text is bound only to be printed.
+  bool is_within_definition = false;          // An enclosing text is_definition_only().
 
   // Within a SECURITY DEFINER routine, its owner is the current role.
   std::optional<std::string> definer_role;

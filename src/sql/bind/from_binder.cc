@@ -266,6 +266,8 @@ class FromBinder {
       if (items.size() > 1) context_.budget.count_statement();
       BoundQuery function = binder.bind_table_function(*get_items(*item).front());
       has_relation_row |= !function.row_relation.empty();
+      if (TextReferences* references = context_.text_references)
+        references->function_columns[get_location(*get_items(*item).front())] = function.names;
       if (auto* call = function.node.get_if<logical::Call>()) call->is_in_from = true;
       compute_outputs(context_, function);
       store_volatile_rows(context_, function);

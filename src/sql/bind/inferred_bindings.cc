@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_binder.h"
 #include "sql/bind/routine_signature.h"
 
 namespace interlock::sql {
@@ -68,6 +69,23 @@ std::optional<RoutineHeader> infer_header(const BindContext& context, const Rout
   }
   unify_paths(context.catalog, results[0].bindings, results[1].bindings);
   return results[0] == results[1] ? std::optional(results[0]) : std::nullopt;
+}
+
+Routine infer_routine_bindings(BindContext context, Routine routine) {
+  if (routine.header) return routine;
+  context.set_search_path(std::string(public_schema));
+  const ParsedStatement parsed = parse_query(routine.definition).front();
+  const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
+  try {
+    if (node.sql_body != nullptr) {
+      routine.bindings = complete_body_bindings(context, routine, node,
+                                                bind_routine_signature(context, routine, node));
+    }
+  } catch (const Error&) {
+    return routine;  // It refers to a dropped object, so every call fails already.
+  }
+  routine.header = infer_header(context, routine);
+  return routine;
 }
 
 }  // namespace interlock::sql

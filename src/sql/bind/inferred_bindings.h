@@ -13,4 +13,8 @@ namespace interlock::sql {
 std::optional<NameBindings> infer_default_bindings(const Catalog& catalog, const Column& column);
 std::optional<RoutineHeader> infer_header(const BindContext& context, const Routine& routine);
 
+// Returns `routine` with the header and the body's bindings that an earlier release did not store,
+// as far as its names still resolve. It has no header if its body is invalid.
+Routine infer_routine_bindings(BindContext context, Routine routine);
+
 }  // namespace interlock::sql

@@ -40,7 +40,8 @@ struct TextReferences {
   std::map<int, Star> stars;
   std::map<int, Expression>
       literals;  // The values of those that depend on the time or the time zone.
-  std::map<int, std::string> parameters;  // The name of their routine.
+  std::map<int, std::string> parameters;                     // The name of their routine.
+  std::map<int, std::vector<std::string>> function_columns;  // Of each function in FROM.
   std::set<int> common_tables;
   std::set<int> builtin_calls;  // A routine that the text calls elsewhere may have their name.
   // The constraints that ON CONFLICT names, or that let a query use a column outside GROUP BY.

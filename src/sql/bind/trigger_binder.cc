@@ -112,6 +112,12 @@ class TriggerBinder {
                       std::ranges::any_of(table_.triggers, may_assign_any_column)));
   }
 
+  // An UPDATE computes generated columns after its BEFORE triggers. As in PostgreSQL, each of those
+  // sees NULL in NEW, and the value that it returns is ignored.
+  bool is_recomputed_column(std::uint32_t position) const {
+    return event_ == Trigger::on_update && table_.columns[position].generated_value;
+  }
+
   std::vector<const Trigger*> list_triggers(bool is_before) const {
     std::vector<const Trigger*> triggers;
     for (const Trigger& trigger : table_.triggers) {
@@ -173,6 +179,7 @@ class TriggerBinder {
     BindContext nested =
         context_.make_nested(fmt::format("trigger {} on {}", trigger.name, table_.name), nullptr);
     nested.is_trigger = true;
+    nested.is_within_definition = false;  // The callers inspect and extend the body.
     BoundQuery query;
     const auto bind_body = [&] {
       query = bind_routine_body(nested, context_.catalog.find_routine(trigger.function_name),
@@ -232,8 +239,9 @@ class TriggerBinder {
       Expression& value = *output++;
       const bool is_site =
           table_.fixed_site == 0 && position == table_.get_primary_key().columns.front();
-      if (is_site || (value == columns_[position] &&
-                      std::ranges::count(assignments_, position, &Assignment::column) == 0)) {
+      if (is_site || is_recomputed_column(position) ||
+          (value == columns_[position] &&
+           std::ranges::count(assignments_, position, &Assignment::column) == 0)) {
         continue;
       }
       value = make_evaluation_sequence(std::move(inlined->dropped_values), std::move(value));
@@ -256,7 +264,11 @@ class TriggerBinder {
 
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
     for (const Trigger* trigger : list_triggers(true)) {
-      BoundQuery call = bind_call(*trigger, old_row, new_row);
+      Values visible_row = new_row;
+      for (std::uint32_t position = 0; position < visible_row.size(); ++position) {
+        if (is_recomputed_column(position)) visible_row[position] = nulls_[position];
+      }
+      BoundQuery call = bind_call(*trigger, old_row, visible_row);
       if (std::optional<Values> row = try_inline_call(call.node)) {
         call.outputs = std::move(*row);
       } else {
@@ -266,7 +278,9 @@ class TriggerBinder {
       auto output = call.outputs.begin();
       for (std::size_t position = 0; event_ != Trigger::on_delete && position < new_row.size();
            ++position) {
-        if (!table_.columns[position].is_hidden) new_row[position] = std::move(*output++);
+        if (table_.columns[position].is_hidden) continue;
+        if (!is_recomputed_column(position)) new_row[position] = std::move(*output);
+        ++output;
       }
     }
   }

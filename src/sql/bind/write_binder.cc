@@ -412,14 +412,29 @@ class WriteBinder {
       return std::ranges::is_permutation(index.list_keys(*table_), keys, are_equal_expressions) &&
              index.covers_rows(conditions);
     };
+    // Every inferred index is an arbiter in PostgreSQL. They have equal keys, so one that covers
+    // the rows of the others finds all their conflicts.
+    const auto covers_index = [](const Index& index, const Index& other) {
+      Conditions predicate;
+      if (other.predicate) {
+        for (const Expression* conjunct : split_conjuncts(other.predicate->value))
+          predicate.push_back(*conjunct);
+      }
+      return index.covers_rows(predicate);
+    };
+    std::optional<std::uint32_t> arbiter;
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {
       const Index& index = table_->indexes[position];
       if (index.is_unique && index.state == IndexState::ready &&
-          (index.name == clause.conname || is_inferred(index))) {
-        if (context_.text_references != nullptr && is_set(clause.conname))
-          context_.text_references->required_keys.insert(index.key_space);
-        return position;
-      }
+          (index.name == clause.conname || is_inferred(index)) &&
+          (!arbiter || (covers_index(index, table_->indexes[*arbiter]) &&
+                        !covers_index(table_->indexes[*arbiter], index))))
+        arbiter = position;
+    }
+    if (arbiter) {
+      if (context_.text_references != nullptr && is_set(clause.conname))
+        context_.text_references->required_keys.insert(table_->indexes[*arbiter].key_space);
+      return *arbiter;
     }
     if (is_set(clause.conname)) {
       throw_error(error_code::undefined_object, "constraint \"{}\" for table \"{}\" does not exist",

@@ -361,7 +361,7 @@ const Expression& skip_assignment_cast(const Expression& value) {
 }
 
 std::string format_default(const Catalog& catalog, const Table& table, const Column& column,
-                           bool is_pretty) {
+                           bool is_pretty, bool has_iso_intervals) {
   if (const auto sequence = catalog.get_sequences().find_by_id(column.sequence_id)) {
     return fmt::format("nextval({}::regclass)",
                        quote_constant(catalog.format_name(NameKind::relation, sequence->name)));
@@ -370,6 +370,12 @@ std::string format_default(const Catalog& catalog, const Table& table, const Col
   const std::optional<Expression>& stored =
       column.generated_value ? column.generated_value : column.default_value;
   if (!stored || is_number_literal(text)) return text;
+  if (has_iso_intervals && stored->kind == ExpressionKind::constant && !stored->value.is_null() &&
+      (stored->type.id == TypeId::interval || stored->type.id == TypeId::interval_array)) {
+    std::string value;
+    append_text(value, stored->value, stored->type.id, TimeZone(), true);
+    return fmt::format("{}::{}", quote_constant(value), format_cast_type(catalog, stored->type.id));
+  }
   // The cast to the column's type is not shown.
   if (stored->kind == ExpressionKind::constant)
     return format_expression(catalog, make_constant(stored->value, stored->type.id), text, table,

@@ -29,7 +29,8 @@ std::string format_expression(const Catalog& catalog, const Expression& expressi
 const Expression& skip_assignment_cast(const Expression& value);
 
 // Returns the default of a column or domain, or the expression of a generated column of `table`.
+// `has_iso_intervals` applies to a constant, which frameworks parse as a value.
 std::string format_default(const Catalog& catalog, const Table& table, const Column& column,
-                           bool is_pretty);
+                           bool is_pretty, bool has_iso_intervals = false);
 
 }  // namespace interlock::sql

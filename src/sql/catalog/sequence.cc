@@ -8,6 +8,7 @@
 #include "base/ascii.h"
 #include "base/error.h"
 #include "base/serialization.h"
+#include "sql/catalog/generated_name.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/sequence_suspension.h"
 #include "sql/types/cast.h"
@@ -241,7 +242,7 @@ void SequenceSet::add_implicit_sequences(const Table& table) {
     const Column& column = table.columns[position];
     if (column.identity == Identity::none || column.sequence_id != 0) continue;
     Sequence sequence{.id = get_sequence_id(table, position),
-                      .name = fmt::format("{}_{}_seq", table.name, column.name),
+                      .name = join_name(table.name, column.name, "seq"),
                       .type = column.type.id,
                       .max_value = get_integer_range(column.type.id).max,
                       .owner_table_id = table.id,
@@ -268,8 +269,9 @@ void SequenceSet::name_implicit_sequences() {
   }
   for (const Pointer& duplicate : duplicates) {
     Sequence sequence = *duplicate;
+    const std::string prefix = sequence.name.substr(0, sequence.name.rfind('_'));
     for (int number = 1; by_name_.contains(sequence.name); ++number)
-      sequence.name = fmt::format("{}{}", duplicate->name, number);
+      sequence.name = join_name(prefix, "", fmt::format("seq{}", number));
     add_sequence(std::move(sequence));
   }
 }

@@ -223,14 +223,8 @@ void record_environment(SchemaContext& context, NameBindings& bindings) {
 
 Routine complete_routine(SchemaContext& context, Routine routine) {
   if (routine.header) return routine;
-  try_binding(context, [&](BindContext& bind_context) {
-    const ParsedStatement parsed = parse_query(routine.definition).front();
-    const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
-    if (node.sql_body != nullptr) {
-      routine.bindings = complete_body_bindings(
-          bind_context, routine, node, bind_routine_signature(bind_context, routine, node));
-    }
-    routine.header = infer_header(bind_context, routine);
+  try_binding(context, [&](const BindContext& bind_context) {
+    routine = infer_routine_bindings(bind_context, routine);
   });
   return routine;
 }

@@ -94,6 +94,8 @@ Task<Value> call_function(const SystemFunction* function, Session& session, Row 
             {identify_schema(schema), privilege::usage});
     }
   }
+  if (function->takes_interval_style)
+    arguments.emplace_back(session.get_environment().output_style.has_iso_intervals);
   co_return function->call(get_catalog_snapshot(session), arguments);
 }
 

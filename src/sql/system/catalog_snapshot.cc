@@ -82,6 +82,12 @@ std::uint32_t CatalogSnapshot::get_type_oid(const PgQuery__TypeName& type_name) 
   }
   if (const std::optional<TypeId> id = find_type_by_name(name))
     return Type(is_array ? get_array_type(*id) : *id).get_oid();
+  if (name.starts_with('_') && !is_array) {
+    // The name of an array type in pg_type.
+    const std::string element =
+        catalog_->resolve_name(NameKind::type, {get_qualified_name(names).schema, name.substr(1)});
+    if (catalog_->find_type(element) != nullptr) return get_oid(NameKind::type, element) + 1;
+  }
   const auto* pseudo_type = std::ranges::find(pseudo_types, name, &PseudoType::name);
   return pseudo_type == pseudo_types.end() ? 0 : pseudo_type->oid;
 }

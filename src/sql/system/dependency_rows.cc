@@ -35,18 +35,17 @@ class DependencyLister {
       add_dependency(system_oid::pg_type, snapshot_.get_oid(NameKind::type, object_.type->name),
                      'a');
     if (object_.routine != nullptr) {
-      if (object_.routine->bindings)
-        add_text_bindings(object_.routine->definition, *object_.routine->bindings);
       BindBudget budget;
-      const std::optional<RoutineHeader> header =
-          infer_header(snapshot_.make_bind_context(budget), *object_.routine);
-      if (header) add_bindings(header->bindings);
-      const RoutineDescription routine(snapshot_, *object_.routine);
+      const Routine completed =
+          infer_routine_bindings(snapshot_.make_bind_context(budget), *object_.routine);
+      if (completed.bindings) add_text_bindings(completed.definition, *completed.bindings);
+      if (completed.header) add_bindings(completed.header->bindings);
+      const RoutineDescription routine(snapshot_, completed);
       for (const RoutineDescription::Parameter& parameter : routine.parameters)
         add_type(parameter.type_oid);
       add_type(routine.result_oid);
       add_keys(routine.required_keys);
-      if (!routine.row_relation.empty() && !header)
+      if (!routine.row_relation.empty() && !completed.header)
         add_dependency(system_oid::pg_class,
                        snapshot_.get_oid(NameKind::relation, routine.row_relation));
     }

@@ -1,11 +1,13 @@
 #include "sql/system/name_rewriter.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <set>
@@ -16,6 +18,7 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
+#include "sql/bind/expression_binder.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/text_format.h"
@@ -43,15 +46,15 @@ class TokenCursor {
   std::size_t get_offset() const { return offset_; }
   Token peek_token() const { return Lexer(text_.substr(offset_)).read_token(); }
 
-  // Skips one token, or a pair of parentheses with its contents.
+  // Skips one token, or a pair of parentheses or brackets with its contents.
   void skip_item() {
     int depth = 0;
     do {
       const Token token = peek_token();
       if (token.kind == TokenKind::end) return;
       offset_ = token.text.end() - text_.begin();
-      if (token.is_symbol('(')) ++depth;
-      if (token.is_symbol(')')) --depth;
+      if (token.is_symbol('(') || token.is_symbol('[')) ++depth;
+      if (token.is_symbol(')') || token.is_symbol(']')) --depth;
     } while (depth > 0);
   }
 
@@ -65,6 +68,27 @@ class TokenCursor {
     while (skip_symbol('.')) skip_item();
   }
 
+  // Skips the rest of a list in parentheses, and its closing one.
+  void skip_list_end() {
+    while (peek_token().kind != TokenKind::end && !skip_symbol(')')) skip_item();
+  }
+
+  // Skips an item of a select list or of RETURNING that has no alias.
+  void skip_output() {
+    constexpr auto clause_keywords = std::to_array<std::string_view>(
+        {"except", "fetch", "for", "from", "group", "having", "intersect", "limit", "offset", "on",
+         "order", "returning", "union", "where", "window"});
+    bool is_continued = false;  // The previous token makes a keyword part of the expression.
+    for (Token token = peek_token(); token.kind != TokenKind::end; token = peek_token()) {
+      const auto is_keyword = [&](std::string_view keyword) { return token.is_keyword(keyword); };
+      if (token.is_symbol(',') || token.is_symbol(')') || token.is_symbol(';') ||
+          (!is_continued && std::ranges::any_of(clause_keywords, is_keyword)))
+        return;
+      is_continued = token.is_symbol('.') || is_keyword("distinct") || is_keyword("within");
+      skip_item();
+    }
+  }
+
  private:
   bool skip_item_if(bool is_match) {
     if (is_match) skip_item();
@@ -75,10 +99,10 @@ class TokenCursor {
   std::size_t offset_;
 };
 
-// By position.
-std::map<std::uint32_t, std::string> list_current_columns(const Catalog& catalog,
-                                                          const RelationBinding& binding) {
-  std::map<std::uint32_t, std::string> names;
+using ColumnNames = absl::btree_map<std::uint32_t, std::string>;  // By position.
+
+ColumnNames list_current_columns(const Catalog& catalog, const RelationBinding& binding) {
+  ColumnNames names;
   if (const auto table = catalog.find_table(binding.current_name)) {
     for (std::uint32_t position = 0; position < table->columns.size(); ++position) {
       if (!table->columns[position].is_hidden) names[position] = table->columns[position].name;
@@ -94,12 +118,17 @@ std::map<std::uint32_t, std::string> list_current_columns(const Catalog& catalog
 class NameRewriter {
  public:
   NameRewriter(const Catalog& catalog, const ParsedStatement& parsed, const NameBindings& bindings,
-               const TextReferences& references)
+               const TextReferences& references, std::string_view part)
       : catalog_(catalog), text_(parsed.query), bindings_(bindings), references_(references) {
     const Node& root = *parsed.node;
     const auto nodes = list_messages<Node>(root, pg_query__node__descriptor);
     for (const Node* node : nodes) collect_names(*node);
     for (const Node* node : nodes) rewrite_node(*node);
+    for (const auto* target :
+         list_messages<PgQuery__ResTarget>(root, pg_query__res_target__descriptor)) {
+      // A default is parsed as an output, but printed without its SELECT.
+      if (target->location > part.begin() - text_.begin()) keep_field_name(*target);
+    }
     for (const auto* reference :
          list_messages<PgQuery__ColumnRef>(root, pg_query__column_ref__descriptor))
       rewrite_reference(*reference);
@@ -166,6 +195,8 @@ class NameRewriter {
     switch (node.node_case) {
       case PG_QUERY__NODE__NODE_A_CONST:
         return rewrite_literal(node.a_const->location);
+      case PG_QUERY__NODE__NODE_A_INDIRECTION:
+        return rewrite_result_field(*node.a_indirection);
       case PG_QUERY__NODE__NODE_RANGE_VAR:
         return rewrite_from_item(*node.range_var);
       case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
@@ -230,34 +261,105 @@ class NameRewriter {
 
   void rewrite_from_item(const PgQuery__RangeVar& relation) {
     if (const RelationBinding* binding = replace_relation(relation))
-      rewrite_alias(skip_relation(relation), relation.alias, relation.relname, *binding,
+      rewrite_alias(skip_relation(relation), relation.alias, relation.relname,
+                    list_current_columns(catalog_, *binding), binding->columns,
                     is_renamed(relation, *binding));
   }
 
-  void rewrite_table_function(const PgQuery__RangeFunction& range) {
-    const Node& function = *get_items(*range.functions[0]).front();
-    if (range.n_functions != 1 || function.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return;
+  // Returns nullptr unless `function` calls a routine that returns the rows of a relation.
+  const RelationBinding* find_result_binding(const Node& function) const {
+    if (function.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return nullptr;
     const PgQuery__FuncCall& call = *function.func_call;
     const QualifiedName name = get_qualified_name({call.funcname, call.n_funcname});
     const auto binding = bindings_.relations.find(
         get_result_binding_key(catalog_.resolve_bound_name(NameKind::routine, name, bindings_)));
-    if (binding == bindings_.relations.end()) return;
+    return binding != bindings_.relations.end() ? &binding->second : nullptr;
+  }
+
+  // Returns a cursor after the arguments of `call`.
+  TokenCursor skip_call(const PgQuery__FuncCall& call) const {
     TokenCursor cursor(text_, call.location);
     cursor.skip_qualified_name();
     cursor.skip_item();
-    if (range.is_rowsfrom != 0) cursor.skip_symbol(')');
-    if (range.ordinality != 0 && cursor.skip_keyword("with")) cursor.skip_item();
-    rewrite_alias(cursor, range.alias, name.name, binding->second, false);
+    return cursor;
+  }
+
+  // The aliases of `range` apply to the concatenated columns of its functions.
+  void rewrite_table_function(const PgQuery__RangeFunction& range) {
+    ColumnNames current;
+    ColumnNames bound;
+    const auto add_fixed_column = [&](const std::string& name) {
+      bound.emplace(current.size(), name);
+      current.emplace(current.size(), name);
+    };
+    const PgQuery__FuncCall* bound_call = nullptr;
+    for (const Node* item : NodeList(range.functions, range.n_functions)) {
+      const Node& function = *get_items(*item).front();
+      if (const RelationBinding* binding = find_result_binding(function)) {
+        bound_call = function.func_call;
+        for (const auto& [position, name] : list_current_columns(catalog_, *binding)) {
+          if (binding->columns.contains(position))
+            bound.emplace(current.size(), binding->columns.at(position));
+          current.emplace(current.size(), name);
+        }
+      } else if (const auto columns = references_.function_columns.find(get_location(function));
+                 columns != references_.function_columns.end()) {
+        std::ranges::for_each(columns->second, add_fixed_column);
+      }
+    }
+    if (bound_call == nullptr) return;
+    TokenCursor cursor = skip_call(*bound_call);
+    if (range.is_rowsfrom != 0) cursor.skip_list_end();
+    if (range.ordinality != 0) {
+      add_fixed_column("ordinality");
+      if (cursor.skip_keyword("with")) cursor.skip_item();
+    }
+    rewrite_alias(cursor, range.alias, get_column_name(*get_items(*range.functions[0]).front()),
+                  current, bound, false);
+  }
+
+  // (f()).field can have no column aliases, so it gets the column's current name.
+  void rewrite_result_field(const PgQuery__AIndirection& indirection) {
+    const RelationBinding* binding = find_result_binding(*indirection.arg);
+    const Node& field = *indirection.indirection[0];
+    if (binding == nullptr || field.node_case != PG_QUERY__NODE__NODE_STRING) return;
+    for (const auto& [position, name] : list_current_columns(catalog_, *binding)) {
+      const auto bound = binding->columns.find(position);
+      if (bound == binding->columns.end() || bound->second != get_string(field) ||
+          bound->second == name)
+        continue;
+      TokenCursor cursor = skip_call(*indirection.arg->func_call);
+      while (cursor.peek_token().is_symbol(')')) cursor.skip_item();
+      cursor.skip_symbol('.');
+      const auto location = static_cast<int>(cursor.peek_token().text.begin() - text_.begin());
+      replace_name(location, quote_identifier(name));
+      renamed_fields_[location] = bound->second;
+    }
+  }
+
+  // Gives `target` an alias if it may take its name from a renamed field, as through a cast.
+  void keep_field_name(const PgQuery__ResTarget& target) {
+    if (renamed_fields_.empty() || is_set(target.name)) return;
+    TokenCursor cursor(text_, target.location);
+    cursor.skip_output();
+    const std::size_t end = cursor.get_offset();
+    const std::string name = get_column_name(*target.val);
+    if (std::any_of(renamed_fields_.lower_bound(target.location), renamed_fields_.lower_bound(end),
+                    [&](const auto& field) { return field.second == name; })) {
+      const bool needs_space = end < text_.size() && absl::ascii_isalpha(text_[end]);
+      replacements_[{end, end}] = " AS " + quote_identifier(name) + (needs_space ? " " : "");
+    }
   }
 
   // `cursor` is before `alias`, or where it would be. `name` is that of the range without one.
   void rewrite_alias(TokenCursor cursor, const PgQuery__Alias* alias, std::string_view name,
-                     const RelationBinding& binding, bool is_relation_renamed) {
+                     const ColumnNames& current, const ColumnNames& bound,
+                     bool is_relation_renamed) {
     if (alias != nullptr) name = alias->aliasname;
     const std::vector<std::string> columns = list_column_aliases(
-        binding, alias != nullptr ? NodeList(alias->colnames, alias->n_colnames) : NodeList());
-    if (list_current_columns(catalog_, binding).size() != binding.columns.size())
-      changed_ranges_.emplace(name);
+        current, bound,
+        alias != nullptr ? NodeList(alias->colnames, alias->n_colnames) : NodeList());
+    if (current.size() != bound.size()) changed_ranges_.emplace(name);
     if (columns.empty() && (alias != nullptr || !is_relation_renamed)) return;
     const std::size_t begin = cursor.get_offset();
     if (alias != nullptr) {
@@ -271,19 +373,19 @@ class NameRewriter {
   }
 
   // Returns none if the `written` aliases still suffice.
-  std::vector<std::string> list_column_aliases(const RelationBinding& binding, NodeList written) {
-    const std::map<std::uint32_t, std::string> current = list_current_columns(catalog_, binding);
+  std::vector<std::string> list_column_aliases(const ColumnNames& current, const ColumnNames& bound,
+                                               NodeList written) {
     std::set<std::string> used_names = unqualified_names_;
-    for (const auto& [position, name] : binding.columns) used_names.insert(name);
+    for (const auto& [position, name] : bound) used_names.insert(name);
     for (const std::string_view name : get_strings(written)) used_names.emplace(name);
     std::vector<std::string> aliases;
     std::size_t required_count = 0;
     std::size_t written_count = 0;
     for (const auto& [position, current_name] : current) {
       std::string name = current_name;
-      if (const auto bound = binding.columns.find(position); bound != binding.columns.end()) {
-        name =
-            written_count < written.size() ? get_string(*written[written_count++]) : bound->second;
+      if (bound.contains(position)) {
+        name = written_count < written.size() ? get_string(*written[written_count++])
+                                              : bound.at(position);
       } else if (has_merging_join_ || used_names.contains(name)) {
         do {
           name = fmt::format("unused_{}", ++unused_column_count_);
@@ -294,9 +396,6 @@ class NameRewriter {
         required_count = index + 1;
       aliases.push_back(quote_identifier(name));
     }
-    // The alias of WITH ORDINALITY.
-    for (const std::string_view name : get_strings(written.subspan(written_count)))
-      aliases.push_back(quote_identifier(name));
     if (required_count == 0 || written.empty()) aliases.resize(required_count);
     return aliases;
   }
@@ -417,7 +516,8 @@ class NameRewriter {
   std::set<std::string>
       unbound_target_names_;  // Of targets' columns, which the text must not find.
   std::map<std::pair<int, std::string>, std::string>
-      renamed_columns_;  // By target location and old name.
+      renamed_columns_;                                // By target location and old name.
+  std::map<std::size_t, std::string> renamed_fields_;  // Their old names, by location.
   std::size_t unused_column_count_ = 0;
   std::map<std::pair<std::size_t, std::size_t>, std::string> replacements_;  // By byte range.
 };
@@ -427,7 +527,7 @@ class NameRewriter {
 std::string rewrite_names(const Catalog& catalog, const ParsedStatement& parsed,
                           const NameBindings& bindings, const TextReferences& references,
                           std::string_view part) {
-  return NameRewriter(catalog, parsed, bindings, references).rewrite_text(part);
+  return NameRewriter(catalog, parsed, bindings, references, part).rewrite_text(part);
 }
 
 ParsedStatement expand_table_commands(ParsedStatement parsed) {

@@ -115,9 +115,10 @@ std::string format_view_query(const CatalogSnapshot& snapshot, const View& view)
 }
 
 std::string format_column_default(const CatalogSnapshot& snapshot, const Table& table,
-                                  const Column& column, bool is_pretty) {
+                                  const Column& column, bool is_pretty, bool has_iso_intervals) {
   const Catalog& catalog = snapshot.get_catalog();
-  if (!column.has_text_default()) return format_default(catalog, table, column, is_pretty);
+  if (!column.has_text_default())
+    return format_default(catalog, table, column, is_pretty, has_iso_intervals);
   const ParsedStatement parsed = parse_stored_text(column.default_text);
   if (parsed.node->node_case == PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION)
     return absl::AsciiStrToUpper(column.default_text);
@@ -129,9 +130,12 @@ std::string format_column_default(const CatalogSnapshot& snapshot, const Table& 
   return is_atomic_expression(*parsed.node) ? text : fmt::format("({})", text);
 }
 
-RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Routine& routine)
-    : qualified_name(snapshot.get_catalog().format_qualified_name(routine.name)),
-      is_procedure(routine.is_procedure) {
+RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Routine& stored)
+    : qualified_name(snapshot.get_catalog().format_qualified_name(stored.name)),
+      is_procedure(stored.is_procedure) {
+  BindBudget inference_budget;
+  const Routine routine =
+      infer_routine_bindings(snapshot.make_bind_context(inference_budget), stored);
   const ParsedStatement parsed = parse_query(routine.definition).front();
   const PgQuery__CreateFunctionStmt& node = *parsed.node->create_function_stmt;
   for (const Node* option : NodeList(node.options, node.n_options)) {
@@ -156,10 +160,8 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
     required_keys = std::move(references.required_keys);
   }
 
-  const std::optional<RoutineHeader> inferred = infer_header(context, routine);
   const NameBindings header_bindings =
-      inferred ? inferred->bindings
-               : get_header_bindings(catalog, routine, catalog.get_search_path());
+      get_header_bindings(catalog, routine, catalog.get_search_path());
   const BindContext header = context.make_nested("routine header", &header_bindings);
   const std::optional<Signature> signature = find_signature(header, routine, node);
   if (signature) {

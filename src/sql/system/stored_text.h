@@ -17,7 +17,7 @@ namespace interlock::sql {
 std::string format_view_query(const CatalogSnapshot& snapshot, const View& view);
 // As format_default(), also for a default that is stored only as text.
 std::string format_column_default(const CatalogSnapshot& snapshot, const Table& table,
-                                  const Column& column, bool is_pretty);
+                                  const Column& column, bool is_pretty, bool has_iso_intervals);
 
 // What pg_proc and the pg_get_function* functions show of a routine.
 struct RoutineDescription {
@@ -29,7 +29,7 @@ struct RoutineDescription {
     std::string default_text;
   };
 
-  RoutineDescription(const CatalogSnapshot& snapshot, const Routine& routine);
+  RoutineDescription(const CatalogSnapshot& snapshot, const Routine& stored);
 
   std::string format_arguments(bool has_defaults) const;
   std::string format_definition() const;

@@ -51,13 +51,15 @@ Value get_expression(const CatalogSnapshot& snapshot, const Row& arguments) {
   if (!handle.empty()) std::from_chars(handle.begin() + 1, handle.end(), oid);
   const CatalogObject* object = snapshot.find_object(oid);
   if (object == nullptr) return {};
-  const bool is_pretty = get_flag(arguments, 2);
+  const bool is_pretty = arguments.size() > 3 && get_flag(arguments, 2);
+  const bool has_iso_intervals = arguments.back().is_true();
   const Table* table = object->table;
   if (object->kind == ObjectClass::column_default)
-    return Value(
-        format_column_default(snapshot, *table, table->columns[object->position], is_pretty));
+    return Value(format_column_default(snapshot, *table, table->columns[object->position],
+                                       is_pretty, has_iso_intervals));
   if (object->kind == ObjectClass::type)
-    return Value(format_default(snapshot.get_catalog(), {}, object->type->column, is_pretty));
+    return Value(format_default(snapshot.get_catalog(), {}, object->type->column, is_pretty,
+                                has_iso_intervals));
   if (object->kind == ObjectClass::check_constraint ||
       object->kind == ObjectClass::domain_constraint) {
     return Value(format_check_condition(snapshot, *object, is_pretty));
@@ -190,8 +192,8 @@ std::vector<SystemFunction> define_functions() {
       {{"pg_function_is_visible", {oid}, boolean}, test_visibility<NameKind::routine>},
       {{"pg_get_constraintdef", {oid}, text}, get_constraint_definition},
       {{"pg_get_constraintdef", {oid, boolean}, text}, get_constraint_definition},
-      {{"pg_get_expr", {text, oid}, text}, get_expression},
-      {{"pg_get_expr", {text, oid, boolean}, text}, get_expression},
+      {{"pg_get_expr", {text, oid}, text}, get_expression, true, true},
+      {{"pg_get_expr", {text, oid, boolean}, text}, get_expression, true, true},
       define_routine_function(
           "pg_get_function_arguments",
           [](const Description& routine) { return routine.format_arguments(true); }),

@@ -13,6 +13,8 @@ struct SystemFunction : SessionFunction {
   std::function<Value(const CatalogSnapshot& snapshot, const Row& arguments)>
       call;  // Throws Error.
   bool is_strict = true;
+  // If set, `arguments` end with an added one, which is true under IntervalStyle=iso_8601.
+  bool takes_interval_style = false;
 };
 
 std::span<const SystemFunction> get_system_functions();
