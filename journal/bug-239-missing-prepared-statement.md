@@ -9,7 +9,7 @@
 pausing a site during a Parse, which gives the error every time.
 
 **Fix.** A Parse that is alone in its batch succeeds after a retryable error, without a plan. Its first Bind, Describe or `EXECUTE` confirms the catalog and plans it,
-and reports any error but one of syntax. A Parse that declares an enum's OID still gets 40001, because that type is resolved only once.
+and reports any error but one of syntax. A Parse still gets 40001 if it declares an enum's OID, which is resolved only once, or names something unknown while a change is in doubt.
 
 **Rejected.** Planning on the unconfirmed catalog would fix outdated parameter types, which is BUG-13. Waiting for the site would have no deadline.
 

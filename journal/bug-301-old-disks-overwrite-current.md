@@ -7,10 +7,14 @@ leader, and lost its acknowledged transactions.
 
 **Cause.** The old disks had elected a leader, so they had the later term. Raft then replaces the other log.
 
-**Fix.** Copies that have had a leader are marked as diverged, on disk. So, in memory, is a node whose site is refused for old disks. A node with its original files drops
-their messages, and no longer verifies them. They rejoin once every other site has accepted their log, or after `--force-recovery`.
+**Fix.** Copies agree on a branch id before their first election, and are marked on disk as diverged once they have a leader. They exchange messages only with nodes of that branch,
+until every other site has accepted their log, or one of them is forced. An accepted node keeps the id, and so verifies a copy that missed the acceptance.
+A node whose site is refused for old disks is ignored too, by a node that has not heard that refusal.
 
-**Failed attempt.** The first version exempted empty nodes by their state. A node without a checkpoint looks empty until it has applied its log, so it was still overwritten. Its log now decides.
+**Failed attempts.** The first version exempted empty nodes by their state. A node without a checkpoint looks empty until it has applied its log, so it was still overwritten. Its log now decides.
+
+The second had the mark without an id. An independent tester (a model) showed that a copy which missed the acceptance was ignored for good, so that a later crash stopped its site.
+A current disk was also still overwritten if it was the forced one, or if `chown` had made it a copy.
 
 **Rejected.** Never following a copy can block a site whose only complete log is a current copy. Stopping a refused node for good would make one false verdict fatal.
 

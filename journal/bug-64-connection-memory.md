@@ -35,5 +35,5 @@ Only the disk's reserve limits the file, so unread results can take the temporar
 **Cost.** Large requests get 53200 while connections hold about 1.1 GiB. No holder is ended automatically: an administrator does that. Each connection
 can still have a few MiB outside the budget, such as its settings and socket buffers. Throughput was not measured.
 
-**Tests.** `tests/regression/test_connection_memory.py`. `test_unread_results_of_writes_have_bounded_memory` replaces the case `after_write`, which wrote 7 GB and whose
-peak followed the machine's core count. It fixes the number of workers, and has 45 clients and a lower bound.
+**Tests.** `tests/regression/test_connection_memory.py`. Its case `after_write` is an intermittent expected failure: an independent tester (a model) still saw 3,616 MiB in one of four runs,
+against a bound of 3,500. Concurrent scans, unread results and the log each keep their own limit, but not their sum.

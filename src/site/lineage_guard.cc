@@ -95,7 +95,8 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
       peers_(options.site_count),
       is_accepted_(options.site_count == 1),
       copy_state_(options.copy_state) {
-  if (options.site_count == 1 || options.is_recovery_forced) set_copy_state(CopyState::original);
+  if (options.site_count == 1 || options.is_recovery_forced) set_copy_kind(CopyKind::original);
+  if (copy_state_.kind == CopyKind::copy) copy_state_.branch_id = options.seed | 1;
 }
 
 std::string LineageGuard::describe_refusal() const {
@@ -111,27 +112,31 @@ void LineageGuard::set_copy_state(CopyState state) {
   if (std::exchange(copy_state_, state) != state) options_.on_copy_state_changed(state);
 }
 
-// Raft prefers the later term, so old disks that have had a leader would overwrite the original
-// ones. The two stay apart until the other sites accept the former, or an operator forces it.
+// Raft prefers the later term, so old disks that have had a leader would overwrite the current
+// ones. The two stay apart until the other sites accept the former, or an operator forces one.
 bool LineageGuard::is_from_other_branch(const proto::LineageStamp& stamp) const {
-  if (options_.is_recovery_forced || stamp.is_recovery_forced() || is_empty()) return false;
-  if (!is_site_refused()) return stamp.has_diverged();
-  return is_copy() && refusing_sites_ != 0 && has_original_data(stamp);
+  if (is_empty()) return false;
+  if (stamp.has_diverged() || (copy_state_.kind == CopyKind::diverged && has_original_data(stamp)))
+    return stamp.branch_id() != copy_state_.branch_id;
+  // A rolled back volume is no copy, so only its refusal tells.
+  return stamp.has_old_disks() && refusing_sites_ == 0 && !options_.is_recovery_forced;
 }
 
 // Until copies have had a leader, Raft protects a site of which any node has its original files.
-// An empty node gets a copy's data.
 void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp,
                                       const raft::Status& status) {
-  if (stamp.is_recovery_forced()) return set_copy_state(CopyState::original);
-  if (!stamp.is_unverified_copy()) {
-    if (has_original_data(stamp) && copy_state_ == CopyState::copy)
-      set_copy_state(CopyState::original);
-  } else if (is_copy() || is_empty()) {
-    const bool has_diverged =
-        copy_state_ == CopyState::diverged_copy || stamp.has_diverged() || status.leader != 0;
-    set_copy_state(has_diverged ? CopyState::diverged_copy : CopyState::copy);
+  if (has_original_data(stamp)) {
+    if (is_copy() || copy_state_.branch_id == 0)
+      set_copy_state({CopyKind::original, stamp.branch_id()});
+    return;
   }
+  // An empty node gets a copy's data.
+  if (!stamp.is_unverified_copy() || !(is_copy() || is_empty())) return;
+  if (stamp.has_diverged()) return set_copy_state({CopyKind::diverged, stamp.branch_id()});
+  if (copy_state_.kind == CopyKind::diverged) return;
+  if (status.leader == options_.address.node) return set_copy_kind(CopyKind::diverged);
+  // Copies agree on the largest of their ids before their first election ends.
+  set_copy_state({CopyKind::copy, std::max(copy_state_.branch_id, stamp.branch_id())});
 }
 
 Term LineageGuard::get_repair_term() const {
@@ -148,7 +153,7 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
       status.term, status.applied_index, status.forced_recovery_term,
       lineage.term_starts().empty() ? applied_term_ : Term{lineage.earlier_release_term()}, now};
   if (is_copy()) {
-    set_copy_state(CopyState::diverged_copy);
+    set_copy_kind(CopyKind::diverged);
     log_event_(describe_refusal());
   }
   applied_index_ = status.applied_index;
@@ -171,10 +176,10 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_node_count(options_.node_count);
   stamp.set_origin(get_origin());
   stamp.set_is_unverified_copy(is_copy());
-  stamp.set_has_diverged(copy_state_ == CopyState::diverged_copy ||
-                         (refusing_sites_ != 0 && refusal_ == proto::CONFLICT_OLD_DISKS));
+  stamp.set_has_diverged(copy_state_.kind == CopyKind::diverged);
+  stamp.set_branch_id(copy_state_.branch_id);
+  stamp.set_has_old_disks(refusing_sites_ != 0 && refusal_ == proto::CONFLICT_OLD_DISKS);
   stamp.set_has_log_entries(has_log_entries_);
-  stamp.set_is_recovery_forced(options_.is_recovery_forced);
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   if (destination == options_.address.site || !leadership_) return;
@@ -203,11 +208,13 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   has_log_entries_ = status.last_index != 0;
   const proto::LineageConflict conflict = find_node_conflict(stamp);
   if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
-    report_conflict(fmt::format("node {} runs on disks that may be old, and node {} does not. "
-                                "Start each node of this site with its current disk",
-                                stamp.has_diverged() ? source.node : options_.address.node,
-                                stamp.has_diverged() ? options_.address.node : source.node),
-                    now);
+    const bool is_source_old = stamp.has_diverged() || stamp.has_old_disks();
+    report_conflict(
+        fmt::format("node {} has run on disks that may be old, without node {}. Start each node "
+                    "with its current disk, or with an empty one if that is lost",
+                    is_source_old ? source.node : options_.address.node,
+                    is_source_old ? options_.address.node : source.node),
+        now);
     return false;
   }
   if (conflict == proto::CONFLICT_NONE) {
@@ -332,7 +339,7 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
     refusing_sites_ &= ~bit;
     accepting_sites_ |= bit;
     if (refusing_sites_ == 0 && std::cmp_equal(std::popcount(accepting_sites_) + 1, peers_.size()))
-      set_copy_state(CopyState::original);
+      set_copy_kind(CopyKind::original);
   } else if ((std::exchange(refusing_sites_, refusing_sites_ | bit) & bit) == 0) {
     refusal_ = stamp.conflict();
     problem_ = describe_site_conflict(options_.address.site, source, refusal_);

@@ -31,7 +31,7 @@ class LineageGuard {
     SiteId site_count = 0;
     NodeId node_count = 0;
     std::uint64_t seed = 0;
-    CopyState copy_state = CopyState::original;  // These two are as in ReplicaOptions.
+    CopyState copy_state;  // These two are as in ReplicaOptions.
     std::function<void(CopyState)> on_copy_state_changed;
     bool is_recovery_forced = false;
   };
@@ -102,11 +102,12 @@ class LineageGuard {
   bool admit_site_message(SiteId source, const proto::LineageStamp& stamp,
                           const raft::Status& status, TimePoint now);
   void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
-  bool is_copy() const { return copy_state_ != CopyState::original; }
+  bool is_copy() const { return copy_state_.kind != CopyKind::original; }
   bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
   bool is_from_other_branch(const proto::LineageStamp& stamp) const;
   void compare_copy_state(const proto::LineageStamp& stamp, const raft::Status& status);
   void set_copy_state(CopyState state);
+  void set_copy_kind(CopyKind kind) { set_copy_state({kind, copy_state_.branch_id}); }
   void merge_logged_position(SiteId site);
   void report_conflict(const std::string& message, TimePoint now);
 

@@ -52,7 +52,7 @@ struct ReplicaOptions {
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
   std::uint64_t seed = 0;  // Must differ after every restart.
-  CopyState copy_state = CopyState::original;
+  CopyState copy_state;
   // Must make the new value durable.
   std::function<void(CopyState)> on_copy_state_changed = [](CopyState) {};
 };

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -27,6 +28,7 @@ constexpr std::string_view mirrors_name = "mirrors";
 constexpr std::string_view topology_name = "topology";
 constexpr std::string_view inode_name = "inode";
 constexpr std::string_view diverged_mark = "diverged\n";
+constexpr char branch_prefix[] = "branch_id=";
 constexpr std::string_view incomplete_marker_name = "incomplete";
 constexpr std::string_view version_prefix = "format_version=";
 
@@ -174,20 +176,23 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
     check_no_stores(path_);
     write_identity(path_, identity);
   }
-  if (!fs::exists(path_ / inode_name)) write_copy_state(CopyState::original);
+  if (!fs::exists(path_ / inode_name)) write_copy_state({});
 }
 
 CopyState DataDirectory::read_copy_state() const {
   const std::string content = read_file(path_ / inode_name);
-  if (content == diverged_mark) return CopyState::diverged_copy;
-  return content == describe_inode(path_ / identity_name) ? CopyState::original : CopyState::copy;
+  const std::pair<std::string, std::string> fields = absl::StrSplit(content, branch_prefix);
+  CopyState state;
+  if (!absl::SimpleAtoi(fields.second, &state.branch_id)) return {CopyKind::copy};
+  if (fields.first == describe_inode(path_ / identity_name)) return state;
+  return fields.first == diverged_mark ? CopyState{CopyKind::diverged, state.branch_id}
+                                       : CopyState{CopyKind::copy};
 }
 
 void DataDirectory::write_copy_state(CopyState state) const {
-  replace_file(path_ / inode_name,
-               state == CopyState::original
-                   ? describe_inode(path_ / identity_name)
-                   : std::string(state == CopyState::copy ? "" : diverged_mark));
+  std::string mark(state.kind == CopyKind::diverged ? diverged_mark : "");
+  if (state.kind == CopyKind::original) mark = describe_inode(path_ / identity_name);
+  replace_file(path_ / inode_name, fmt::format("{}{}{}\n", mark, branch_prefix, state.branch_id));
 }
 
 std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,

@@ -1,7 +1,9 @@
 """A site on old disks gives no answer from its data, and never overwrites its current disks."""
 
 import shutil
+import signal
 import subprocess
+import time
 
 import pytest
 
@@ -25,6 +27,19 @@ def start_on_old_disks(cluster):
         directory.rename(directory.with_suffix(".current"))
         old_directory.rename(directory)
     start_site(cluster, 2)
+
+
+def restore_current_disk(cluster, node):
+    cluster.stop_node(2, node)
+    directory = cluster.get_data_directory(2, node)
+    shutil.rmtree(directory)
+    return directory.with_suffix(".current").rename(directory)
+
+
+def force_recovery(cluster):
+    process = subprocess.Popen(
+        [EXECUTABLE, "node", *cluster.get_node_options(2, 1), "--force-recovery"])
+    cluster.processes[2, 1], cluster.pids[2, 1] = process, process.pid
 
 
 def has_logged(cluster, text):
@@ -55,8 +70,9 @@ def test_refused_site_gives_no_backup_scan_or_status(start_cluster, tmp_path, mi
     assert '"cursor"' not in scan.stdout
 
 
+@pytest.mark.parametrize("is_owner_changed", [False, True])
 @pytest.mark.parametrize("is_other_site_up", [True, False])
-def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up):
+def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up, is_owner_changed):
     cluster = start_cluster(2, 3, is_manual=True)
     commit_after_copy(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
@@ -67,10 +83,9 @@ def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up)
     assert wait_until(lambda: has_logged(cluster, refusal), 60)
 
     for node in (1, 2, 3):
-        cluster.stop_node(2, node)
-        directory = cluster.get_data_directory(2, node)
-        shutil.rmtree(directory)
-        directory.with_suffix(".current").rename(directory)
+        directory = restore_current_disk(cluster, node)
+        if is_owner_changed:  # That makes it a copy.
+            subprocess.run(["chown", "-R", f"--reference={directory}", directory], check=True)
         cluster.start_node(2, node)
         if node < 3:
             assert wait_until(lambda: "disks that may be old" in cluster.read_log(2, node), 60)
@@ -88,10 +103,43 @@ def test_old_disks_of_three_nodes_can_be_forced(start_cluster):
     assert wait_until(lambda: has_logged(cluster, REFUSAL), 60)
 
     kill_site(cluster, 2)
-    process = subprocess.Popen(
-        [EXECUTABLE, "node", *cluster.get_node_options(2, 1), "--force-recovery"])
-    cluster.processes[2, 1], cluster.pids[2, 1] = process, process.pid
+    force_recovery(cluster)
     for node in (2, 3):
         cluster.start_node(2, node)
     assert wait_until(cluster.is_healthy, 60)
     assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 0)
+
+
+def test_forced_current_disk_ignores_a_running_old_one(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True)
+    commit_after_copy(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
+    start_on_old_disks(cluster)
+    assert wait_until(lambda: has_logged(cluster, REFUSAL), 60)
+
+    for node in (1, 2):
+        restore_current_disk(cluster, node)
+    cluster.start_node(2, 2)
+    force_recovery(cluster)
+    assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 2)
+
+
+def test_copy_that_missed_the_acceptance_ends_a_blocked_recovery(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True)
+    create_legs(cluster)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    for directory, old_directory in list_disks(cluster):
+        shutil.copytree(directory.rename(old_directory), directory)
+    start_site(cluster, 2)
+    assert wait_until(lambda: has_logged(cluster, "are copies") and all(
+        "diverged" in (directory / "inode").read_text() for directory, _ in list_disks(cluster)), 60)
+    time.sleep(1)  # The followers end their recovery.
+    cluster.stop_node(2, 3)
+    start_site(cluster, 1)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", site=2, timeout_s=60)
+
+    for node in (1, 2):
+        cluster.stop_node(2, node, signal.SIGKILL)
+    start_site(cluster, 2)
+    assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (1, 1)
