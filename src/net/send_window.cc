@@ -10,6 +10,7 @@ constexpr std::size_t max_window_bytes = std::size_t{32} << 20;
 // A window that has held nothing back for this long says nothing about the network.
 constexpr Duration idle_timeout = 5s;
 constexpr Duration base_period = 5min;
+constexpr Duration min_stall_timeout = 15s;
 
 }  // namespace
 
@@ -45,16 +46,36 @@ void SendWindow::finish_round(TimePoint now) {
   base_time_ = std::min(base_time_, round_trip_time_);
   const Duration base_time = std::min(base_time_, previous_base_time_);
   const Duration delay = round_trip_time_ - base_time;
+  detect_longer_route(delay > target_delay && window_bytes_ == min_window_bytes, now);
   if (delay > target_delay) {
     window_bytes_ =
         window_bytes_ * (base_time + target_delay / 2).count() / round_trip_time_.count();
   } else if (limited_time_ >= round_start_time_ && delay < target_delay / 2) {
-    window_bytes_ += delay < target_delay / 8 ? window_bytes_ : window_bytes_ / 8;
+    // An adopted minimum may include a queue, which doubling would multiply.
+    const bool can_double = delay < target_delay / 8 && now >= backoff_end_time_;
+    window_bytes_ += can_double ? window_bytes_ : window_bytes_ / 8;
   }
   window_bytes_ = std::clamp(window_bytes_, min_window_bytes, max_window_bytes);
   round_trip_time_ = Duration::max();
   round_end_offset_ = sent_byte_count_;
   round_start_time_ = now;
+}
+
+// A delay that the minimum window does not remove is a longer route, or the queue of other
+// connections. In the second case the connections would raise each other's minimums in turn, so
+// stall_timeout_ grows with each adoption, until two periods pass without one.
+void SendWindow::detect_longer_route(bool is_stalled, TimePoint now) {
+  if (!is_stalled) {
+    stall_round_trip_time_ = Duration::max();
+    return;
+  }
+  if (stall_round_trip_time_ == Duration::max()) stall_start_time_ = now;
+  stall_round_trip_time_ = std::min(stall_round_trip_time_, round_trip_time_);
+  if (now >= backoff_end_time_) stall_timeout_ = min_stall_timeout;
+  if (now - stall_start_time_ < stall_timeout_) return;
+  base_time_ = previous_base_time_ = std::exchange(stall_round_trip_time_, Duration::max());
+  backoff_end_time_ = now + 2 * base_period;
+  stall_timeout_ *= 4;
 }
 
 }  // namespace interlock::net

@@ -34,6 +34,7 @@ class SendWindow {
   };
 
   void finish_round(TimePoint now);
+  void detect_longer_route(bool is_stalled, TimePoint now);
 
   std::size_t window_bytes_ = initial_window_bytes;
   std::uint64_t sent_byte_count_ = 0;
@@ -49,6 +50,12 @@ class SendWindow {
   Duration base_time_ = Duration::max();
   Duration previous_base_time_ = Duration::max();
   TimePoint period_end_time_;
+
+  // A stall is a series of rounds that exceed target_delay although the window is at its minimum.
+  TimePoint stall_start_time_;
+  Duration stall_round_trip_time_ = Duration::max();  // The stall's minimum, or max() without one.
+  Duration stall_timeout_{};
+  TimePoint backoff_end_time_;  // Two periods after a stall last replaced the minimums.
 };
 
 }  // namespace interlock::net
