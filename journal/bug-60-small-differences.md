@@ -22,6 +22,10 @@
 | `interval[]::text[]` ignored `IntervalStyle` | Only casts to a string followed it | The array is cast through its text |
 | `SELECT nextval()` ran although an earlier statement of its batch failed | The call did not wait for the batch's round | In a statement that does not write, it waits. That costs a round if earlier statements are pending |
 | `ARRAY[int2vector]` and `array_agg()` merged vectors into one | Vectors stacked as arrays do | They get 0A000 |
+| A subquery or `STABLE` function did not run for a row that `OFFSET` skips, so its error was lost | It was left out to save rounds | It runs unless `may_fail_in_plan()` finds only plain reads without computations, with at most one row for a scalar |
+
+Running every subquery for skipped rows was tried first. A remote lookup by key at `OFFSET 90000` then took 2.9 s at a round trip of 10 ms, against 0.06 s with the test.
+A subquery that may fail has that cost. Aggregates count as plain reads, so an overflow of `sum()` in a skipped row is not raised.
 
 **Option rejected.** Making every cast follow `IntervalStyle` would let a session's setting change the keys of an existing index on `span::text`. So only the casts in a statement's plan follow it.
 
@@ -36,6 +40,5 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
 | `test_k12_skipped_write_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. Only a gap in the sequence differs, and `currval()` ignores the call. Waiting would cost a round for each `INSERT` with a serial column, so no such batch would take one round trip |
 | `test_k17_array_of_vectors`, `test_k17_xid_*`, `test_k19_void_*`, `test_k19_untyped_*` | Open: `int2vector[]`, `xid` and `void` would be new types, which the sites of earlier releases do not know. The manual promises `bigint` ids, and `text` for a `void` result and an undetermined parameter |
-| `test_k18_subquery_in_row_*` | Open: a subquery without side effects does not run for a row that `OFFSET` skips, so its error is not raised. Running it would cost rounds in every paginated query |
 
 **Tests.** `tests/regression/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `test_evaluation_order.py`, `tests/cluster/statements/scalar_edge.sql`.

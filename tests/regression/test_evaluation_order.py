@@ -259,6 +259,37 @@ WITH s AS (SELECT nextval('numbers') AS n FROM generate_series(1, 20000))
     (SELECT n FROM s LIMIT 17000) UNION ALL SELECT n FROM s) u
 -- expected: 20000 | 20007
 """,
+    "subquery_in_row_that_offset_skips": FILL + """
+CREATE TABLE slots (id integer PRIMARY KEY, price integer)
+INSERT INTO slots VALUES (1, 0), (2, 5), (3, 2), (4, 0)
+CREATE FUNCTION get_ratio(key integer) RETURNS integer STABLE LANGUAGE plpgsql
+  AS 'BEGIN RETURN (SELECT 10 / price FROM slots WHERE id = key); END'
+SELECT (SELECT 10 / price FROM slots WHERE id = w.id) FROM wagons w ORDER BY id OFFSET 4
+-- expected: ERROR 22012
+SELECT (SELECT 10 / price FROM slots WHERE id = w.id) FROM slots w ORDER BY id LIMIT 1 OFFSET 1
+-- expected: ERROR 22012
+SELECT EXISTS (SELECT FROM slots WHERE id = w.id AND 10 / price > 0) FROM wagons w
+  ORDER BY id OFFSET 4
+-- expected: ERROR 22012
+SELECT (SELECT price FROM slots WHERE id > w.id) FROM wagons w ORDER BY id OFFSET 2
+-- expected: ERROR 21000
+SELECT 10 / (SELECT price FROM slots WHERE id = w.id) FROM wagons w ORDER BY id OFFSET 4
+-- expected: ERROR 22012
+SELECT get_ratio(id) FROM wagons ORDER BY id OFFSET 4
+-- expected: ERROR 22012
+SELECT id, (SELECT 10 / price FROM slots WHERE id = w.id + 1), get_ratio(id + 1) FROM wagons w
+  ORDER BY id LIMIT 1 OFFSET 1
+-- expected: 2 | 5 | 5
+SELECT id, (SELECT 10 / price FROM slots WHERE id = w.id + 1) FROM slots w
+  ORDER BY id LIMIT 1 OFFSET 1
+-- expected: 2 | 5
+SELECT id, (SELECT 10 / price FROM slots WHERE id = w.id + 1) FROM slots w
+  ORDER BY price > 9, id LIMIT 1 OFFSET 1
+-- expected: 2 | 5
+SELECT id FROM (SELECT id, (SELECT 10 / price FROM slots WHERE id = w.id) FROM wagons w
+  ORDER BY id OFFSET 5) page
+-- expected: 6
+""",
     "volatile_recursion": """
 WITH RECURSIVE r (n) AS (SELECT 0::bigint UNION ALL SELECT nextval('numbers') FROM r WHERE n < 9)
   SELECT EXISTS (SELECT FROM r WHERE n = 2)
@@ -476,3 +507,18 @@ def test_bulk_update_of_a_timestamp(start_cluster, function):
     connection.execute("CREATE TABLE slots (id integer PRIMARY KEY, updated_at timestamptz)")
     insert_series(connection, "slots", "n", 200_000)
     assert connection.execute(f"UPDATE slots SET updated_at = {function}()").rowcount == 200_000
+
+
+@pytest.mark.parametrize("subquery", [
+    "(SELECT n FROM wagons WHERE site = 2 AND id = slots.id)",
+    "(SELECT count(*) FROM wagons WHERE site = 2 AND id = slots.id)",
+    "(SELECT n FROM wagons WHERE site = 2 AND id > slots.id ORDER BY id LIMIT 1)",
+    "EXISTS (SELECT FROM wagons WHERE site = 2 AND id = slots.id)"])
+def test_subquery_that_cannot_fail_takes_no_rounds_for_skipped_rows(start_cluster, subquery):
+    connection = start_cluster(2).connect()
+    connection.execute("CREATE TABLE slots (id integer PRIMARY KEY); CREATE TABLE wagons "
+                       f"(site integer, id integer, n integer, PRIMARY KEY (site, id)) {BY_SITE}")
+    insert_series(connection, "slots", "n", 9000)
+    plan = connection.execute(
+        f"EXPLAIN ANALYZE SELECT {subquery} FROM slots ORDER BY id LIMIT 1 OFFSET 8000").fetchall()
+    assert sum(line.startswith("Round") for line, in plan) <= 2, plan

@@ -5,6 +5,7 @@
 #include "sql/bind/column_origins.h"
 #include "sql/bind/from_binder.h"
 #include "sql/bind/grouping.h"
+#include "sql/bind/subquery_errors.h"
 #include "sql/bind/window.h"
 #include "sql/expression/expression_builder.h"
 
@@ -303,8 +304,9 @@ class SelectBinder {
     }
     for (std::uint32_t index = 0; limit.offset && index < query_.outputs.size(); ++index) {
       const Expression& output = query_.outputs[index];
-      // A subquery would take rounds for the skipped rows.
-      if (is_volatile(output) || (may_fail(output) && !has_subquery(output))) project_output(index);
+      // A subquery takes rounds for the skipped rows, so it runs for them only if it may fail.
+      if (is_volatile(output) || may_fail_in_plan(context_.get_plan(), output))
+        project_output(index);
     }
     add_node(std::move(limit));
   }
