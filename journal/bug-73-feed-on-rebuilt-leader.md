@@ -19,7 +19,8 @@ It may instead be the log from before the snapshot, so the leader's entries repl
 If the leader offers another snapshot, the backfill continues from that snapshot's log base.
 
 **What remains.** A leader of 0.3.0 names no position, and a node that is elected during the transfer needs a whole log at once. Both need a log store that can prepend.
-`Replication.SnapshotWithoutALogBaseIsFollowedByTheEntriesThatReadersNeed` expects the first failure.
+`Replication.SnapshotWithoutALogBaseIsFollowedByTheEntriesThatReadersNeed` expects the first failure, and `Replication.NodeElectedDuringABackfillGetsTheEntriesThatReadersNeed` the second.
+There the leader crashes, and the vote requests of the member with the whole log are lost. Never campaigning during a backfill would leave such a site without a leader, so it was not built.
 
 **Tests.** `tests/regression/test_feed_retention.py`, for a feed and an archive; `Replication.SnapshotReceiverGetsTheEntriesThatReadersNeed`,
 `Replication.RestartedNodeContinuesABackfill`, `Replication.BackfillContinuesAfterTheLeaderDropsItsFirstEntries`,

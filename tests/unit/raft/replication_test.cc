@@ -328,6 +328,22 @@ TEST(Replication, SnapshotWithoutALogBaseIsFollowedByTheEntriesThatReadersNeed) 
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(base_index, site.history.needed_index), "base_index");
 }
 
+// Expected to fail, as the remainder of BUG-73. The member with the whole log cannot campaign.
+TEST(Replication, NodeElectedDuringABackfillGetsTheEntriesThatReadersNeed) {
+  TestSite site(3, create_small_options());
+  start_backfill(site);
+  site.crash_node(site.find_leader());
+  site.filter = [](const Envelope& envelope) {
+    return envelope.source == 3 || !envelope.message.has_vote_request();
+  };
+  ASSERT_TRUE(site.run_until([&] { return site.find_leader() == 3; }));
+  site.heal_network();
+  site.wait_for_convergence();
+  EXPECT_EQ(site.get_process(3).get_applied_count(), 300);
+  const LogIndex base_index = site.get_process(3).log->get_log().get_base_index();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(base_index, site.history.needed_index), "base_index");
+}
+
 TEST(Replication, FailedBackfillNeedsNoSecondSnapshot) {
   TestSite site(3, create_small_options());
   site.wait_for_convergence();
