@@ -19,5 +19,6 @@ A change of a table waits for a whole `pg_dump`, which commits a renewal for eac
 **Remaining.** `FOR UPDATE SKIP LOCKED` waits for a replicated row that is locked only in another copy. Skipping it would need the claim on the first copy to be
 released, and no single lock can be. Keeping it would claim a row that is not returned, and two consumers at different sites would then take each row from each other.
 Peeking at the other copies before the claim was considered, and not built. It adds a round trip to every such claim, and still waits for a lock that is taken between the two rounds.
+Refusing the wait with 55P03 was rejected too, because a claim that now succeeds after a short wait would fail.
 
 **Tests.** `tests/regression/test_explicit_locks.py`, `test_explicit_lock_conflicts.py`, `test_weak_table_locks.py` and `test_weak_table_lock_keeps_definition`.

@@ -23,7 +23,8 @@ Groups start at 100,000 locks (`test_lock_interference.py`), and a group ends be
 Without a limit, a join, subquery or function that the gateway computed ran above the claim, so the site claimed rows that it then discarded. Such plans now peek, and claim
 the remaining rows in a further round, as those with a limit did. The gateway's joins also keep their lookups, where they switched to a scan after 32,768 rows.
 
-**Remaining.** Beyond 250,000 locks, a range includes the rows between its keys again. Exact locks on any number of alternate rows need as many entries, which the replica thread
+**The limit.** Beyond 250,000 locks, a claim's range included the rows between its keys, and other claims skipped them. Such a claim now gets 54000. Adjacent rows and other statements
+are not refused, so a bulk write after a claim still escalates. Exact locks on any number of alternate rows need as many entries, which the replica thread
 releases in one turn. A range with a set of exceptions would avoid that, but the lock table finds conflicts from counts of modes, not from holders. It was not built.
 
 **Cost.** Up to about 2 log2(n) range requests for each skipped row, and one more run of a bulk statement after a claim. One seek for each lock above 100,000. A claim under a gateway's join or filter takes a round for each 4,096 rows. Not timed.

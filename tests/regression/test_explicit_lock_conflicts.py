@@ -1,5 +1,6 @@
 """Weak table locks, FOR UPDATE of replicated rows, and SKIP LOCKED beyond lock escalation."""
 
+import psycopg
 import pytest
 
 from support import BY_SITE, SUCCESS, create_counters, fetch_value, insert_series, try_statement
@@ -125,16 +126,31 @@ def test_claim_beyond_limit_of_row_locks(start_cluster):
     assert holder.execute(claim.format("=")).rowcount == 22
 
 
-@pytest.mark.parametrize("row_count", [240_000, pytest.param(520_000, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="BUG-49: above 250,000 separate runs of rows, a claim also locks the rows between"))])
-def test_claim_of_alternate_rows(start_cluster, row_count):
+def test_claim_of_alternate_rows(start_cluster):
     cluster = start_cluster()
     first, second = cluster.connect(), cluster.connect()
-    create_counters(first, 1, row_count)
+    create_counters(first, 1, 240_000)
     claim = "SELECT id FROM counters WHERE site = 1 AND {} FOR UPDATE SKIP LOCKED"
-    assert first.execute("BEGIN").execute(claim.format("id % 2 = 0")).rowcount == row_count // 2
-    assert second.execute(claim.format(f"id > {row_count - 1000}")).rowcount == 500
+    assert first.execute("BEGIN").execute(claim.format("id % 2 = 0")).rowcount == 120_000
+    assert second.execute(claim.format("id > 239000")).rowcount == 500
+
+
+def test_claim_of_too_many_alternate_rows_is_refused(start_cluster):
+    """A range over the last 10,000 of them would make other claims skip the rows in between."""
+    cluster = start_cluster()
+    first, second = cluster.connect(), cluster.connect()
+    create_counters(first, 1, 520_000)
+    claim = "SELECT id FROM counters WHERE site = 1 AND {} FOR UPDATE SKIP LOCKED"
+    first.execute("BEGIN; SAVEPOINT before_claim")
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="more than 250000 locks"):
+        first.execute(claim.format("id % 2 = 0"))
+    first.execute("ROLLBACK TO before_claim")
+    assert second.execute(claim.format("id > 519000")).rowcount == 1000
+    # The limit applies neither to adjacent rows nor to other statements.
+    assert first.execute(claim.format("id > 519000")).rowcount == 1000
+    assert first.execute("DELETE FROM counters WHERE site = 1 AND id IN (510001, 510003, 510005)"
+                         ).rowcount == 3
+    first.execute("COMMIT")
 
 
 @pytest.mark.parametrize("source, condition", [

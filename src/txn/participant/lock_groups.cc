@@ -12,10 +12,8 @@
 namespace interlock::txn {
 namespace {
 
-// These bound the time for which their release occupies the replica thread. Beyond the second, a
-// range includes the rows between its keys.
+// Bounds the time for which their release occupies the replica thread.
 constexpr std::size_t max_ungrouped_lock_count = 100'000;
-constexpr std::size_t max_exact_lock_count = 250'000;
 
 std::string_view get_key_prefix(const proto::Lock& lock) {
   return std::string_view(lock.key()).substr(0, kv::key_space_size);
@@ -65,6 +63,13 @@ bool LockGroups::split_group() {
   next_group_size_ = (group_size + 1) / 2;
   if (group_size > 1) end_index_ = begin_index_;
   return group_size > 1;
+}
+
+bool LockGroups::covers_other_rows() const {
+  for (std::size_t index = begin_index_ + 1; index < end_index_; ++index) {
+    if (!is_adjacent_[index]) return true;
+  }
+  return false;
 }
 
 }  // namespace interlock::txn

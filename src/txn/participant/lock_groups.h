@@ -14,6 +14,10 @@ namespace interlock::txn {
 // before a row that is not to be locked, because others would skip that row too.
 class LockGroups {
  public:
+  // Beyond this many held locks, a range includes the rows between its keys. It bounds the time for
+  // which their release occupies the replica thread.
+  static constexpr std::size_t max_exact_lock_count = 250'000;
+
   // Takes the locks on single keys out of `locks`. It sorts them, so a worker thread should do it.
   // Without `store`, every two keys count as having a row between them.
   LockGroups(std::vector<proto::Lock>& locks, std::size_t held_lock_count,
@@ -26,6 +30,8 @@ class LockGroups {
   // The group's lock would wait. Returns false if it is that of a single key. Otherwise the next
   // group is its first half.
   bool split_group();
+  // True if the group's lock may cover a row that is not to be locked.
+  bool covers_other_rows() const;
 
  private:
   std::vector<proto::Lock> locks_;  // In key order. Those of one key space have equal access.

@@ -344,6 +344,20 @@ void RoundExecutor::report_result(Branch& branch) {
 bool RoundExecutor::acquire_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
   while (round.next_step < round.steps.size() || plan_lock_group(branch)) {
+    // Other claims would skip those rows, although no claim returns them.
+    if (round.is_group_step && !round.claimed_keys.empty() &&
+        round.lock_groups->covers_other_rows()) {
+      Error error(
+          error_code::program_limit_exceeded,
+          fmt::format("SKIP LOCKED needs more than {} locks on non-adjacent rows at one site",
+                      LockGroups::max_exact_lock_count));
+      error.hint = "Claim the rows with LIMIT, in several transactions.";
+      *round.result.mutable_error() = kv::encode_error(error);
+      round.is_group_step = false;
+      free_in_background(std::move(round.lock_groups));
+      finish_part(branch);
+      return false;
+    }
     if (round.steps.size() > max_bulk_lock_count_per_turn || round.is_group_step ||
         (has_lock_turn_ended_ && round.steps[round.next_step].reservation != nullptr)) {
       if (turn_lock_budget_ == 0) {
