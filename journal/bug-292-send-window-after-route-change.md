@@ -23,7 +23,7 @@ and each further adoption needs a stall four times as long.
 The last option requires the stall's round trips to be within 15 ms, so a route with jitter would never be adopted. Over 30 minutes neither of the last two was consistently better.
 Pausing one connection to measure was not built, because it does not drain the queue of the others.
 
-**Cost.** The chosen option's peak was higher in 3 of 24 such runs, by up to 30%, and lower in 2. In 30 minutes its worst case was 2,356 against 1,591 ms.
+**Cost.** The chosen option's peak was higher in 4 of 24 such runs, by up to 30%, and lower in 2. In 30 minutes its worst case was 2,356 against 1,591 ms.
 After an adoption, a burst needs six round trips to double its rate. Nothing was measured in a cluster.
 
 The column "Before" is a lead: a sender that starts behind a standing queue takes it for its base, and doubles its window.
