@@ -63,7 +63,7 @@ struct LocalRun {
 //   and `has_replicated_writes` are applied by the executor, as at a site.
 // - So is `has_replicated_locks`. `refuses_waits` only qualifies locks that are never deferred.
 // - `locks` are deferred to the validation, or else the operation is refused.
-// - `is_bulk` and `is_deferrable` only schedule the operation.
+// - `is_bulk`, `is_deferrable` and `precedence` only schedule the operation.
 LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
                      const RunOptions& options, OwnWrites& writes, RunContext& context);
 
