@@ -11,7 +11,7 @@
 A volatile operand is copied for each item that has a column.
 
 A condition that also used a column kept one value for an operation. That equals a scan that takes no time, which is a valid result unless the statement can tell.
-So `ClockConditions` leaves only a *deadline test* at the site: an order comparison with a column, which reads the clock once, at most shifted or converted, and does not use the statement's
+So `ClockConditions` leaves only a *deadline test* at the site: an order comparison with a column, which reads the clock once, at most shifted, scaled, rounded or converted, and does not use the statement's
 start time. The gateway tests any other condition with the clock, and every one in a query with a volatile call, such as `pg_sleep()`, which can delay the next row.
 
 **Rejected.** Testing every such condition at the gateway would read and lock every row for `expires_at < clock_timestamp()`. A microsecond for each scanned row would run seconds ahead

@@ -12,7 +12,6 @@ so the domain after `CASE` was uncertain. Such a cast now leaves `Expression::or
 **Options rejected.** A node for each cast, as `CREATE TABLE AS` had, would change the plans of routines. A branch for a trigger's check would keep it from being inlined, which costs a round trip and
 refuses upserts. So that check is an expression. In the first version, a long `CHECK` still exceeded the size of an inlined value; it now has a limit of its own.
 
-**Cost.** An expression node has 8 more bytes. A site of 0.3.0 that evaluates a trigger's check reports no constraint name. A trigger is no longer inlined, which costs a round,
-if it assigns a domain's field from a volatile value of the statement, such as a default of `gen_random_uuid()`.
+**Cost.** An expression node has 8 more bytes. A site of 0.3.0 that evaluates a trigger's check reports no constraint name. For volatile values, and what remains open, see [BUG-347](bug-347-volatile-value-beside-trigger.md).
 
 **Tests.** `domain_of_choices`, `view_row`, `result_of_view_type`, `trigger_row` and `upsert_with_*` in `tests/regression/test_record_field_types.py`.

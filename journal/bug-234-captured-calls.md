@@ -15,9 +15,10 @@ Stored text calls a routine only if it did when it was stored.
 **Options rejected.** Refusing every name of a type would break `name(integer)`, which PostgreSQL gives to the routine. Giving `pg_catalog` every function that Interlock lacks would break
 substitutes for them. Ignoring those functions would let any user's `pg_reload_conf()` run in a ported `SECURITY DEFINER` routine. So a substitute works if a superuser owns it.
 
-**Deliberate differences.** A routine of 0.2.0 keeps the calls of a built-in function that came later, as BUG-46 requires. `text($1)` is a cast even beside `text(text)`, and so is `int4(1)` beside `int4(integer)`, because the cast
+**Deliberate differences.** A routine of 0.2.0 keeps the calls of a built-in function that came later, as BUG-46 requires. `text($1)` with an untyped parameter is a cast even beside `text(text)`, because the cast
 may be what gave the parameter its type. A stored definition that calls a routine from before this rule gives it every call that it accepts.
 
-**Cost.** The arguments of a call are bound twice if `pg_catalog` has its name and number of arguments, so about nine such calls can be nested (54001). The list has 87 kB.
+**Cost.** The arguments of a call are bound twice if `pg_catalog` has its name and number of arguments, and a subquery or routine in them counts twice toward the statement's limit (54001). The list has 87 kB.
 
-**Tests.** `tests/regression/test_captured_calls.py`, which compares 2,720 calls with PostgreSQL.
+**Tests.** `tests/regression/test_captured_calls.py`, which compares 4,620 calls with PostgreSQL. Later corrections: [BUG-340](bug-340-cast-of-current-user.md),
+[BUG-341](bug-341-upgraded-catalog-names.md), [BUG-342](bug-342-literal-as-exact-match.md) and [BUG-343](bug-343-budget-of-overloaded-calls.md).

@@ -33,6 +33,58 @@ def test_security_definer_calls_builtin(start_cluster, call, signature, expected
     assert fetch_value(connection, "SELECT run_call()") == expected
 
 
+def test_cast_of_name_is_not_captured(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("""CREATE FUNCTION text(text) RETURNS text RETURN 'routine';
+                          CREATE FUNCTION "varchar"(text) RETURNS text RETURN 'routine';""")
+    for argument in ["session_user", "current_user", "current_role", "user", "current_database()",
+                     "current_catalog", "current_schema", "(SELECT current_user)"]:
+        assert "routine" not in connection.execute(
+            f'SELECT text({argument}), "varchar"({argument})').fetchone(), argument
+
+
+@pytest.mark.parametrize("column, relation", [
+    ("grantee", "information_schema.table_privileges"),
+    ("privilege_type", "information_schema.table_privileges"),
+    pytest.param("client_addr", "pg_stat_activity", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="BUG-340: text stands for the type inet"))])
+def test_cast_of_system_column_is_not_captured(start_cluster, column, relation):
+    connection = start_cluster().connect()
+    connection.execute("CREATE TABLE notes (); "
+                       "CREATE FUNCTION text(text) RETURNS text RETURN 'routine'")
+    assert fetch_value(connection, f"SELECT text({column}) FROM {relation}") != "routine"
+
+
+def test_only_typed_parameter_is_exact_match(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE FUNCTION int4(integer) RETURNS integer RETURN 99
+CREATE FUNCTION text(text) RETURNS text RETURN 'routine'
+CREATE FUNCTION strip(text) RETURNS text RETURN $1
+CREATE FUNCTION convert_number(integer) RETURNS integer LANGUAGE sql AS 'SELECT int4($1)'
+SELECT int4(1), int4('1'), convert_number(1), text('a'), strip(text('a'))
+-- expected: 99 | 1 | 99 | a | a
+PREPARE typed(integer) AS SELECT int4($1), text($2)
+EXECUTE typed(1, 'a')
+-- expected: 99 | a
+CREATE FUNCTION change_path(path text) RETURNS text LANGUAGE plpgsql
+  AS $$BEGIN PERFORM set_config('search_path', path || '', true); RETURN strip(path); END$$
+SELECT change_path('pg_catalog, public'), text('a')
+-- expected: pg_catalog, public | a
+""")
+
+
+def test_many_calls_beside_catalog_function(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("""CREATE TABLE notes (body text); CREATE USER other;
+        GRANT CREATE ON SCHEMA public TO other;
+        CREATE FUNCTION round(float8, int) RETURNS text RETURN 'routine';
+        CREATE FUNCTION strip(text) RETURNS text RETURN $1; ALTER FUNCTION strip OWNER TO other""")
+    for rows in [["strip('a')"] * 450, ["round(1.555, 2)"] * 2000,
+                 ["round(" * 50 + "1.555" + ", 2)" * 50], ["strip(" * 20 + "'a'" + ")" * 20]]:
+        values = ", ".join(f"({row})" for row in rows)
+        assert connection.execute(f"INSERT INTO notes VALUES {values}").rowcount == len(rows)
+
+
 def test_stored_text_keeps_its_cast(start_cluster):
     assert_script_results(start_cluster().connect(), """
 CREATE VIEW earlier AS SELECT text(true) AS a, text(5) AS b
@@ -75,8 +127,9 @@ SELECT run_call()
 
 
 ARGUMENTS = ["true", "1::smallint", "1", "1::bigint", "1.5", "1.5::float8", "'1'", "'1'::text",
-             "'1'::varchar", "NULL", "current_date", "now()", "ARRAY[1]", "n => 1",
-             "1, 1", "'1', 1", ""]
+             "'1'::varchar", "'1'::name", "NULL", "current_date", "now()", "ARRAY[1]", "n => 1",
+             "1, 1", "'1', 1", "", "current_user", "session_user", "current_database()",
+             "5000000000"]
 PARAMETERS = ["n boolean", "n integer", "n bigint", "n numeric", "n float8", "n text", "n varchar",
               "n date", "n integer[]", "n text, m bigint DEFAULT 0"]
 
@@ -92,8 +145,10 @@ def list_routine_calls(connection, name, parameters):
 
 
 @pytest.mark.parametrize("role, names", [
-    ("other", ["text", "name", "int8", "float8", "bool", "area", "path", "strip", "width"]),
-    ("NONE", ["quote_literal", "lower", "round", "format", "max", "cardinality", "date"]),
+    ("other", ["text", "name", "int4", "int8", "float8", "bool", "area", "path", "strip", "width",
+               '"numeric"', '"varchar"']),
+    ("NONE", ["quote_literal", "lower", "round", "format", "max", "cardinality", "date",
+              "factorial"]),
 ])
 def test_routine_takes_same_calls_as_in_postgresql(start_cluster, postgresql, role, names):
     with start_cluster().connect() as actual, postgresql.connect() as expected:

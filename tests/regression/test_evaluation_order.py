@@ -491,6 +491,10 @@ def test_clock_test_ends_scan(start_cluster):
 @pytest.mark.parametrize("condition", [
     "expires_at < clock_timestamp()",
     "expires_at IS NULL OR clock_timestamp() - expires_at > INTERVAL '1 h'",
+    "age(clock_timestamp(), expires_at) > INTERVAL '1 h'",
+    "(expires_at < clock_timestamp()) IS TRUE",
+    "extract(epoch FROM clock_timestamp() - expires_at) / 60 > 150",
+    "id < floor(extract(epoch FROM clock_timestamp()))",
     "id < extract(epoch FROM clock_timestamp()) * 1000"])
 def test_site_tests_deadline(start_cluster, condition):
     connection = start_cluster().connect()

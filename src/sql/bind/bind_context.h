@@ -180,6 +180,7 @@ struct BindContext {
   std::shared_ptr<PlanUnderConstruction> shared = std::make_shared<PlanUnderConstruction>();
 
   std::vector<Type> parameter_types;  // An unknown type is inferred at its first use.
+  ColumnSet untyped_parameters;       // The indexes of those that the client did not declare.
   ColumnId first_parameter = 0;
   // In a routine's body.
   std::string routine_name;
@@ -192,6 +193,8 @@ struct BindContext {
   std::vector<OuterScope> outer_scopes;  // The innermost last.
   std::list<CommonTable> common_tables;  // The innermost first.
   std::size_t subquery_depth = 0;
+  // Set while a call is bound: the results of find_argument_types() within that call.
+  absl::flat_hash_map<const Node*, TypeId>* argument_types = nullptr;
 
   // For a routine or view: the bindings to apply, or those to record while it is defined. With
   // both, it records what the stored ones lack.
@@ -205,6 +208,7 @@ struct BindContext {
   std::optional<std::string> definer_role;
   // Who needs the privileges on the tables and views of the text, if not the session's role.
   std::optional<std::string> relation_role;
+  std::optional<std::string> text_owner;  // Of the routine whose definition the text is.
   PathFrameId path_frame = session_path_frame;
   std::optional<SearchPath> routine_search_path;      // It replaces that of `catalog`.
   std::optional<SearchPath> unfiltered_routine_path;  // With the schemas that lack USAGE.

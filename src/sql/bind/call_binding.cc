@@ -1,5 +1,7 @@
 // The methods of ExpressionBinder for calls of functions and procedures.
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -63,6 +65,21 @@ bool is_older_than_builtin(const BindContext& context, const Routine& routine) {
                          routine.parameters.size());
 }
 
+// An earlier release gave `routine` the calls that PostgreSQL gives to pg_catalog. Such a call may
+// be meant for either, so it fails unless the owner of `routine` can act as the author of the text.
+void require_trusted_owner(const BindContext& context, const Routine& routine) {
+  RequiredPrivilege required{.object = identify_object(routine),
+                             .privileges = privilege::execute,
+                             .role = context.text_owner,
+                             .needs_schema_usage = false,
+                             .needs_trusted_owner = true};
+  // A recorded call is not checked again. Otherwise each execution checks, as all roles share a
+  // plan.
+  if (context.recorded_bindings != nullptr && context.text_owner)
+    RolePrivileges(context.catalog, *context.text_owner).check_privilege(required);
+  context.shared->privileges.add_privilege(std::move(required));
+}
+
 std::vector<const Node*> list_argument_values(const PgQuery__FuncCall& call) {
   std::vector<const Node*> values(call.args, call.args + call.n_args);
   for (const Node*& value : values) {
@@ -74,6 +91,12 @@ std::vector<const Node*> list_argument_values(const PgQuery__FuncCall& call) {
 }  // namespace
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
+  // Without these, each level of nested calls would double the work of find_argument_types().
+  absl::flat_hash_map<const Node*, TypeId> argument_types;
+  const absl::Cleanup restore_types = [this, outer = context_.argument_types] {
+    context_.argument_types = outer;
+  };
+  if (context_.argument_types == nullptr) context_.argument_types = &argument_types;
   std::vector<Node*> argument_nodes;
   const PgQuery__FuncCall call = omit_void_arguments(context_, original_call, argument_nodes);
   const std::string_view name = get_function_name(call);
@@ -150,7 +173,7 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
   const std::optional<MatchedArguments> matched = match_arguments(routine, call);
   if (routine.is_procedure || !matched) return false;
   const std::vector<const Node*> values = list_argument_values(call);
-  const std::optional<std::vector<TypeId>> argument_types = find_argument_types(values);
+  std::optional<std::vector<TypeId>> argument_types = find_argument_types(values);
   if (!argument_types) return false;
   std::vector<TypeId> parameter_types;
   for (std::size_t index = 0; index < values.size(); ++index) {
@@ -158,11 +181,30 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
     parameter_types.push_back(routine.parameters[input - matched->inputs.begin()].type.id);
     if (!can_cast((*argument_types)[index], parameter_types.back(), CastContext::implicit))
       return false;
+    // PostgreSQL has no implicit cast from name to another string type than text.
+    if (is_overload && (*argument_types)[index] == TypeId::name &&
+        (parameter_types.back() == TypeId::varchar ||
+         parameter_types.back() == TypeId::character)) {
+      return false;
+    }
   }
   // An upgrade changes neither the calls of such a routine nor the meaning of stored text.
   if (is_older || (is_recorded && !is_overload)) return true;
-  if (!may_take) parameter_types.clear();
-  return !is_catalog_call(name, call, *argument_types, parameter_types);
+  // Earlier releases did not record the routines that a default argument calls.
+  const bool is_default_argument = context_.text_owner && context_.routine_name.empty();
+  const bool is_candidate = may_take || (is_default_argument && !is_overload);
+  if (!is_candidate) parameter_types.clear();
+  // A cast gives its type to an untyped parameter, which must not make the routine an exact match
+  // when the call is bound again.
+  if (values.size() == 1 && values[0]->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
+      context_.untyped_parameters.contains(values[0]->param_ref->number - 1) &&
+      find_type_by_name(name) == argument_types->front()) {
+    argument_types->front() = TypeId::unknown;
+  }
+  if (!is_catalog_call(name, call, *argument_types, parameter_types)) return true;
+  if (is_overload || !is_candidate) return false;
+  require_trusted_owner(context_, routine);
+  return true;
 }
 
 std::optional<std::vector<TypeId>> ExpressionBinder::find_argument_types(
@@ -175,13 +217,20 @@ std::optional<std::vector<TypeId>> ExpressionBinder::find_argument_types(
   if (clause.set_returning_calls != nullptr) clause.set_returning_calls = &set_returning_calls;
   ExpressionBinder binder(context_, scope_, clause);
   std::vector<TypeId> types;
+  auto* const known_types = context_.argument_types;
   for (const Node* argument : arguments) {
-    context_.budget.count_statement();
+    if (known_types != nullptr && known_types->contains(argument)) {
+      types.push_back(known_types->at(argument));
+      continue;
+    }
     if (argument->node_case == PG_QUERY__NODE__NODE_ROW_EXPR ||
         find_whole_row(*argument) != nullptr || find_record_columns(*argument) != nullptr) {
       return std::nullopt;
     }
-    types.push_back(binder.bind_expression(*argument).type.id);
+    const Expression value = binder.bind_expression(*argument);
+    context_.budget.count_copy(value);
+    types.push_back(value.type.id);
+    if (known_types != nullptr) known_types->emplace(argument, value.type.id);
   }
   return types;
 }

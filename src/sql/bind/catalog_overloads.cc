@@ -124,12 +124,9 @@ bool may_be_catalog_call(std::string_view name, const PgQuery__FuncCall& call) {
 bool is_catalog_call(std::string_view name, const PgQuery__FuncCall& call,
                      std::span<const TypeId> argument_types,
                      std::span<const TypeId> parameter_types) {
-  // An exact match precedes a cast, which precedes any other match. A cast gives its type to an
-  // untyped parameter, which must not make the routine an exact match in the next plan.
+  // An exact match precedes a cast, which precedes any other match.
   if (has_cast_syntax(name, call) && is_cast(name, argument_types[0]) &&
-      (!std::ranges::equal(argument_types, parameter_types) ||
-       (call.args[0]->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
-        find_type_by_name(name) == argument_types[0]))) {
+      !std::ranges::equal(argument_types, parameter_types)) {
     return true;
   }
   std::vector<BuiltinFunction> candidates;

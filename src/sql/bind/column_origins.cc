@@ -345,6 +345,11 @@ std::uint32_t get_cast_mark(const BindContext& context, const PgQuery__TypeName&
   return origin_mark::first_domain_cast + index;
 }
 
+bool have_same_marks(const Expression& left, const Expression& right) {
+  return left.origin_mark == right.origin_mark &&
+         std::ranges::equal(left.arguments, right.arguments, have_same_marks);
+}
+
 void restore_casts(const BindContext& context, BoundQuery& query) {
   const auto is_routine = [](std::string_view name) {
     return name.starts_with("routine ") || name == "DO block";

@@ -64,6 +64,10 @@ std::string find_column_domain_name(const BindContext& context, const std::strin
 // Returns the Expression::origin_mark of a cast to `type_name`.
 std::uint32_t get_cast_mark(const BindContext& context, const PgQuery__TypeName& type_name);
 
+// True if the equal expressions `left` and `right` also have the same casts to their operands'
+// types.
+bool have_same_marks(const Expression& left, const Expression& right);
+
 // A plan refers to an output that is a column by its id, without its origin_mark. So where types
 // are traced, this makes a cast's node of each such mark that changes the origin.
 void restore_casts(const BindContext& context, BoundQuery& query);

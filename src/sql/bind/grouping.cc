@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kv/query_meter.h"
+#include "sql/bind/column_origins.h"
 #include "sql/bind/text_references.h"
 #include "sql/expression/expression_builder.h"
 
@@ -71,22 +72,26 @@ class GroupBuilder {
         aggregation_(std::move(aggregation)),
         input_columns_(get_output_set(input)) {
     if (aggregation_.sets.empty()) aggregation_.sets.emplace_back();
-    for (const Expression& key : aggregation_.keys) {
-      group_.keys.push_back({context_.get_plan().allocate_columns(), key});
-    }
+    for (const Expression& key : aggregation_.keys) add_key(key);
   }
 
   // Replaces the largest subtrees that are group keys.
   void replace_keys(Expression& expression) {
-    const std::size_t index = find_key(expression);
+    std::size_t index = find_key(expression);
     if (index == group_.keys.size()) {
       if (expression.kind != ExpressionKind::column || !input_columns_.contains(expression.index)) {
         for (Expression& argument : expression.arguments) replace_keys(argument);
         return;
       }
       check_determined_by_keys(expression.index);
-      group_.keys.push_back({context_.get_plan().allocate_columns(), expression});
+      add_key(expression);
       for (GroupingSet& set : aggregation_.sets) set.push_back(index);
+    } else if (may_differ_in_domain(group_.keys[index].value, expression)) {
+      for (GroupingSet& set : aggregation_.sets) {
+        if (std::ranges::binary_search(set, index)) set.push_back(group_.keys.size());
+      }
+      index = group_.keys.size();
+      add_key(expression);
     }
     const std::uint32_t mark = expression.origin_mark;
     expression = make_column(group_.keys[index].id, expression.type);
@@ -106,6 +111,18 @@ class GroupBuilder {
   }
 
  private:
+  void add_key(Expression value) {
+    value.origin_mark = 0;  // A value and its cast share the key, so each use keeps its own mark.
+    group_.keys.push_back({context_.get_plan().allocate_columns(), std::move(value)});
+  }
+
+  // As coalesce(a::int, b) and coalesce(a, b) may. Such a `value` needs a key of its own.
+  bool may_differ_in_domain(const Expression& key, const Expression& value) const {
+    return (context_.shared->traces_types || context_.shared->has_routine) &&
+           !std::ranges::equal(key.arguments, value.arguments, have_same_marks) &&
+           !is_declared_volatile(value);
+  }
+
   std::size_t find_key(const Expression& expression) const {
     const auto is_equivalent = [&](const ComputedColumn& key) {
       return context_.are_equivalent(key.value, expression);

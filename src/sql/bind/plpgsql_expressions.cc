@@ -154,10 +154,8 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     variable.name = statement.targets[0][0];
     variable.value = allocate_variable(type);
     bind_variants(steps, [&](Steps& variant) {
-      assign_value(
-          variable,
-          statement.sql[1] ? bind_value(statement.sql[1], type, variant) : make_constant({}, type),
-          variant);
+      if (statement.sql[1]) return assign_expression(variable, statement.sql[1], variant);
+      assign_value(variable, make_constant({}, type), variant);
     });
   }
   variable.name = statement.targets[0][0];
@@ -211,7 +209,8 @@ Expression ProcedureBuilder::convert_for_target(Expression value, const Variable
 }
 
 Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<Type> type,
-                                        Steps& steps) {
+                                        Steps& steps,
+                                        std::shared_ptr<const UserType>* checked_domain) {
   Expression value = make_constant({}, type.value_or(TypeId::unknown));
   defer_errors(steps, [&] {
     const int earlier_subquery_count = scope.bound_subquery_count;
@@ -220,6 +219,11 @@ Expression ProcedureBuilder::bind_value(const plpgsql::Sql& sql, std::optional<T
       throw_error(error_code::syntax_error, "query returned {} columns", query.outputs.size());
     }
     Expression& output = query.outputs.front();
+    if (checked_domain != nullptr && *checked_domain != nullptr &&
+        OriginTracer(context_, query.node).trace_value(output).domain_name ==
+            (*checked_domain)->name) {
+      checked_domain->reset();
+    }
     const Type output_type = output.type.id == TypeId::unknown ? TypeId::text : output.type;
     output = convert_value(std::move(output), type.value_or(output_type));
     // PostgreSQL runs an expression with a subquery as a query, which sets ROW_COUNT.
@@ -314,6 +318,12 @@ void ProcedureBuilder::assign_value(const Variable& target, Expression value, St
   steps.push_back(make_assignment(target.value, std::move(value)));
 }
 
+// As in PostgreSQL, a value of the target's own domain is not checked, and so may be NULL.
+void ProcedureBuilder::assign_expression(Variable target, const plpgsql::Sql& sql, Steps& steps) {
+  Expression value = bind_value(sql, target.get_declared_type(), steps, &target.domain);
+  assign_value(target, std::move(value), steps);
+}
+
 void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Steps& steps) {
   Variable& target = get_target(statement.targets[0]);
   if (target.kind != Variable::Kind::scalar) {
@@ -321,10 +331,11 @@ void ProcedureBuilder::bind_assignment(const plpgsql::Statement& statement, Step
     refuse_if(target.kind == Variable::Kind::cursor, "assigning to a cursor");
     return assign_record(target, statement.sql[0], steps);
   }
-  assign_value(target,
-               statement.sql[1] ? bind_changed_array(statement, target, steps)
-                                : bind_value(statement.sql[0], target.get_declared_type(), steps),
-               steps);
+  if (statement.sql[1]) {
+    assign_value(target, bind_changed_array(statement, target, steps), steps);
+  } else {
+    assign_expression(target, statement.sql[0], steps);
+  }
   mark_assigned(statement.targets, steps);
 }
 

@@ -35,8 +35,12 @@ class ProcedureBuilder {
   }
   Variable& get_target(const plpgsql::Name& name);
 
-  // Returns an expression that has no subquery and is not volatile.
-  Expression bind_value(const plpgsql::Sql& sql, std::optional<Type> type, Steps& steps);
+  // Returns an expression that has no subquery and is not volatile. Resets `*checked_domain` if the
+  // value already has that domain.
+  Expression bind_value(const plpgsql::Sql& sql, std::optional<Type> type, Steps& steps,
+                        std::shared_ptr<const UserType>* checked_domain = nullptr);
+  // As assign_value(), for the value of `sql`.
+  void assign_expression(Variable target, const plpgsql::Sql& sql, Steps& steps);
   // Converts as an assignment does: through text if there is no cast.
   Expression convert_value(Expression value, Type type);
   void assign_value(const Variable& target, Expression value, Steps& steps);

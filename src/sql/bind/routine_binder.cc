@@ -262,6 +262,8 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   const ParsedStatement parsed =
       parse_bound_text(routine->definition, context.catalog, header_bindings);
   BindContext header = context.make_nested("routine " + routine->name, &header_bindings);
+  const OwnedObject object = identify_object(*routine);
+  header.text_owner = get_access(context.catalog, object).owner;
   Signature signature = bind_signature(header, *parsed.node->create_function_stmt, routine.get());
   if (signature.returns_trigger != (trigger != nullptr)) {
     throw_error(error_code::feature_not_supported,
@@ -283,14 +285,13 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
                               : bind_default_argument(header, signature, values.size()));
   }
   if (trigger == nullptr) apply_domain_modifiers(signature, values);
-  const OwnedObject object = identify_object(*routine);
   if (!context.is_trigger)
     context.shared->privileges.add_privilege(
         {object, privilege::execute, {}, context.definer_role, context.stored_bindings == nullptr});
   BindContext nested = context.make_nested("routine " + routine->name,
                                            routine->bindings ? &*routine->bindings : nullptr);
-  if (signature.is_security_definer)
-    nested.definer_role = nested.relation_role = get_access(context.catalog, object).owner;
+  nested.text_owner = header.text_owner;
+  if (signature.is_security_definer) nested.definer_role = nested.relation_role = nested.text_owner;
   apply_search_path(nested, routine->name, signature);
   const ParsedStatement body =
       routine->bindings ? parse_bound_text(routine->definition, context.catalog, *routine->bindings)
@@ -357,6 +358,7 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
     // As in PostgreSQL, such a body has the session's path, whatever the routine sets.
     bindings.emplace().search_path = context.get_search_path();
     nested.recorded_bindings = &*bindings;
+    nested.text_owner = context.text_owner;
     record_object_literals(*node.sql_body, context.catalog, *bindings, true);
   } else {
     apply_search_path(nested, stored_name, signature);
@@ -386,6 +388,7 @@ NameBindings complete_body_bindings(BindContext& context, const Routine& routine
   BindContext nested = context.make_nested("routine " + routine.name,
                                            routine.bindings ? &*routine.bindings : nullptr);
   nested.recorded_bindings = &bindings;
+  nested.text_owner = get_access(context.catalog, identify_object(routine)).owner;
   apply_search_path(nested, routine.name, signature);
   bind_body(nested, node, signature);
   record_object_literals(*node.sql_body, context.catalog, bindings, false);

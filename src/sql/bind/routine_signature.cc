@@ -277,6 +277,9 @@ RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunct
                         .timestamp = known.timestamp}};
   BindContext nested = context.make_nested("routine header", stored != nullptr ? &known : nullptr);
   nested.recorded_bindings = &header.bindings;
+  nested.text_owner = stored != nullptr
+                          ? get_access(context.catalog, identify_object(*stored)).owner
+                          : context.text_owner;
   signature = bind_signature(nested, node, stored);
   for (std::size_t index = 0; index < signature.defaults.size(); ++index) {
     if (signature.defaults[index] == nullptr) continue;

@@ -221,13 +221,34 @@ class TriggerBinder {
                                {std::move(unchanged_row), {StepKind::finish}}});
   }
 
+  // True if the write makes `check` anyway when it stores `row`, which has the visible columns.
+  bool is_checked_by_write(const Expression& check, const Values& row) const {
+    auto value = row.begin();
+    for (const Column& column : table_.columns) {
+      if (column.is_hidden) continue;
+      const std::shared_ptr<const UserType> domain =
+          find_domain(context_.catalog, column.domain_name);
+      if (domain && !column.generated_value && has_constraints(*domain) &&
+          !lacks_domain_not_null(context_.catalog, column) &&
+          make_domain_check(*domain, *value) == check) {
+        return true;
+      }
+      ++value;
+    }
+    return false;
+  }
+
   // Returns the outputs of `call` as expressions that fail whenever the call would.
-  std::optional<Values> try_inline_call(const LogicalNode& call) const {
+  std::optional<Values> try_inline_call(const LogicalNode& call, bool is_last) const {
     // The reads of a trigger see the earlier writes of the statement, unlike inlined ones.
     if (!is_conflict_update_ && !summarize_tree(context_.get_plan(), call).scans.empty())
       return std::nullopt;
+    // An upsert would otherwise be refused. It still checks the value that it stores.
+    const auto can_omit_check = [&](const Expression& check, const Values& row) {
+      return is_conflict_update_ || (is_last && is_checked_by_write(check, row));
+    };
     std::optional<InlinedTrigger> inlined =
-        inline_trigger(*call.get_if<logical::Call>(), event_ != Trigger::on_delete);
+        inline_trigger(*call.get_if<logical::Call>(), event_ != Trigger::on_delete, can_omit_check);
     if (!inlined) return std::nullopt;
     if (inlined->dropped_values.empty()) return std::move(inlined->row);
     // A column that the write computes anyway evaluates the dropped values too. In the site column,
@@ -263,13 +284,14 @@ class TriggerBinder {
   }
 
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
-    for (const Trigger* trigger : list_triggers(true)) {
+    const std::vector<const Trigger*> triggers = list_triggers(true);
+    for (const Trigger* trigger : triggers) {
       Values visible_row = new_row;
       for (std::uint32_t position = 0; position < visible_row.size(); ++position) {
         if (is_recomputed_column(position)) visible_row[position] = nulls_[position];
       }
       BoundQuery call = bind_call(*trigger, old_row, visible_row);
-      if (std::optional<Values> row = try_inline_call(call.node)) {
+      if (std::optional<Values> row = try_inline_call(call.node, trigger == triggers.back())) {
         call.outputs = std::move(*row);
       } else {
         if (event_ == Trigger::on_update) keep_unchanged_columns(call);

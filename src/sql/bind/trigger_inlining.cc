@@ -25,6 +25,10 @@ using Values = std::vector<Expression>;
 constexpr std::size_t max_copied_node_count = 2000;
 constexpr std::size_t max_check_node_count = 10'000;
 
+bool is_domain_check(const Expression& value) {
+  return value.kind == ExpressionKind::call && value.function->name == raise_error_function_name;
+}
+
 // True if every evaluation of `root` evaluates `value`.
 bool always_evaluates(const Expression& root, const Expression& value) {
   // Any other operator may skip each of its operands, as a strict function does beside a NULL.
@@ -44,8 +48,7 @@ bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
     for (std::size_t index = 0; index < values.size(); ++index) {
       replace_columns(values[index], variables);
       // The check of a domain is NULL unless it fails, so it is never copied and may be larger.
-      const bool is_check = values[index].kind == ExpressionKind::call &&
-                            values[index].function->name == raise_error_function_name;
+      const bool is_check = is_domain_check(values[index]);
       if (is_volatile(values[index]) ||
           count_nodes(values[index]) > (is_check ? max_check_node_count : max_inlined_node_count))
         return false;
@@ -83,7 +86,9 @@ Values list_assigned_values(const Step& block, ColumnId variable) {
 
 }  // namespace
 
-std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool uses_row) {
+std::optional<InlinedTrigger> inline_trigger(
+    const logical::Call& call, bool uses_row,
+    absl::FunctionRef<bool(const Expression&, const Values&)> can_omit_check) {
   const procedure::Procedure& procedure = call.procedure.value();
   Values values;  // All that the call computes.
   for (const auto& [id, value] : call.arguments) {
@@ -94,6 +99,19 @@ std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool use
   std::optional<Values> row;
   if (!evaluate_symbolically({&procedure.block, 1}, variables, assigned_values, row) || !row)
     return std::nullopt;
+  absl::flat_hash_set<ColumnId> volatile_arguments;
+  for (const auto& [id, value] : call.arguments) {
+    if (is_volatile(value)) volatile_arguments.insert(id);
+  }
+  std::erase_if(assigned_values, [&](const Expression& value) {
+    if (!is_domain_check(value)) return false;
+    bool uses_volatile_argument = false;
+    visit_nodes(value, [&](const Expression& node) {
+      uses_volatile_argument |=
+          node.kind == ExpressionKind::parameter && volatile_arguments.contains(node.index);
+    });
+    return uses_volatile_argument && can_omit_check(value, *row);
+  });
   std::ranges::copy_if(assigned_values, std::back_inserter(values), may_fail);
 
   InlinedTrigger inlined{uses_row ? std::move(*row) : Values()};

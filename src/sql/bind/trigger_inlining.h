@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <optional>
 #include <vector>
@@ -16,8 +18,12 @@ struct InlinedTrigger {
 };
 
 // Returns nullopt unless the routine of `call` only assigns, and then returns a row. Without
-// `uses_row`, that row is dropped too.
-std::optional<InlinedTrigger> inline_trigger(const logical::Call& call, bool uses_row);
+// `uses_row`, that row is dropped too. A domain's check would evaluate a volatile argument again,
+// so the trigger is inlined only if `can_omit_check` holds for each such check and the returned
+// row.
+std::optional<InlinedTrigger> inline_trigger(
+    const logical::Call& call, bool uses_row,
+    absl::FunctionRef<bool(const Expression&, const std::vector<Expression>&)> can_omit_check);
 
 // True if output `index` of `call` can only be a copy of an argument whose expression is `value`.
 bool returns_argument(const logical::Call& call, std::size_t index, const Expression& value);

@@ -41,6 +41,9 @@ void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& 
       throw std::move(error);
     }
     outputs.push_back(query.outputs[index]);
+    // In release 0.3.0, current_user and current_database() had the type text.
+    if (column.type.id == TypeId::text && outputs.back().type.id == TypeId::name)
+      outputs.back() = make_cast(std::move(outputs.back()), TypeId::text, CastContext::implicit);
     names.push_back(column.name);
   }
   query.outputs = std::move(outputs);
@@ -80,6 +83,7 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
   nested.query = context.query;
   view.bindings.search_path = context.get_search_path();
   nested.recorded_bindings = &view.bindings;
+  nested.text_owner = context.text_owner;
   BoundQuery query = bind_query(nested, *node.query->select_stmt);
   compute_outputs(nested, query);
   record_object_literals(*node.query, context.catalog, view.bindings, true);

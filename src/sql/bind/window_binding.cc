@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/stack_guard.h"
+#include "sql/bind/column_origins.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/window.h"
 #include "sql/expression/builtin_function.h"
@@ -138,10 +139,17 @@ Expression ExpressionBinder::bind_window_call(std::string_view name,
   std::vector<WindowCall>& calls = *clause_.window_calls;
   check_target_count(calls.size());
   // DISTINCT needs a call in ORDER BY to be the same column as the one in the select list.
-  const auto equal_call = std::ranges::find_if(calls, [&](const WindowCall& other) {
+  const auto is_equal = [&](const WindowCall& other) {
     function.result = other.function.result;
     return function == other.function && have_same_window(context_, window_call, other);
+  };
+  // The results lag(a::int) and lag(a) may differ in their domain.
+  auto equal_call = std::ranges::find_if(calls, [&](const WindowCall& other) {
+    return is_equal(other) &&
+           std::ranges::equal(function.arguments, other.function.arguments, have_same_marks);
   });
+  if (equal_call == calls.end() && clause_.name != "SELECT")
+    equal_call = std::ranges::find_if(calls, is_equal);
   if (equal_call != calls.end() && std::ranges::none_of(function.arguments, is_volatile) &&
       !(function.aggregate && is_volatile(function.aggregate->argument))) {
     return plan.make_result(make_column(function.result, window_call.type));

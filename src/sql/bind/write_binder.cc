@@ -63,6 +63,7 @@ class AssignedValueBinder {
 
   // `node` may be a part of (a, b) = (1, 2) or (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
   std::optional<Expression> bind_value(const Node& node) {
+    field_domain_.clear();
     if (is_default(node)) return std::nullopt;
     if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF)
       return binder_.bind_expression(node);
@@ -77,9 +78,14 @@ class AssignedValueBinder {
               "assigning this expression to several columns");
     if (reference.colno == 1) bind_row(reference);
     context_.budget.count_copy(row_);
+    field_domain_ = field_origins_.at(reference.colno - 1).domain_name;
     return make_row_call(array_subscript_name, field_types_.at(reference.colno - 1),
                          {row_, make_constant(Value(reference.colno + 1), TypeId::integer)});
   }
+
+  // If the latest value is a column of (SELECT ...), returns its domain, which `row_` does not
+  // show.
+  const std::string& get_field_domain() const { return field_domain_; }
 
  private:
   static void check_value_count(const PgQuery__MultiAssignRef& reference, std::size_t count) {
@@ -91,6 +97,7 @@ class AssignedValueBinder {
   void bind_row(const PgQuery__MultiAssignRef& reference) {
     BoundQuery query = binder_.bind_nested_query(*reference.source->sub_link->subselect);
     check_value_count(reference, query.outputs.size());
+    field_origins_ = trace_column_origins(context_, query, context_.shared->traces_types);
     compute_outputs(context_, query);
     field_types_.clear();
     for (const Expression& output : query.outputs) field_types_.push_back(output.type);
@@ -108,6 +115,8 @@ class AssignedValueBinder {
   LogicalNode* input_;
   Expression row_;  // Of the latest subquery.
   std::vector<Type> field_types_;
+  std::vector<ColumnOrigin> field_origins_;
+  std::string field_domain_;
 };
 
 // Binds the clauses of one INSERT, UPDATE or DELETE.
@@ -120,6 +129,9 @@ class WriteBinder {
         table_(target_.table),
         scope_(make_scope(make_target_range(target_))) {
     context.shared->is_write = true;
+    context.shared->traces_types |= std::ranges::any_of(table_->columns, [&](const Column& column) {
+      return lacks_domain_not_null(context.catalog, column);
+    });
   }
 
   BoundQuery bind_modification(NodeList from_items, const Node* where_clause, NodeList assignments,
@@ -218,6 +230,11 @@ class WriteBinder {
                                            LogicalNode* input = nullptr) {
     ExpressionBinder binder = make_binder(scope, "UPDATE");
     AssignedValueBinder values(context_, binder, input);
+    LogicalNode conflict_rows = make_logical_node(logical::Scan{target_});
+    if (excluded_.table != nullptr) {
+      conflict_rows = make_join(logical::JoinKind::inner, std::move(conflict_rows),
+                                make_logical_node(logical::Scan{excluded_}));
+    }
     std::vector<Assignment> assignments;
     for (const Node* node : targets) {
       const std::uint32_t position = resolve_name(node->res_target->name);
@@ -251,24 +268,24 @@ class WriteBinder {
       refuse_if(!source && column.identity != Identity::none,
                 "updating an identity column to DEFAULT");
       if (column.identity == Identity::always) throw_generated_always(column);
+      const bool is_copy =
+          source && (values.get_field_domain() == column.domain_name ||
+                     is_copied_domain(input != nullptr ? *input : conflict_rows, *source, column));
       Expression value = source ? binder.cast_for_column(std::move(*source), column)
                                 : bind_default(context_, column);
       check_site_unchanged(position, value);
-      if (!is_copied_domain(scope, value, column))
-        value = require_domain_value(context_.catalog, column, std::move(value));
+      if (!is_copy) value = require_domain_value(context_.catalog, column, std::move(value));
       assignments.push_back({position, std::move(value)});
     }
     return assignments;
   }
 
-  // True if `value` is a column of a table in `scope` with the domain of `column`.
-  static bool is_copied_domain(const Scope& scope, const Expression& value, const Column& column) {
-    return value.kind == ExpressionKind::column && value.origin_mark == 0 &&
-           std::ranges::any_of(scope.ranges, [&](const ScopeRange& range) {
-             const std::size_t position = value.index - range.first_column;
-             return range.table != nullptr && position < range.table->columns.size() &&
-                    range.table->columns[position].domain_name == column.domain_name;
-           });
+  // True if `column` may take a NULL from `value`, which is over the columns of `input`. PostgreSQL
+  // does not check a value that already has the column's domain.
+  bool is_copied_domain(const LogicalNode& input, const Expression& value,
+                        const Column& column) const {
+    return lacks_domain_not_null(context_.catalog, column) &&
+           OriginTracer(context_, input).trace_value(value).domain_name == column.domain_name;
   }
 
   // ON CONFLICT cannot move a row. The two rows are at one site, so excluded.site is allowed too.
@@ -316,6 +333,7 @@ class WriteBinder {
   void bind_values(NodeList lists, logical::Insert& insert) {
     BoundDefaults defaults;
     const Scope empty_scope;
+    const LogicalNode no_input = make_single_row();
     ExpressionBinder binder = make_binder(empty_scope, "VALUES");
     for (const Node* list : lists) {
       const NodeList items = get_items(*list);
@@ -324,12 +342,16 @@ class WriteBinder {
       }
       check_value_count(items.size());
       std::vector<std::optional<Expression>> values(items.size());
+      ColumnSet copied_positions;
       for (std::size_t index = 0; index < items.size(); ++index) {
         if (is_default(*items[index])) continue;
-        values[index] = cast_inserted_value(binder, binder.bind_expression(*items[index]), index);
+        Expression value = binder.bind_expression(*items[index]);
+        if (is_copied_domain(no_input, value, table_->columns[targets_[index]]))
+          copied_positions.insert(targets_[index]);
+        values[index] = cast_inserted_value(binder, std::move(value), index);
       }
-      insert.templates.push_back(
-          make_row_template(context_, *table_, targets_, std::move(values), &defaults));
+      insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values),
+                                                   &defaults, copied_positions));
       for (const Expression& value : insert.templates.back().columns) {
         context_.budget.count_copy(value);
       }
@@ -337,19 +359,12 @@ class WriteBinder {
   }
 
   LogicalNode bind_source(const PgQuery__SelectStmt& node, logical::Insert& insert) {
-    const bool needs_domains = std::ranges::any_of(table_->columns, [&](const Column& column) {
-      return lacks_domain_not_null(context_.catalog, column);
-    });
-    context_.shared->traces_types |= needs_domains;
     BoundQuery source = bind_query(context_, node);
     check_value_count(source.outputs.size());
     ColumnSet copied_positions;
-    if (needs_domains) {
-      const std::vector<ColumnOrigin> origins = trace_column_origins(context_, source, true);
-      for (std::size_t index = 0; index < origins.size(); ++index) {
-        if (origins[index].domain_name == table_->columns[targets_[index]].domain_name)
-          copied_positions.insert(targets_[index]);
-      }
+    for (std::size_t index = 0; index < source.outputs.size(); ++index) {
+      if (is_copied_domain(source.node, source.outputs[index], table_->columns[targets_[index]]))
+        copied_positions.insert(targets_[index]);
     }
     ExpressionBinder binder = make_binder(scope_, "INSERT");
     std::vector<std::optional<Expression>> values(source.outputs.size());

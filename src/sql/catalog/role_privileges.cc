@@ -63,6 +63,14 @@ Error make_permission_error(const OwnedObject& object) {
           fmt::format("permission denied for {} {}", get_kind_name(object.kind), object.name)};
 }
 
+Error make_requirement_error(const RequiredPrivilege& required) {
+  if (!required.needs_trusted_owner) return make_permission_error(required.object);
+  return {error_code::ambiguous_function,
+          fmt::format("a call matches both pg_catalog and the {} {} of an earlier release, whose "
+                      "owner cannot act as the caller: qualify the call with a schema",
+                      get_kind_name(required.object.kind), required.object.name)};
+}
+
 RolePrivileges::RolePrivileges(const Catalog& catalog, std::string_view role)
     : catalog_(catalog), role_(find_role(catalog, role)) {
   if (!role_)
@@ -133,6 +141,10 @@ Privileges RolePrivileges::get_grant_options(const OwnedObject& object,
 }
 
 bool RolePrivileges::has_privilege(const RequiredPrivilege& required) const {
+  if (required.needs_trusted_owner) {
+    return RolePrivileges(catalog_, get_access(catalog_, required.object).owner)
+        .is_member_of(role_->name);
+  }
   const auto is_granted = [&](std::optional<std::uint32_t> column) {
     return (get_privileges(required.object, column) & required.privileges) != 0;
   };
@@ -167,7 +179,7 @@ Grant RolePrivileges::choose_grantor(const OwnedObject& object, Privileges privi
 }
 
 void RolePrivileges::check_privilege(const RequiredPrivilege& required) const {
-  if (!has_privilege(required)) throw make_permission_error(required.object);
+  if (!has_privilege(required)) throw make_requirement_error(required);
 }
 
 void remove_unusable_schemas(const Catalog& catalog, std::string_view role, SearchPath& path) {

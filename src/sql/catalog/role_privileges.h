@@ -51,6 +51,8 @@ struct RequiredPrivilege {
   std::optional<std::string> role;
   // False if stored text names the object: only the look-up of a name needs USAGE on its schema.
   bool needs_schema_usage = true;
+  // Instead of `privileges`: the owner of the routine `object` must be able to act as the role.
+  bool needs_trusted_owner = false;
 };
 
 // No grant is on this column, so only a privilege on the whole object covers it.
@@ -58,6 +60,7 @@ inline constexpr std::uint32_t whole_object_column = UINT32_MAX;
 
 bool is_on_dropped_column(const Grant& grant, const Table& table);
 Error make_permission_error(const OwnedObject& object);
+Error make_requirement_error(const RequiredPrivilege& required);
 
 // What one role may do according to one catalog, which must outlive this object. An unknown role
 // has the privileges of PUBLIC. The methods named check throw Error (42501).

@@ -81,6 +81,12 @@ void check_routine_name(SchemaContext& context, const Routine& routine) {
   throw std::move(error);
 }
 
+BindContext make_definition_context(SchemaContext& context) {
+  BindContext definition = context.get_bind_context();
+  definition.text_owner = context.get_role();
+  return definition;
+}
+
 // Unless `query` is nullptr, its columns precede those of `node`.
 Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
                   const BoundQuery* query = nullptr) {
@@ -270,7 +276,8 @@ Task<> create_index(SchemaContext& context) {
 Task<> create_view(SchemaContext& context) {
   const PgQuery__ViewStmt& node = *context.get_node().view_stmt;
   const std::string name = context.make_relation_name(*node.view);
-  View view = bind_view_definition(context.get_bind_context(), node, context.get_text());
+  BindContext definition = make_definition_context(context);
+  View view = bind_view_definition(definition, node, context.get_text());
   record_environment(context, view.bindings);
   const std::shared_ptr<const View> existing = context.get_catalog().find_view(name);
   if (node.replace != 0 && existing == nullptr && context.has_relation(name)) {
@@ -290,7 +297,8 @@ Task<> create_view(SchemaContext& context) {
 
 Task<> create_routine(SchemaContext& context) {
   const PgQuery__CreateFunctionStmt& node = *context.get_node().create_function_stmt;
-  Routine routine = bind_routine_definition(context.get_bind_context(), node, context.get_text(),
+  BindContext definition = make_definition_context(context);
+  Routine routine = bind_routine_definition(definition, node, context.get_text(),
                                             context.checks_function_bodies());
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);

@@ -23,7 +23,7 @@ bool reads_start_time(const Expression& expression) {
   return is_found;
 }
 
-// True if `value` reads the clock once, and only shifts or converts it.
+// True if `value` reads the clock once, and only shifts, scales, rounds or converts it.
 bool is_shifted_clock(const Expression& value) {
   if (value.function != nullptr && value.function->volatility == Volatility::clock) return true;
   if (std::ranges::count_if(value.arguments, reads_clock) != 1) return false;
@@ -33,8 +33,12 @@ bool is_shifted_clock(const Expression& value) {
     const bool is_epoch = (name == "extract" || name == "date_part") &&
                           first.kind == ExpressionKind::constant && !first.value.is_null() &&
                           first.value.get_string() == "epoch";
-    if (!is_epoch && name != "+" && name != "-" && name != "*" && name != "timezone" &&
-        name != "date_trunc") {
+    static constexpr auto monotonic_names = std::to_array<std::string_view>(
+        {"+", "-", "*", "timezone", "date_trunc", "floor", "ceil", "ceiling"});
+    const bool is_monotonic_in_first = name == "/" || name == "round" || name == "trunc" ||
+                                       (name == "age" && value.arguments.size() == 2);
+    if (!is_epoch && std::ranges::count(monotonic_names, name) == 0 &&
+        !(is_monotonic_in_first && reads_clock(first))) {
       return false;
     }
   } else if (value.kind != ExpressionKind::cast) {
@@ -53,6 +57,9 @@ bool is_deadline_test(const logical::Scan& scan, const Expression& condition) {
       return std::ranges::all_of(condition.arguments, [&](const Expression& operand) {
         return is_deadline_test(scan, operand);
       });
+    case ExpressionKind::is_distinct:  // IS TRUE and the like.
+      return condition.arguments[1].kind == ExpressionKind::constant &&
+             is_deadline_test(scan, condition.arguments[0]);
     case ExpressionKind::less:
     case ExpressionKind::less_or_equal:
     case ExpressionKind::greater:

@@ -131,7 +131,8 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
 std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment,
                                                    std::span<const Type> declared_types,
-                                                   ObservedScopes observed) {
+                                                   ObservedScopes observed,
+                                                   ColumnSet untyped_parameters = {}) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.shared->privileges.set_role(environment.role);
@@ -153,6 +154,11 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
   }
   context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
   context.get_plan().allocate_columns(context.parameter_types.size());
+  context.untyped_parameters = std::move(untyped_parameters);
+  for (std::uint32_t index = 0; index < context.parameter_types.size(); ++index) {
+    if (context.parameter_types[index].id == TypeId::unknown)
+      context.untyped_parameters.insert(index);
+  }
 
   const bool is_explain = parsed.node->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
   const ExplainMode mode =
@@ -172,13 +178,14 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
   if (has_scope_changes(context)) {
     rebind = [parsed, catalog = environment.catalog, system_objects = environment.system_objects,
               is_nested = environment.is_nested, literals = context.literal_environment,
-              types = description.parameter_types](ObservedScopes scopes) {
+              types = description.parameter_types,
+              untyped = context.untyped_parameters](ObservedScopes scopes) {
       return prepare_in_scopes(parsed,
                                {.catalog = catalog,
                                 .system_objects = system_objects,
                                 .is_nested = is_nested,
                                 .literal_environment = literals ? &*literals : nullptr},
-                               types, std::move(scopes));
+                               types, std::move(scopes), untyped);
     };
   }
   return finish_plan(context, environment, std::move(query), std::move(description), mode,

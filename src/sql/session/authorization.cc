@@ -174,7 +174,7 @@ const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& p
 void Authorization::check_plan(const StatementDescription& description) {
   if (!description.privileges) return;
   if (const RequiredPrivilege* missing = find_missing_privilege(*description.privileges))
-    throw make_permission_error(missing->object);
+    throw make_requirement_error(*missing);
 }
 
 void Authorization::check_superuser(std::string_view action) {

@@ -168,9 +168,9 @@ std::vector<VirtualTableDefinition> define_role_tables() {
   using enum TypeId;
   // clang-format off
   const std::vector<ResultColumn> privilege_columns = {
-      {"grantor", text}, {"grantee", text}, {"table_catalog", text}, {"table_schema", text},
-      {"table_name", text}, {"privilege_type", text}, {"is_grantable", text},
-      {"with_hierarchy", text}};
+      {"grantor", name}, {"grantee", name}, {"table_catalog", name}, {"table_schema", name},
+      {"table_name", name}, {"privilege_type", varchar}, {"is_grantable", varchar},
+      {"with_hierarchy", varchar}};
   std::vector<VirtualTableDefinition> tables = {
       {{"pg_roles",
         {{"rolname", name}, {"rolsuper", boolean}, {"rolinherit", boolean},
