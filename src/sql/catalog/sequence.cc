@@ -145,13 +145,17 @@ proto::SequenceOrigin Sequence::find_last_value(
         std::max(last_step, get_step(*this, sites[index], last, counters[index].position() - 1));
   }
   if (last_step < 0) return last;
-  const bool is_suspended = std::ranges::any_of(counters, [](const proto::CounterState& counter) {
-    return counter.position() >= suspended_position;
-  });
-  if (!is_cycling || is_suspended) last_step = std::min(last_step, get_last_step(*this, last));
+  if (!is_cycling || has_suspended_counter(counters))
+    last_step = std::min(last_step, get_last_step(*this, last));
   last.set_value(get_step_value(*this, last, last_step));
   last.set_is_called(true);
   return last;
+}
+
+bool has_suspended_counter(const std::vector<proto::CounterState>& counters) {
+  return std::ranges::any_of(counters, [](const proto::CounterState& counter) {
+    return counter.position() >= suspended_position;
+  });
 }
 
 std::uint64_t count_remaining_values(const Sequence& sequence, SiteId site,

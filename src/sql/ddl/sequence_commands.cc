@@ -1,10 +1,13 @@
 #include "sql/ddl/sequence_commands.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "sql/bind/write_binder.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/sequence_suspension.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/sequence_options.h"
 #include "sql/execute/sequence_counters.h"
@@ -108,9 +111,9 @@ const Table* apply_owner_option(SchemaContext& context, Sequence& sequence, Node
 
 // Stops the sites from handing out values until the transaction ends, and then reads how far they
 // have come. Locks on the counters themselves would outlive a ROLLBACK TO, and block nextval().
-Task<proto::SequenceOrigin> read_last_value(SchemaContext& context, Sequence sequence) {
+Task<std::vector<proto::CounterState>> read_counters(SchemaContext& context,
+                                                     const Sequence& sequence) {
   StatementContext& session = context.get_session();
-  sequence = resolve_site_count(std::move(sequence), session.get_site_count());
   CatalogChange lock;
   lock.writes[sequence.defining_key] = sequence.defining_row;
   Task<> locking = context.apply_change(session, std::move(lock));
@@ -129,18 +132,46 @@ Task<proto::SequenceOrigin> read_last_value(SchemaContext& context, Sequence seq
   std::vector<proto::CounterState> counters;
   for (const proto::OperationResult& result : *results[0])
     counters.push_back(decode_counter_state(result));
-  co_return sequence.find_last_value(counters);
+  co_return counters;
+}
+
+// True if each counter position that has a value in `original` has the same one in `altered`.
+bool has_same_values(const Sequence& original, const Sequence& altered) {
+  if (altered.increment != original.increment || altered.is_cycling != original.is_cycling)
+    return false;
+  return original.is_cycling
+             ? altered.min_value == original.min_value && altered.max_value == original.max_value
+             : altered.min_value <= original.min_value && altered.max_value >= original.max_value;
+}
+
+[[noreturn]] void throw_suspension_error(const Sequence& sequence) {
+  Error error(error_code::object_not_in_prerequisite_state,
+              fmt::format("cannot change the values of sequence \"{}\", which may have lost its "
+                          "position in a forced recovery",
+                          sequence.name));
+  error.hint =
+      "Add RESTART, or first call setval(), with a value beyond all that the sequence has "
+      "handed out.";
+  throw error;
 }
 
 // Moves `sequence` to new counters, which continue the old ones unless `options` restart it.
+// A suspended counter has no known last value to continue from, so then the old counters stay.
 Task<> apply_alteration(SchemaContext& context, Sequence& sequence, NodeList options) {
-  const Sequence original = sequence;
+  const Sequence original = resolve_site_count(sequence, context.get_session().get_site_count());
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, false);
   proto::SequenceOrigin origin;
   if (restart) {
     origin.set_value(*restart);
   } else {
-    origin = co_await read_last_value(context, original);
+    const std::vector<proto::CounterState> counters = co_await read_counters(context, original);
+    if (has_suspended_counter(counters)) {
+      if (!has_same_values(original, sequence)) throw_suspension_error(sequence);
+      sequence.site_count = original.site_count;
+      apply_owner_option(context, sequence, options);
+      co_return;
+    }
+    origin = original.find_last_value(counters);
   }
   const Table* owner = apply_owner_option(context, sequence, options);
   start_counter(context, sequence, owner, origin.value(), origin.is_called());

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "base/serialization.h"
@@ -45,30 +47,65 @@ proto::CounterCommand make_write_command(JobTransaction& transaction, const Sequ
   return command;
 }
 
-// Returns the counters at `site`, after repeating any setval() that only `other_site` has.
+// Returns the origin of `counters` that is furthest in the sequence's direction, or null. The order
+// is total, so that every site chooses the same one.
+const proto::SequenceOrigin* find_furthest_origin(const Sequence& sequence,
+                                                  std::span<const proto::CounterState> counters) {
+  const auto get_rank = [&](const proto::SequenceOrigin& origin) {
+    return std::tuple(sequence.increment > 0 ? origin.value() : ~origin.value(), origin.is_called(),
+                      origin.first_site());
+  };
+  const proto::SequenceOrigin* furthest = nullptr;
+  for (const proto::CounterState& counter : counters) {
+    if (counter.has_origin() &&
+        (furthest == nullptr || get_rank(counter.origin()) > get_rank(*furthest)))
+      furthest = &counter.origin();
+  }
+  return furthest;
+}
+
+// Origins have no version, so `origin` may be the older one. The counter therefore stays past its
+// last value.
+void replace_origin(const Sequence& sequence, SiteId site, proto::CounterState& counter,
+                    const proto::SequenceOrigin& origin) {
+  std::vector<proto::CounterState> counters;
+  for (const SiteId counter_site : sequence.get_counter_sites())
+    counters.emplace_back(counter).set_position(counter_site == site ? counter.position() : 0);
+  const std::int64_t last_value = sequence.find_last_value(counters).value();
+  *counter.mutable_origin() = origin;
+  counter.set_position(sequence.find_position_after(site, counter, last_value));
+}
+
+// Returns the counters at `site`, after repeating any setval() that only `witnesses` have.
 Task<std::vector<proto::CounterState>> update_origins(JobTransaction& transaction,
                                                       const std::vector<Sequence>& sequences,
-                                                      SiteId site, SiteId other_site) {
+                                                      SiteId site,
+                                                      const std::vector<SiteId>& witnesses) {
   SiteOperations reads;
   for (const Sequence& sequence : sequences) {
     proto::CounterCommand command;
     command.set_key(sequence.counter_key);
     reads.push_back({site, make_counter_operation(command)});
-    reads.push_back({other_site, make_counter_operation(command)});
+    for (const SiteId witness : witnesses)
+      reads.push_back({witness, make_counter_operation(command)});
   }
   const OperationResults results =
       co_await transaction.run_operations(std::move(reads), Continuation::more_rounds);
+  std::vector<proto::CounterState> states;
+  for (const proto::OperationResult& result : results)
+    states.push_back(decode_counter_state(result));
   std::vector<proto::CounterState> counters;
   SiteOperations writes;
   for (std::size_t index = 0; index < sequences.size(); ++index) {
-    proto::CounterState& counter = counters.emplace_back(decode_counter_state(results[2 * index]));
-    const proto::CounterState other = decode_counter_state(results[2 * index + 1]);
-    if (!other.has_origin() ||
-        serialize_message(other.origin()) == serialize_message(counter.origin()))
+    const std::size_t offset = index * (witnesses.size() + 1);
+    proto::CounterState& counter = counters.emplace_back(states[offset]);
+    const proto::SequenceOrigin* origin = find_furthest_origin(
+        sequences[index], std::span(states).subspan(offset + 1, witnesses.size()));
+    if (origin == nullptr || serialize_message(*origin) == serialize_message(counter.origin()))
       continue;
+    replace_origin(sequences[index], site, counter, *origin);
     proto::CounterCommand command = make_write_command(transaction, sequences[index]);
-    *command.mutable_origin() = *counter.mutable_origin() = other.origin();
-    counter.set_position(0);
+    *command.mutable_origin() = *origin;
     writes.push_back({site, make_counter_operation(command)});
   }
   if (!writes.empty())
@@ -80,13 +117,13 @@ Task<std::vector<proto::CounterState>> update_origins(JobTransaction& transactio
 
 Task<std::vector<std::string>> skip_lost_values(JobTransaction& transaction,
                                                 std::vector<Sequence> sequences, SiteId site,
-                                                SiteId other_site) {
+                                                std::vector<SiteId> witnesses) {
   std::erase_if(sequences,
                 [&](const Sequence& sequence) { return sequence.get_counter_site(site) != site; });
   std::vector<std::string> suspended_names;
   if (sequences.empty()) co_return suspended_names;
   Task<std::vector<proto::CounterState>> update =
-      update_origins(transaction, sequences, site, other_site);
+      update_origins(transaction, sequences, site, witnesses);
   const std::vector<proto::CounterState> counters = co_await update;
   SiteOperations writes;
   for (std::size_t index = 0; index < sequences.size(); ++index) {

@@ -99,7 +99,7 @@ Task<> SiteRecovery::advance_recovery() {
   const Catalog catalog = co_await context_.read_home_catalog();
   const SiteId home_site = context_.get_home_site();
   const bool is_forced = term_ != kv::unknown_recovery_term;
-  SiteId witness = home_site;
+  std::vector<SiteId> witnesses;  // Whose setval() calls this site repeats.
   bool is_compared = context_.get_site_count() == 1 || catalog.get_version() == 0;
   if (!is_compared) {
     const std::vector<SiteId> sites = co_await list_confirming_sites(context_, catalog);
@@ -109,7 +109,16 @@ Task<> SiteRecovery::advance_recovery() {
       const bool has_all_sites =
           std::cmp_equal(sites.size() + 1, context_.get_site_count().get_value());
       const std::vector<Source> sources = co_await list_sources(sites);
-      if (!sources.empty()) witness = sources.front().site;
+      // The first site to finish becomes the others' source, so it must not keep an older setval().
+      if (!sources.empty()) {
+        witnesses.push_back(sources.front().site);
+      } else if (has_all_sites && !is_serving && !catalog.get_sequences().get_all().empty()) {
+        witnesses = co_await list_complete_sites(
+            context_, context_.get_cluster_version() >= ClusterVersion::v4);
+      } else {
+        witnesses = sites;
+        witnesses.push_back(home_site);
+      }
       if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
       is_compared = co_await compare_global_keys(catalog, sites, has_all_sites);
     }
@@ -120,7 +129,7 @@ Task<> SiteRecovery::advance_recovery() {
   std::vector<std::string> suspended_names;
   if (!is_serving && is_forced) {
     Task<std::vector<std::string>> skip = skip_lost_values(
-        *transaction, list_sequences(catalog, context_.get_site_count()), home_site, witness);
+        *transaction, list_sequences(catalog, context_.get_site_count()), home_site, witnesses);
     suspended_names = co_await skip;
     const KeyValue divergence{make_divergence_key(), divergent_tables_};
     Task<proto::OperationResult> recording =

@@ -1,0 +1,155 @@
+"""A sequence repeats no value after a forced recovery."""
+
+import psycopg
+import pytest
+
+from support import BY_SITE, assert_script_results, fetch_value, try_statement, wait_until
+from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
+                                         replace_with_old_disks)
+from test_forced_recovery_rows import lose_sequence_values
+
+# The repair's skip from 10 ends just past this value, so the first inserts show any duplicates.
+LOST_START = 268435400
+
+
+def insert_wagons(cluster, site):
+    connection = cluster.connect(site)
+    commit_statement(connection, f"SELECT FROM wagons WHERE site = {site} FOR UPDATE")
+    connection.execute(f"INSERT INTO wagons (site) SELECT {site} FROM generate_series(1, 200)")
+
+
+def count_duplicate_ids(cluster):
+    connection = cluster.connect(2)
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    return fetch_value(connection, "SELECT count(*) - count(DISTINCT id) FROM wagons")
+
+
+@pytest.mark.parametrize("site_count, late_site", [(2, None), (3, 3), (3, 2)],
+                         ids=["all_sites", "third_site_down", "complete_site_down"])
+def test_surviving_setval_is_kept(start_cluster, site_count, late_site):
+    """Site 2 loses nothing. The first two sites to be forced repair without `late_site`."""
+    cluster = start_cluster(site_count, 1)
+    sites = range(1, site_count + 1)
+    connection = cluster.connect(2)
+    connection.execute(f"CREATE TABLE wagons (site int NOT NULL, id bigserial) {BY_SITE}")
+    connection.execute("SELECT setval('wagons_id_seq', 10)")
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    early_sites = [site for site in sites if site != late_site]
+    old_sites = [site for site in early_sites if site != 2]
+    with replace_with_old_disks(cluster, old_sites, forced_sites=early_sites):
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        commit_statement(connection, f"SELECT setval('wagons_id_seq', {LOST_START})")
+        insert_wagons(cluster, 2)
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        if late_site:
+            cluster.run_local("kill", "--site", late_site)
+    for site in early_sites:
+        insert_wagons(cluster, site)
+    if late_site:
+        cluster.run_local("restart", "--site", late_site, "--force-recovery")
+        insert_wagons(cluster, late_site)
+    assert count_duplicate_ids(cluster) == 0
+    assert fetch_value(cluster.connect(2), "SELECT min(id) FROM wagons WHERE site = 2") > LOST_START
+
+
+def test_surviving_setval_is_kept_in_either_direction(start_cluster):
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect(2)
+    connection.execute(f"""CREATE TABLE wagons (site int NOT NULL) {BY_SITE};
+        CREATE SEQUENCE ascending; CREATE SEQUENCE descending INCREMENT -1""")
+    connection.execute("SELECT setval('ascending', 10), setval('descending', -10)")
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    value = 5_000_000_000
+    with replace_with_old_disks(cluster, [1], forced_sites=[1, 2]):
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        commit_statement(connection,
+                         f"SELECT setval('ascending', {value}), setval('descending', -{value})")
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    for site in (1, 2):
+        connection = cluster.connect(site)
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        assert fetch_value(connection, "SELECT nextval('ascending')") > value
+        assert fetch_value(connection, "SELECT nextval('descending')") < -value
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-350: the repair does not wait for the only site with the setval()")
+def test_setval_of_unreachable_site_is_repeated(start_cluster):
+    cluster = start_cluster(3, 1)
+    connection = cluster.connect(2)
+    connection.execute(f"CREATE TABLE wagons (site int NOT NULL, id bigserial) {BY_SITE}")
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    value = 5_000_000_000
+    with replace_with_old_disks(cluster, [1, 3]):
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        commit_statement(connection, f"SELECT setval('wagons_id_seq', {value})")
+        commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+        cluster.run_local("kill", "--site", 2)
+    connection = cluster.connect(1)
+    commit_statement(connection, "SELECT FROM wagons WHERE site = 1 FOR UPDATE")
+    if fetch_value(connection, "SELECT nextval('wagons_id_seq')") <= value:
+        pytest.fail("site 1 continues below the value of setval()")
+
+
+@pytest.mark.parametrize("options", ["MAXVALUE 200", "MAXVALUE 200 CYCLE"], ids=["plain", "cycle"])
+def test_column_default_does_not_repeat_values_of_a_small_sequence(start_cluster, options):
+    cluster, connection = create_wagons(start_cluster)
+    cluster.connect(2).execute(f"CREATE SEQUENCE numbers {options}")
+    connection.execute(
+        f"CREATE TABLE bookings (site int, id bigint DEFAULT nextval('numbers')) {BY_SITE}")
+    insert = "INSERT INTO bookings (site) SELECT 1 FROM generate_series(1, 40)"
+    with force_recovery_after(cluster, is_lost=True) as leader:
+        cluster.connect(2, leader).execute(insert)
+    assert wait_until(lambda: all(node["is_serving"] for node in cluster.list_nodes()), 60)
+    assert {try_statement(cluster.connect(site, node), insert)
+            for site in (1, 2) for node in (1, 2, 3)} == {"55000"}
+    connection.execute("SELECT setval('numbers', max(id)) FROM bookings")
+    cluster.connect(2).execute(insert)
+    assert connection.execute("SELECT count(*), count(DISTINCT id) FROM bookings").fetchone() == (
+        80, 80)
+
+
+def test_alteration_keeps_a_sequence_suspended(start_cluster):
+    cluster, lost_values = lose_sequence_values(
+        start_cluster, {"plain": "MAXVALUE 200", "cycling": "MAXVALUE 200 CYCLE"})
+    connection = cluster.connect(2)
+    for name in lost_values:
+        for options in ("CACHE 2", "START 5", "OWNED BY wagons.site", "INCREMENT 1 AS integer"):
+            commit_statement(connection, f"ALTER SEQUENCE {name} {options}")
+            assert try_statement(connection, f"SELECT nextval('{name}')") == "55000"
+        for options in ("INCREMENT 2", "MAXVALUE 100", "CYCLE" if name == "plain" else "NO CYCLE"):
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="RESTART"):
+                connection.execute(f"ALTER SEQUENCE {name} {options}")
+    assert_script_results(connection, """
+ALTER SEQUENCE plain MAXVALUE 300
+SELECT nextval('plain')
+-- expected: ERROR 55000
+SELECT setval('plain', 250)
+-- expected: 250
+SELECT nextval('plain')
+-- expected: 251
+ALTER SEQUENCE cycling MAXVALUE 300
+-- expected: ERROR 55000
+ALTER SEQUENCE cycling MAXVALUE 300 RESTART 41
+SELECT nextval('cycling')
+-- expected: 41
+""")
+
+
+def test_alteration_keeps_a_suspended_sequence_usable_at_other_sites(start_cluster):
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect(1)
+    connection.execute(f"""CREATE TABLE wagons (site int NOT NULL, id smallserial,
+        code smallint GENERATED ALWAYS AS IDENTITY) {BY_SITE}""")
+    insert = "INSERT INTO wagons (site) VALUES (1)"
+    connection.execute(insert)
+    cluster.run_local("kill", "--site", 2)
+    cluster.run_local("restart", "--site", 2, "--force-recovery")
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    for sql in ("ALTER SEQUENCE wagons_id_seq CACHE 2", "ALTER TABLE wagons ALTER code SET CACHE 2",
+                "ALTER TABLE wagons ALTER code TYPE integer"):
+        commit_statement(connection, sql)
+        connection.execute(insert)
+        assert try_statement(cluster.connect(2), insert) == "55000"
+    counts = "SELECT count(*), count(DISTINCT id), count(DISTINCT code) FROM wagons"
+    assert connection.execute(counts).fetchone() == (4, 4, 4)
