@@ -271,12 +271,8 @@ class ProcedureBinder {
     for (const Statement& handler : statement.alternatives) {
       Step& alternative = block.alternatives.emplace_back();
       for (const std::string& condition : handler.words) {
-        const auto code =
-            condition == "others" ? std::string() : procedure::find_sqlstate(condition);
-        if (!code)
-          throw_error(error_code::undefined_object, "unrecognized exception condition \"{}\"",
-                      condition);
-        alternative.conditions.push_back(*code);
+        alternative.conditions.push_back(
+            condition == "others" ? std::string() : procedure::resolve_condition(condition));
       }
       bind_branch(handler.body, alternative.body, final_layouts);
     }

@@ -615,10 +615,7 @@ Expression ProcedureBuilder::format_message(const plpgsql::Statement& statement,
 
 void ProcedureBuilder::bind_raise(const plpgsql::Statement& statement, Steps& steps) {
   const std::string condition = statement.label.empty() ? "P0001" : statement.label;
-  const std::optional<std::string> code = procedure::find_sqlstate(condition);
-  if (!code)
-    throw_error(error_code::undefined_object, "unrecognized exception condition \"{}\"", condition);
-  Step step = make_failure(*code, condition);
+  Step step = make_failure(procedure::resolve_condition(condition), condition);
   absl::btree_set<std::string_view> given_fields;
   if (!statement.label.empty()) given_fields.insert("errcode");
   for (std::size_t index = 0; index < statement.words.size(); ++index) {

@@ -63,6 +63,11 @@ void check_supported(const Step& step) {
   refuse_if(!is_supported,
             "anything but SQL, IF, EXCEPTION and RAISE of a literal in a DO block that changes the "
             "schema");
+  if (step.kind == StepKind::handler) {
+    for (const std::string& condition : step.words) {
+      if (condition != "others") procedure::resolve_condition(condition);
+    }
+  }
   std::ranges::for_each(step.body, check_supported);
   std::ranges::for_each(step.alternatives, check_supported);
 }

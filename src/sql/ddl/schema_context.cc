@@ -196,6 +196,8 @@ Task<StatementResult> SchemaContext::run_query(std::string text,
   PrepareEnvironment environment = make_environment();
   if (catalog) environment.catalog = catalog;
   const std::shared_ptr<const Statement> statement = prepare_text(text, environment);
+  if (const std::size_t count = statement->get_description().parameter_types.size(); count != 0)
+    throw_error(error_code::undefined_parameter, "there is no parameter ${}", count);
   if (const std::shared_ptr<PlanPrivileges>& privileges = statement->get_description().privileges)
     check_privileges(*environment.catalog, role_, *privileges, exempt_tables);
   Task<StatementResult> execution = statement->execute(session_, {});

@@ -82,5 +82,7 @@ bool has_side_effects(const Procedure& procedure);
 
 // Returns the SQLSTATE that `text` is, or whose condition name it is.
 std::optional<std::string> find_sqlstate(std::string_view text);
+// Likewise, but throws Error (42704) for an unknown name.
+std::string resolve_condition(std::string_view text);
 
 }  // namespace interlock::sql::procedure

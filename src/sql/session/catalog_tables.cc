@@ -162,6 +162,11 @@ const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session) {
              : session.get_planning_catalog();
 }
 
+bool has_seen_other_catalog(Session& session, std::uint64_t version) {
+  const auto& snapshot = session.get_transaction().get_catalog_snapshot();
+  return snapshot && snapshot->get_catalog().get_version() != version;
+}
+
 Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {
   TransactionState& transaction = session.get_transaction();
   if (transaction.get_catalog() || transaction.get_read_catalog()) co_return;

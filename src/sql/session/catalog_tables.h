@@ -19,6 +19,8 @@ std::span<const SessionFunctionDefinition> get_catalog_functions();
 const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session);
 // Returns the catalog as the running statement first saw it.
 const CatalogSnapshot& get_catalog_snapshot(Session& session);
+// True if the running statement has seen a catalog that does not have `version`.
+bool has_seen_other_catalog(Session& session, std::uint64_t version);
 
 // Sets TransactionState::get_read_catalog() by a read in the transaction, through `runner`. So the
 // objects that pg_catalog lists and the rows that the transaction reads are of the same commits.

@@ -345,7 +345,8 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
 
 Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& table) {
   const auto& definition = static_cast<const VirtualTableDefinition&>(table);
-  // A schema change checks the catalog's version when it locks it.
+  // A schema change checks the catalog's version when it locks it, or else when it ends. A shared
+  // lock here would make concurrent changes deadlock.
   if (definition.shows_catalog && get_description().effect != StatementEffect::schema_change)
     co_await read_transaction_catalog(session_, *this);
   Task<std::vector<Row>> read = definition.read(session_, table);
@@ -386,8 +387,11 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
   }
   scheduler.record_schema_lock();
   transaction.begin_schema_change(session_.get_catalog());
-  if (takes_lock && session_.get_catalog()->get_version() != planned_version)
+  const std::uint64_t version = session_.get_catalog()->get_version();
+  if (takes_lock && (version != planned_version || has_seen_other_catalog(session_, version))) {
+    transaction.get_catalog_snapshot().reset();
     throw OutdatedSchemaChange();
+  }
 }
 
 void PendingStatement::release_schema_lock() {
@@ -396,7 +400,10 @@ void PendingStatement::release_schema_lock() {
 }
 
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
+  // Without the lock, a copy would hide other sessions' changes from the later statements.
+  if (!session_.get_scheduler().has_schema_lock() && !is_whole_transaction_) return;
   session_.get_transaction().set_catalog(std::move(catalog));
+  session_.get_statement_memo().sizes.reset();
 }
 
 Task<AutonomousResults> PendingStatement::run_autonomous_transactions(

@@ -7,6 +7,7 @@
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/access_statement.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -22,6 +23,10 @@ std::shared_ptr<const Statement> plan_change(const ParsedStatement& parsed, Sess
   return plan;
 }
 
+[[noreturn]] void throw_stale_catalog() {
+  throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+}
+
 class SchemaChange final : public Statement {
  public:
   SchemaChange(ParsedStatement parsed, Session& session, bool may_repeat_batch)
@@ -35,7 +40,7 @@ class SchemaChange final : public Statement {
 
   Task<StatementResult> execute(StatementContext& context, Row) const override {
     const bool is_block = parsed_.node->node_case == PG_QUERY__NODE__NODE_DO_STMT;
-    bool locks_first = is_block && !may_repeat_batch_;
+    bool locks_first = is_block && !may_repeat_batch_ && context.get_cluster_version() >= ClusterVersion::v4;
     for (std::shared_ptr<const Statement> plan = first_plan_;;
          plan = plan_change(parsed_, session_)) {
       try {
@@ -46,16 +51,32 @@ class SchemaChange final : public Statement {
                                                            : proto::PRECEDENCE_UNPRIVILEGED);
         }
         Task<StatementResult> execution = plan->execute(context, {});
-        co_return co_await execution;
+        StatementResult result = co_await execution;
+        if (is_block) co_await validate_catalog_reads(context);
+        co_return result;
       } catch (const OutdatedSchemaChange&) {
-        if (is_block && may_repeat_batch_)
-          throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+        if (is_block && may_repeat_batch_) throw_stale_catalog();
+      } catch (const Error&) {
+        // The block's conditions may have found an object that the catalog of its plans lacks.
+        if (is_block && !session_.get_scheduler().has_schema_lock() &&
+            has_seen_other_catalog(session_, first_version_)) {
+          throw_stale_catalog();
+        }
+        throw;
       }
       session_.get_client().discard_notices();
     }
   }
 
  private:
+  // A block that has reached no change holds no schema lock, so it reads pg_catalog like a query.
+  Task<> validate_catalog_reads(StatementContext& context) const {
+    TransactionState& transaction = session_.get_transaction();
+    if (session_.get_scheduler().has_schema_lock() || !transaction.get_catalog_snapshot()) co_return;
+    co_await read_transaction_catalog(session_, context);
+    if (transaction.get_read_catalog()->get_version() != first_version_) throw_stale_catalog();
+  }
+
   ParsedStatement parsed_;
   Session& session_;
   bool may_repeat_batch_;

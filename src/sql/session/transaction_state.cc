@@ -139,7 +139,7 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   visit_cursors(&Cursor::record_change);
   deferred_checks_.restore_modes(savepoint->statement_count);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
-  if (!scheduler_.has_sent_round()) savepoint->catalog.reset();
+  if (!scheduler_.has_schema_lock()) discard_catalogs();
   catalog_ = savepoint->catalog;
   settings_.restore_snapshot(savepoint->settings);
   open_block();

@@ -96,7 +96,10 @@ class TransactionState {
   // Returns null unless the transaction has begun to change the schema. It then holds the lock on
   // the catalog, so its own copy is current.
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
-  void set_catalog(std::shared_ptr<const Catalog> catalog) { catalog_ = std::move(catalog); }
+  void set_catalog(std::shared_ptr<const Catalog> catalog) {
+    catalog_ = std::move(catalog);
+    catalog_snapshot_.reset();
+  }
   // Returns the catalog to plan with. A long read keeps the one of its first result, because its
   // snapshot has no later definition of a table. So does a read-only transaction with
   // get_read_catalog().

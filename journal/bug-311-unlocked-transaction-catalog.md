@@ -1,0 +1,15 @@
+# BUG-311: a schema statement without effect froze the privileges of its transaction
+
+**Found by** an independent tester (a model). 0.3.0 has it too.
+
+**How it showed.** After a failed or skipped change and `ROLLBACK TO`, or after a `DO` block that changed nothing, a transaction missed an acknowledged `REVOKE` and other sessions' new tables.
+
+**Cause.** A transaction's own copy of the catalog counts as current, because it implies the catalog's lock. Savepoints and the steps of a block stored one without that lock.
+
+**Fix.** A transaction has a copy only while its attempt holds the schema lock: `PendingStatement::set_transaction_catalog()` stores none without it, and `ROLLBACK TO` discards those of an attempt that has ended. An online index build, which is a whole transaction, is the exception.
+
+**Limit.** Below cluster version 4 there is no schema lock, so a change counts as holding it once it sends its round. If that round fails under a savepoint, by `lock_timeout` for example, the transaction still keeps the catalog of that moment.
+
+**Cost.** None.
+
+**Test.** `tests/regression/test_schema_blocks.py`, the two tests of a change or block without effect.
