@@ -55,6 +55,10 @@ class Transaction {
   // yet. A round then fails with stale_catalog. That cannot recur in an attempt that inherits this
   // one's deadline.
   virtual bool has_tentative_timestamp() const { return false; }
+  // True if its reads have a timestamp that lasts until it writes.
+  virtual bool has_fixed_snapshot() const { return false; }
+  // Requires has_fixed_snapshot(). A later write will not validate the next round's results.
+  virtual void exempt_next_read() {}
 
   // True if it ended because a result that it had given without locks was no longer true.
   virtual bool has_failed_validation() const { return false; }

@@ -112,6 +112,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   co_await session_.flush_results();
   session_.begin_statement();
   if (session_.needs_catalog_check()) co_await check_catalog();
+  session_.get_transaction().suspend_pin(!session_.get_settings().is_read_only());
   const std::shared_ptr<const sql::Catalog> catalog = session_.get_planning_catalog();
   Task<std::shared_ptr<const sql::Statement>> planning = plan_copy(parsed, catalog);
   const std::shared_ptr<const sql::Statement> plan = co_await planning;

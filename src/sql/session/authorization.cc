@@ -163,7 +163,7 @@ const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& p
     plan.checked_version = identity.catalog_version;
     plan.checked_role = identity.current_role;
   }
-  const Catalog* pinned = session_.get_transaction().get_pinned_catalog();
+  const Catalog* pinned = session_.get_transaction().get_pinned_catalog().get();
   if (plan.missing != nullptr || pinned == nullptr ||
       pinned->get_version() == identity.catalog_version) {
     return plan.missing;

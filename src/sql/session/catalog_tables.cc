@@ -167,19 +167,27 @@ bool has_seen_other_catalog(Session& session, std::uint64_t version) {
   return snapshot && snapshot->get_catalog().get_version() != version;
 }
 
-Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {
-  TransactionState& transaction = session.get_transaction();
-  if (transaction.get_catalog() || transaction.get_read_catalog()) co_return;
+Task<std::shared_ptr<const Catalog>> read_home_catalog(Session& session, RoundRunner& runner) {
   const SiteId site = session.get_engine().transactions.get_home_site();
   Task<Catalog> read =
       read_catalog_rows(site, runner, make_get_operation(make_catalog_version_key()));
   const Catalog version_only = co_await read;
-  std::shared_ptr<const Catalog> catalog = session.get_engine().catalog_cache.get_catalog();
-  if (catalog->get_version() != version_only.get_version()) {
-    read = read_catalog_rows(site, runner, make_catalog_read_operation());
-    Catalog whole = co_await read;
-    catalog = std::make_shared<Catalog>(std::move(whole));
+  const std::array known_catalogs = {session.get_engine().catalog_cache.get_catalog(),
+                                     session.get_transaction().get_first_catalog()};
+  for (const std::shared_ptr<const Catalog>& known : known_catalogs) {
+    if (known && known->get_version() == version_only.get_version() &&
+        known->get_in_doubt_version() == 0)
+      co_return known;
   }
+  read = read_catalog_rows(site, runner, make_catalog_read_operation());
+  Catalog whole = co_await read;
+  co_return std::make_shared<Catalog>(std::move(whole));
+}
+
+Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {
+  TransactionState& transaction = session.get_transaction();
+  if (transaction.get_catalog() || transaction.get_read_catalog()) co_return;
+  std::shared_ptr<const Catalog> catalog = co_await read_home_catalog(session, runner);
   transaction.get_read_catalog() = std::move(catalog);
   transaction.get_catalog_snapshot().reset();
 }

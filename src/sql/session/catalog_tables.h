@@ -22,6 +22,8 @@ const CatalogSnapshot& get_catalog_snapshot(Session& session);
 // True if the running statement has seen a catalog that does not have `version`.
 bool has_seen_other_catalog(Session& session, std::uint64_t version);
 
+// Returns the catalog that `runner` reads at the home site.
+Task<std::shared_ptr<const Catalog>> read_home_catalog(Session& session, RoundRunner& runner);
 // Sets TransactionState::get_read_catalog() by a read in the transaction, through `runner`. So the
 // objects that pg_catalog lists and the rows that the transaction reads are of the same commits.
 Task<> read_transaction_catalog(Session& session, RoundRunner& runner);

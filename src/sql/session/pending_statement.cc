@@ -14,6 +14,14 @@
 #include "sql/session/table_leases.h"
 
 namespace interlock::sql {
+namespace {
+
+Task<Value> call_after_catalog_read(Session& session, RoundRunner& runner, Task<Value> call) {
+  co_await read_transaction_catalog(session, runner);
+  co_return co_await call;
+}
+
+}  // namespace
 
 PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
                                    std::shared_ptr<const Statement> statement, Row parameters,
@@ -335,6 +343,10 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
   Task<Value> call = definition.call(session_, std::move(arguments));
   if (definition.scope) call = session_.run_in_scope(*definition.scope, std::move(call));
   if (definition.is_immediate) return call;
+  // Whether an object exists must agree with the rows of the same query. A block confirms its
+  // catalog for each statement instead, because a lock would delay schema changes until it ends.
+  if (function.name.starts_with("to_reg") && session_.is_single_query() && can_request_round_)
+    return call_after_catalog_read(session_, *this, request_task(std::move(call)));
   // An earlier statement's error must skip the call. A write does not wait for that, because each
   // default of a batch would cost a round.
   const bool waits =

@@ -14,6 +14,7 @@ using State = PendingStatement::State;
 // These bound the memory that pending statements hold.
 constexpr std::size_t max_pending_statement_count = 1000;
 constexpr std::size_t max_pending_row_count = 1000;
+constexpr int max_schema_conflict_count = 2;
 
 Error make_lost_attempt_error(const Error& cause) {
   Error error(cause.is_retryable() ? cause.code : error_code::in_failed_sql_transaction,
@@ -189,6 +190,7 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
       if (statement->get_state() == State::failed) report_failure(statement->get_error());
     }
   }
+  if (!has_sent_round_) schema_conflict_count_ = std::exchange(next_schema_conflict_count_, 0);
   MergedRound merged = std::exchange(next_round_, {});
   const bool has_operations = !merged.is_empty();
   if (!should_commit) mark_write_statements(merged);
@@ -217,10 +219,53 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
   }
 }
 
+Task<OperationResults> Scheduler::read_snapshot(SiteOperations operations) {
+  MergedRound merged;
+  const MergedRound::Range range = merged.add_operations(std::move(operations));
+  proto::Round round = merged.take_round();
+  check_not_canceled();
+  if (has_fixed_snapshot()) {
+    transaction_->exempt_next_read();
+  } else {
+    CHECK(!has_sent_round_);
+    round.mutable_read_options()->set_is_deferrable(true);
+    round.set_timeout_us(kv::transaction_timeout.count());
+  }
+  Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
+  Result<OperationResults> results =
+      result.has_value() ? merged.take_results(range, *result) : result.error();
+  if (results.has_value()) co_return std::move(*results);
+  // The pending statements cannot run in an attempt that has ended.
+  if (has_attempt_ended_) report_failure(results.error());
+  check_not_canceled();
+  throw Error(results.error());
+}
+
+void Scheduler::count_schema_conflict(const Error& error) {
+  const std::shared_ptr<const Catalog>& first = session_.get_transaction().get_first_catalog();
+  // The router does not recognize such a retry, because its plans differ.
+  const bool has_outdated_reads = has_failed_validation() && first &&
+                                  first->get_version() != session_.get_catalog()->get_version();
+  if (error.code == error_code::stale_catalog || has_outdated_reads ||
+      (error.is_retryable() && schema_conflict_count_ >= max_schema_conflict_count)) {
+    next_schema_conflict_count_ = std::min(schema_conflict_count_ + 1, max_schema_conflict_count);
+  }
+}
+
+// A block that may write plans with the current catalog, so only its locks can keep repeated schema
+// changes from ending each of its attempts.
+bool Scheduler::keeps_read_locks() const {
+  const TransactionState& transaction = session_.get_transaction();
+  return schema_conflict_count_ >= max_schema_conflict_count &&
+         transaction.get_status() == TransactionStatus::in_block &&
+         !session_.get_settings().is_read_only() && !transaction.is_long_read() &&
+         !has_fixed_snapshot();
+}
+
 // Outside a block, a read has no COMMIT after it at which its client could expect 40001.
 bool Scheduler::may_speculate() const {
   const Settings& settings = session_.get_settings();
-  return settings.is_speculation_enabled() &&
+  return settings.is_speculation_enabled() && !keeps_read_locks() &&
          (has_written_ || (session_.get_transaction().get_status() == TransactionStatus::in_block &&
                            !settings.get_transaction_modes().is_read_only &&
                            settings.get_transaction_timeout() <= kv::transaction_timeout));
@@ -283,13 +328,14 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
 
 void Scheduler::add_read_options(proto::Round& round) const {
   const Settings& settings = session_.get_settings();
-  round.set_timeout_us(settings.get_transaction_timeout().count());
-  if (has_written_) return;
+  if (const Duration timeout = settings.get_transaction_timeout(); timeout != 0s)
+    round.set_timeout_us(timeout.count());
+  if (has_written_ || keeps_read_locks()) return;
   const TransactionModes modes = settings.get_transaction_modes();
   proto::ReadOptions& options = *round.mutable_read_options();
   options.set_is_whole_transaction(session_.is_single_query());
   options.set_is_read_only(modes.is_read_only);
-  options.set_is_deferrable(modes.is_read_only && modes.is_deferrable);
+  if (modes.is_read_only && modes.is_deferrable) options.set_is_deferrable(true);
   options.set_max_staleness_us(settings.get_max_staleness().count());
 }
 

@@ -64,6 +64,16 @@ class Scheduler {
   bool is_failure_local() const;
   // True if nothing that the client has received depends on the running attempt.
   bool can_restart() const { return can_restart_; }
+  // True if the attempt has only read, and at a timestamp that lasts until it writes.
+  bool has_fixed_snapshot() const {
+    return !has_written_ && transaction_ && transaction_->has_fixed_snapshot();
+  }
+  // Runs `operations` on the attempt's snapshot, ahead of the pending statements. A write will not
+  // validate their results. Requires has_fixed_snapshot(), unless the attempt has sent no round and
+  // will not write: it then begins its snapshot here.
+  Task<OperationResults> read_snapshot(SiteOperations operations);
+  // Call it before an `error` ends the attempt. See keeps_read_locks().
+  void count_schema_conflict(const Error& error);
   bool has_tentative_snapshot() const {
     return can_restart_ && transaction_ && transaction_->has_tentative_timestamp();
   }
@@ -177,6 +187,7 @@ class Scheduler {
   Task<> run_merged_round(bool should_commit);
   void start_round(kv::Transaction& transaction, proto::Round round,
                    const Future<Result<proto::RoundResult>>& finished);
+  bool keeps_read_locks() const;
   Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
   void add_read_options(proto::Round& round) const;
   kv::Transaction& get_attempt();
@@ -189,6 +200,9 @@ class Scheduler {
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
   bool has_schema_lock_ = false;
+  // The consecutive attempts that schema changes have ended, before this attempt and the next one.
+  int schema_conflict_count_ = 0;
+  int next_schema_conflict_count_ = 0;
   bool has_speculated_ = false;  // So its commit may fail, even if it has not written.
   // Bit N is set if the pending statements have results of site N that no lock protects.
   std::uint64_t speculative_sites_ = 0;

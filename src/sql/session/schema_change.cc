@@ -40,7 +40,8 @@ class SchemaChange final : public Statement {
 
   Task<StatementResult> execute(StatementContext& context, Row) const override {
     const bool is_block = parsed_.node->node_case == PG_QUERY__NODE__NODE_DO_STMT;
-    bool locks_first = is_block && !may_repeat_batch_ && context.get_cluster_version() >= ClusterVersion::v4;
+    bool locks_first =
+        is_block && !may_repeat_batch_ && context.get_cluster_version() >= ClusterVersion::v4;
     for (std::shared_ptr<const Statement> plan = first_plan_;;
          plan = plan_change(parsed_, session_)) {
       try {
@@ -72,7 +73,8 @@ class SchemaChange final : public Statement {
   // A block that has reached no change holds no schema lock, so it reads pg_catalog like a query.
   Task<> validate_catalog_reads(StatementContext& context) const {
     TransactionState& transaction = session_.get_transaction();
-    if (session_.get_scheduler().has_schema_lock() || !transaction.get_catalog_snapshot()) co_return;
+    if (session_.get_scheduler().has_schema_lock() || !transaction.get_catalog_snapshot())
+      co_return;
     co_await read_transaction_catalog(session_, context);
     if (transaction.get_read_catalog()->get_version() != first_version_) throw_stale_catalog();
   }

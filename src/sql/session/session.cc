@@ -11,6 +11,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/work_limit.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/sliced_step.h"
@@ -35,6 +36,18 @@ bool is_unknown_name(const Error& error) {
          error.code == error_code::undefined_object ||
          error.code == error_code::invalid_schema_name;
 }
+
+class SnapshotRunner final : public RoundRunner {
+ public:
+  explicit SnapshotRunner(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
+    return scheduler_.read_snapshot(std::move(operations));
+  }
+
+ private:
+  Scheduler& scheduler_;
+};
 
 }  // namespace
 
@@ -73,11 +86,43 @@ bool Session::needs_catalog_check() const {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
   return !is_catalog_checked_ && !transaction_.get_catalog() &&
          transaction_.get_status() != TransactionStatus::failed &&
-         (!transaction_.get_pinned_catalog() || scheduler_.can_restart() ||
-          !transaction_.is_long_read());
+         !(transaction_.is_pin_final() && transaction_.is_long_read());
 }
 
 Task<> Session::check_catalog() {
+  transaction_.suspend_pin(false);
+  check_error_.reset();
+  try {
+    co_await confirm_catalog();
+  } catch (const Error& error) {
+    // A long read outlasts a failure of the home site, and needs the current catalog only to write.
+    if (!error.is_retryable() || !transaction_.is_long_read() || !scheduler_.has_fixed_snapshot())
+      throw;
+    check_error_ = std::make_unique<Error>(error);
+  }
+  if (needs_snapshot_catalog()) {
+    SnapshotRunner runner(scheduler_);
+    std::shared_ptr<const Catalog> catalog = co_await read_home_catalog(*this, runner);
+    transaction_.get_snapshot_catalog() = std::move(catalog);
+  }
+  if (transaction_.is_open() && !(transaction_.get_pinned_catalog() && settings_.is_read_only()))
+    check_role_schema();
+  is_catalog_checked_ = true;
+}
+
+// A check precedes the choice of a timestamp, so only a read at that timestamp yields the catalog
+// that matches the snapshot's rows.
+bool Session::needs_snapshot_catalog() {
+  if (starts_with_snapshot_ && !scheduler_.has_sent_round()) return !is_catalog_in_doubt();
+  if (!scheduler_.has_fixed_snapshot() || transaction_.get_pinned_catalog()) return false;
+  const std::shared_ptr<const Catalog>& first = transaction_.get_first_catalog();
+  if (first && first->get_version() != get_shared_catalog()->get_version())
+    return transaction_.is_long_read() || (settings_.is_read_only() && !is_catalog_in_doubt());
+  // The read would wait for a change that is in doubt.
+  return transaction_.is_long_read() && !is_catalog_in_doubt();
+}
+
+Task<> Session::confirm_catalog() {
   const Future<CatalogLoad> checked;
   engine_.catalog_checker.request_check(checked.get_resolver());
   const auto timer = engine_.start_timer(catalog_check_timeout, [resolve = checked.get_resolver()] {
@@ -90,8 +135,6 @@ Task<> Session::check_catalog() {
   in_doubt_error_ = check.error ? std::make_unique<Error>(std::move(*check.error)) : nullptr;
   marked_catalog_ = std::move(check.marked_catalog);
   step_catalog_.reset();
-  is_catalog_checked_ = true;
-  if (transaction_.is_open()) check_role_schema();
 }
 
 // No plan checks at a site that the schema of "$user" is still absent, because the default search
@@ -115,15 +158,17 @@ Task<> Session::check_catalog_for_change() {
   if (transaction_.get_catalog()) co_return;
   // A refresh would wait for an open schema change, without the priority of the schema lock.
   if (engine_.transactions.get_cluster_version() >= ClusterVersion::v4) {
-    co_await check_catalog();
+    co_await confirm_catalog();
+    is_catalog_checked_ = true;
+    check_role_schema();
     if (!is_catalog_in_doubt()) co_return;
   }
   co_await refresh_catalog(InDoubtChange::fail);
 }
 
 const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
-  if (transaction_.get_catalog()) return get_catalog();
-  return apply_search_path(transaction_.pin_catalog(get_shared_catalog()));
+  const std::shared_ptr<const Catalog>& pinned = transaction_.get_pinned_catalog();
+  return pinned ? apply_search_path(pinned) : get_catalog();
 }
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
@@ -163,9 +208,30 @@ void Session::run_planning_work(absl::FunctionRef<void()> work) {
 }
 
 const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& statement) {
-  // Only a checked catalog may be pinned.
-  const std::shared_ptr<const Catalog>& catalog =
-      statement.uses_catalog() ? get_planning_catalog() : get_catalog();
+  transaction_.suspend_pin(false);
+  if (!transaction_.get_pinned_catalog() || !statement.uses_catalog())
+    return plan_with_catalog(statement, get_catalog());
+  if (transaction_.is_pin_final()) return plan_with_catalog(statement, get_planning_catalog());
+  // A write needs the current catalog. A read that fails with the pinned one gets the current one's
+  // error, or 40001 from its snapshot, so that the client retries.
+  try {
+    const std::shared_ptr<const Statement>& plan =
+        plan_with_catalog(statement, get_planning_catalog());
+    const StatementDescription& description = plan->get_description();
+    if (description.effect == StatementEffect::read &&
+        (transaction_.is_long_read() || !description.privileges ||
+         authorization_.find_missing_privilege(*description.privileges) == nullptr)) {
+      return plan;
+    }
+  } catch (const Error& error) {
+    if (error.code.starts_with("5")) throw;  // A limit or a cancel.
+  }
+  transaction_.suspend_pin(true);
+  return plan_with_catalog(statement, get_catalog());
+}
+
+const std::shared_ptr<const Statement>& Session::plan_with_catalog(
+    CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
   const std::shared_ptr<const Statement>& plan =
       statement.get_plan(catalog, [this](const Table& table) {
         return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
@@ -241,6 +307,8 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
     plan = make_read_only_statement(std::move(plan));
   }
   check_writable(plan->get_description());
+  if (check_error_ && plan->get_description().effect != StatementEffect::read)
+    throw Error(*check_error_);
   authorization_.check_plan(plan->get_description());
   if (plan->get_description().effect != StatementEffect::read &&
       (transaction_.has_cursors() || client_.has_unstarted_queries())) {
@@ -330,6 +398,8 @@ void Session::end_batch() {
   in_doubt_error_.reset();
   marked_catalog_.reset();
   step_catalog_.reset();
+  check_error_.reset();
+  starts_with_snapshot_ = false;
   repeat_count_ = 0;
 }
 
@@ -347,6 +417,9 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   const bool should_repeat =
       scheduler_.can_restart() &&
       (is_stale || (error.is_retryable() && scheduler_.has_failed_validation()));
+  scheduler_.count_schema_conflict(error);
+  starts_with_snapshot_ =
+      is_stale && is_single_query_ && !scheduler_.has_written() && repeat_count_ > 0;
   if (is_stale || should_repeat) transaction_.restart_attempt();
   expire_catalog_check();
   if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count &&

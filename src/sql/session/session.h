@@ -90,10 +90,10 @@ class Session {
   void check_not_failed(const CachedStatement& statement) const;
   // A statement that uses_catalog() may be planned, described or executed only while this is false.
   bool needs_catalog_check() const;
-  // Makes the catalog include every schema change that was acknowledged before this call. Throws
-  // Error.
+  // Makes the catalog include every schema change that was acknowledged before this call, and pins
+  // that of the transaction's snapshot if needs_snapshot_catalog(). Throws Error.
   Task<> check_catalog();
-  // Likewise, but also fails while a schema change is in doubt.
+  // Likewise, but pins nothing, and also fails while a schema change is in doubt.
   Task<> check_catalog_for_change();
   // Call it for each batch, and for each wait whose end may tell the client of a schema change.
   void expire_catalog_check() {
@@ -102,7 +102,7 @@ class Session {
   }
   // True if the last check met a change that is in doubt, which the catalog may lack.
   bool is_catalog_in_doubt() const { return in_doubt_error_ != nullptr; }
-  // As get_catalog(), but a long read keeps its definitions. See TransactionState::pin_catalog().
+  // As get_catalog(), but TransactionState::get_pinned_catalog() takes precedence.
   const std::shared_ptr<const Catalog>& get_planning_catalog();
   // Throws Error, including 25P02 in a failed transaction.
   const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
@@ -218,6 +218,10 @@ class Session {
   static inline const RoutineScope empty_scope;
 
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
+  const std::shared_ptr<const Statement>& plan_with_catalog(
+      CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog);
+  Task<> confirm_catalog();
+  bool needs_snapshot_catalog();
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
   void check_role_schema();
@@ -259,6 +263,9 @@ class Session {
   std::unique_ptr<Error> in_doubt_error_;          // Of this batch's last check.
   std::shared_ptr<const Catalog> marked_catalog_;  // Likewise; see Catalog::mark_in_doubt().
   std::shared_ptr<const Catalog> step_catalog_;    // See run_large_step().
+  std::unique_ptr<Error> check_error_;  // Likewise, if a long read has continued without it.
+  // Schema changes keep outdating the batch's only query, so it will begin with its snapshot.
+  bool starts_with_snapshot_ = false;
   SessionChanges changes_;
   int repeat_count_ = 0;  // Of this batch.
   // The last result of get_catalog(), and what it was derived from.

@@ -31,6 +31,7 @@ void TransactionState::fail(const Error& error) {
     return end_transaction(false);
   }
   status_ = TransactionStatus::failed;
+  snapshot_catalog_.reset();
   read_catalog_.reset();
   if (savepoints_.empty()) {
     scheduler_.abort();
@@ -48,6 +49,7 @@ void TransactionState::fail(const Error& error) {
 
 void TransactionState::restart_attempt() {
   scheduler_.restart();
+  snapshot_catalog_.reset();
   read_catalog_.reset();
   discard_catalogs();
 }
@@ -70,7 +72,8 @@ void TransactionState::end_transaction(bool is_committed) {
   advisory_locks_.release_locks(true);
   catalog_snapshot_.reset();
   catalog_.reset();
-  pinned_catalog_.reset();
+  snapshot_catalog_.reset();
+  is_pin_suspended_ = false;
   first_catalog_.reset();
   read_catalog_.reset();
 }
@@ -80,15 +83,15 @@ bool TransactionState::is_long_read() const {
          settings_.get_transaction_timeout() > kv::transaction_timeout;
 }
 
-const std::shared_ptr<const Catalog>& TransactionState::pin_catalog(
-    const std::shared_ptr<const Catalog>& current) {
-  if (!is_long_read()) {
-    pinned_catalog_ = read_catalog_ && settings_.is_read_only() ? read_catalog_ : nullptr;
-    // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): `current` belongs to the engine.
-    return pinned_catalog_ ? pinned_catalog_ : current;
-  }
-  if (!pinned_catalog_ || scheduler_.can_restart()) pinned_catalog_ = current;
-  return pinned_catalog_;
+const std::shared_ptr<const Catalog>& TransactionState::get_pinned_catalog() const {
+  static const std::shared_ptr<const Catalog> none;
+  if (catalog_ || is_pin_suspended_ || scheduler_.has_written()) return none;
+  if (snapshot_catalog_) return snapshot_catalog_;
+  return read_catalog_ && (settings_.is_read_only() || is_long_read()) ? read_catalog_ : none;
+}
+
+bool TransactionState::is_pin_final() const {
+  return get_pinned_catalog() && settings_.is_read_only() && (is_long_read() || read_catalog_);
 }
 
 void TransactionState::add_savepoint(std::string_view name) {

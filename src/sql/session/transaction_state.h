@@ -100,12 +100,16 @@ class TransactionState {
     catalog_ = std::move(catalog);
     catalog_snapshot_.reset();
   }
-  // Returns the catalog to plan with. A long read keeps the one of its first result, because its
-  // snapshot has no later definition of a table. So does a read-only transaction with
-  // get_read_catalog().
-  const std::shared_ptr<const Catalog>& pin_catalog(const std::shared_ptr<const Catalog>& current);
-  // Returns null unless plans use another catalog than the current one, or may come to.
-  const Catalog* get_pinned_catalog() const { return catalog_ ? nullptr : pinned_catalog_.get(); }
+  // Returns the catalog to plan with in place of the current one, or null. That is
+  // get_snapshot_catalog(), or get_read_catalog() for a read-only transaction or a long read. A
+  // transaction that has written has none, because it reads current rows.
+  const std::shared_ptr<const Catalog>& get_pinned_catalog() const;
+  // While `is_suspended`, get_pinned_catalog() is null.
+  void suspend_pin(bool is_suspended) { is_pin_suspended_ = is_suspended; }
+  // True if every later plan uses get_pinned_catalog(), whatever the current catalog is.
+  bool is_pin_final() const;
+  // The catalog at the timestamp of the attempt's snapshot. Null until the session has read it.
+  std::shared_ptr<const Catalog>& get_snapshot_catalog() { return snapshot_catalog_; }
   bool is_long_read() const;
   // The catalog of the first check on which the attempt's results depend. Null until then.
   std::shared_ptr<const Catalog>& get_first_catalog() { return first_catalog_; }
@@ -149,7 +153,8 @@ class TransactionState {
   DeferredChecks deferred_checks_;
   AdvisoryLocks advisory_locks_;
   std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
-  std::shared_ptr<const Catalog> pinned_catalog_;
+  std::shared_ptr<const Catalog> snapshot_catalog_;
+  bool is_pin_suspended_ = false;
   std::shared_ptr<const Catalog> first_catalog_;
   std::shared_ptr<const Catalog> read_catalog_;
   std::shared_ptr<const Catalog> catalog_;

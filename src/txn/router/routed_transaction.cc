@@ -150,6 +150,7 @@ Task<> RoutedTransaction::run_client_round() {
 }
 
 Task<proto::RoundResult> RoutedTransaction::route_round() {
+  if (is_read_exempt_) return run_exempt_read();
   record_fingerprints();
   // Another attempt would have another id, so one whose id the client knows must not switch.
   if (has_operations(round_) ? !round_.has_read_options() || (round_.record_outcome() && !reader_)
@@ -266,6 +267,14 @@ Task<proto::RoundResult> RoutedTransaction::run_read() {
   co_return result;
 }
 
+Task<proto::RoundResult> RoutedTransaction::run_exempt_read() {
+  CHECK(has_fixed_snapshot());
+  proto::RoundResult result;
+  std::optional<Error> outdated = co_await reader_->run_round(round_, result);
+  if (outdated) throw std::move(*outdated);
+  co_return result;
+}
+
 Task<> RoutedTransaction::choose_read_mode() {
   const proto::ReadOptions& options = round_.read_options();
   const bool is_last_statement = round_.commit() || options.is_whole_transaction();
@@ -375,6 +384,7 @@ void RoutedTransaction::deliver_later(Result<proto::RoundResult> result) {
   CHECK(on_result_ != nullptr);
   activity_ = Activity::delivering;
   result_ = std::move(result);
+  is_read_exempt_ = false;
   update_timer();
 }
 

@@ -33,6 +33,10 @@ class RoutedTransaction final : public kv::Transaction {
   void inherit_deadline(const kv::Transaction& earlier) override;
   void cancel() override;
   bool has_tentative_timestamp() const override { return reader_ && reader_->is_tentative(); }
+  bool has_fixed_snapshot() const override {
+    return mode_ == Mode::snapshot && !has_tentative_timestamp();
+  }
+  void exempt_next_read() override { is_read_exempt_ = true; }
   bool has_failed_validation() const override { return current_.has_failed_validation(); }
   kv::RoundTripCounts take_round_trips() override { return std::exchange(round_trips_, {}); }
   TransactionId get_id() const override { return current_.get_id(); }
@@ -64,6 +68,7 @@ class RoutedTransaction final : public kv::Transaction {
   Task<proto::RoundResult> lock_definitions_and_read(proto::Round lock_round);
   Task<> choose_read_mode();
   Task<proto::RoundResult> run_read();
+  Task<proto::RoundResult> run_exempt_read();
   Task<bool> read_under_locks(proto::RoundResult& result);
   Task<> switch_to_snapshot();
   Task<> switch_idle_reader();
@@ -93,6 +98,7 @@ class RoutedTransaction final : public kv::Transaction {
   // From cluster version 4 on, the session has a table lease instead.
   std::unique_ptr<RoutedTransaction> definition_locker_;
   bool has_read_ = false;  // The client has the result of a read.
+  bool is_read_exempt_ = false;
   // These tell a repeated statement why its last timestamp may have failed.
   bool needs_all_clocks_ = false;
   bool allows_staleness_ = true;
