@@ -8,6 +8,6 @@
 
 **Fix.** A retry that is 3 s older than the locker keeps waiting, and the locker aborts after half of its timeout. A smaller difference would make a locker lose its first attempt to ordinary retries.
 
-**Not covered.** A schema change outranks every retry, so a client that repeats schema changes of a table without a pause may still starve such a booking. That was not tested.
+**Not covered.** A client that repeats schema changes: see [BUG-331](bug-331-retries-beside-schema-changes.md).
 
 **Test.** `BookingBesideLockersTest` in `tests/unit/simulation/table_lock_test.cc`.

@@ -43,14 +43,14 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
   if (kind == CatalogRowKind::table || kind == CatalogRowKind::table_version) {
     const std::uint64_t table_id = load_big_endian(get_catalog_key_suffix(key));
     if (std::string row; rows.read_row(make_table_key(table_id), row)) {
-      return {decode_table(row).name, "(schema)"};
+      return {decode_table(row).name, schema_key_text};
     }
   }
   if (key.starts_with(get_sequence_range(0).begin.substr(0, kv::key_space_size))) {
     return {"sequence", "(counter)"};
   }
   if (get_catalog_range().contains(key) || key == make_schema_lock_key())
-    return {"catalog", "(schema)"};
+    return {"catalog", schema_key_text};
   return {"unknown", fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
 }
 

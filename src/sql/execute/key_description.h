@@ -7,6 +7,9 @@
 
 namespace interlock::sql {
 
+// The key_text of every definition, and of the schema lock.
+inline constexpr const char* schema_key_text = "(schema)";
+
 // Describes a key or range bound in the key space of one of the indexes of `table`.
 kv::KeyDescription describe_table_key(const Table& table, std::string_view key);
 

@@ -15,6 +15,7 @@
 #include "sql/session/catalog_cache.h"
 #include "sql/session/catalog_check.h"
 #include "sql/session/row_count_cache.h"
+#include "sql/session/schema_starvation_tracker.h"
 #include "sql/session/search_path.h"
 #include "sql/session/sequence_client.h"
 #include "sql/session/statement_cache.h"
@@ -66,6 +67,7 @@ struct Engine {
   SequenceClient sequence_client;
   StatementCache statement_cache;
   SearchPathCache search_path_cache;
+  SchemaStarvationTracker schema_starvation;
   std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
   StatementStatistics statement_statistics;
 };

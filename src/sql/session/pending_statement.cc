@@ -389,6 +389,7 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
   const bool takes_lock =
       !scheduler.has_schema_lock() && get_cluster_version() >= ClusterVersion::v4;
   if (takes_lock) {
+    transaction.get_schema_guard().release_lock();
     SiteOperations operations;
     operations.push_back({schema_lock_site, make_schema_lock_operation(precedence)});
     co_await run_operations(std::move(operations), Continuation::more_rounds);

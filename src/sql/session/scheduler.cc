@@ -266,6 +266,7 @@ bool Scheduler::keeps_read_locks() const {
 bool Scheduler::may_speculate() const {
   const Settings& settings = session_.get_settings();
   return settings.is_speculation_enabled() && !keeps_read_locks() &&
+         session_.get_transaction().get_schema_guard().get_age() == 0us &&
          (has_written_ || (session_.get_transaction().get_status() == TransactionStatus::in_block &&
                            !settings.get_transaction_modes().is_read_only &&
                            settings.get_transaction_timeout() <= kv::transaction_timeout));
@@ -299,6 +300,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
     return statement->get_description().effect == StatementEffect::schema_change;
   }));
   round.set_speculative_sites(speculative_sites_);
+  round.set_min_age_us(session_.get_transaction().get_schema_guard().get_age().count());
   std::uint64_t sites = 0;
   for (const proto::Part& part : round.parts()) sites |= std::uint64_t{1} << part.site();
   const bool survives_errors = round.has_savepoint();

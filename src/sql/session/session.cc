@@ -310,6 +310,8 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
   if (check_error_ && plan->get_description().effect != StatementEffect::read)
     throw Error(*check_error_);
   authorization_.check_plan(plan->get_description());
+  if (SchemaGuard& guard = transaction_.get_schema_guard(); guard.begin_statement(*this))
+    co_await guard.acquire_lock(*this);
   if (plan->get_description().effect != StatementEffect::read &&
       (transaction_.has_cursors() || client_.has_unstarted_queries())) {
     co_await complete_cursors(false);
@@ -420,6 +422,7 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   scheduler_.count_schema_conflict(error);
   starts_with_snapshot_ =
       is_stale && is_single_query_ && !scheduler_.has_written() && repeat_count_ > 0;
+  transaction_.get_schema_guard().record_error(*this, error);
   if (is_stale || should_repeat) transaction_.restart_attempt();
   expire_catalog_check();
   if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count &&

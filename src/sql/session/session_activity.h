@@ -48,6 +48,7 @@ class SessionActivity {
   void fail_call(const Call& call, const Error& error);
   // Its lock waits count for the next call that ends.
   void record_round(const proto::RoundResult& result);
+  std::uint64_t get_query_id() const { return query_id_; }  // Of the latest call.
   void record_commit() { retry_count_ = 0; }
 
   // Fills all but the client's address.

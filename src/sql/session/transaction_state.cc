@@ -36,6 +36,7 @@ void TransactionState::fail(const Error& error) {
   if (savepoints_.empty()) {
     scheduler_.abort();
     advisory_locks_.release_locks(true);
+    schema_guard_.release_lock();
     catalog_.reset();
     const TransactionModes modes = settings_.get_transaction_modes();  // For AND CHAIN.
     settings_.end_transaction(false);
@@ -69,6 +70,7 @@ void TransactionState::end_transaction(bool is_committed) {
   ++number_;
   savepoints_.clear();
   deferred_checks_.clear();
+  schema_guard_.end_transaction(is_committed);
   advisory_locks_.release_locks(true);
   catalog_snapshot_.reset();
   catalog_.reset();

@@ -14,6 +14,7 @@
 #include "sql/session/advisory_locks.h"
 #include "sql/session/cursor.h"
 #include "sql/session/scheduler.h"
+#include "sql/session/schema_guard.h"
 #include "sql/session/settings.h"
 
 namespace interlock::sql {
@@ -46,6 +47,7 @@ class TransactionState {
   }
   bool has_savepoints() const { return !savepoints_.empty(); }
   AdvisoryLocks& get_advisory_locks() { return advisory_locks_; }
+  SchemaGuard& get_schema_guard() { return schema_guard_; }
   DeferredChecks& get_deferred_checks() { return deferred_checks_; }
 
   // Begins an implicit transaction, and returns true, unless one is open. Statements may be
@@ -152,6 +154,7 @@ class TransactionState {
   std::function<bool(const Cursor&)> is_cursor_closed_;
   DeferredChecks deferred_checks_;
   AdvisoryLocks advisory_locks_;
+  SchemaGuard schema_guard_;
   std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
   std::shared_ptr<const Catalog> snapshot_catalog_;
   bool is_pin_suspended_ = false;

@@ -242,8 +242,10 @@ void Coordinator::receive_preemption(const proto::Preemption& preemption) {
       get_rank_time(transaction->rank) < get_rank_time(decode_rank(preemption.waiter_rank()));
   if (is_older_retry && !preemption.is_forced()) return;
   Error error(error_code::serialization_failure,
-              "the transaction was aborted, because a schema change waited for its lock on the "
-              "catalog");
+              get_rank_class(decode_rank(preemption.waiter_rank())) == RankClass::schema_change
+                  ? "the transaction was aborted, because a schema change waited for its lock on "
+                    "the catalog"
+                  : "the transaction was aborted, because a much older retry waited for its lock");
   error.hint = "Retry the transaction.";
   abort_transaction(*transaction, kv::encode_error(error));
 }
@@ -294,7 +296,9 @@ void Coordinator::update_rank(Transaction& transaction) {
   LogicalTime serial_time = attempt.first_serial_time;
   RankClass rank_class = RankClass::ordinary;
   if (context_.contention.is_priority_enabled) {
-    const std::optional<Duration> age = retries_.find_age(attempt);
+    std::optional<Duration> age = retries_.find_age(attempt);
+    if (const Duration min_age(transaction.request.min_age_us()); min_age > age.value_or(0us))
+      age = min_age;
     if (age && *age >= context_.contention.priority_age) {
       rank_class = RankClass::old_retry;
       const TimePoint start_time = attempt.start_time - *age;

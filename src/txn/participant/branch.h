@@ -40,7 +40,7 @@ struct LockWait {
   std::size_t held_lock_count;
   TimePoint timer_time;
   bool is_notice_pending = false;  // The timer is for the TimeoutNotice, not for the timeout.
-  bool has_priority_timeout = false;
+  Duration priority_timeout{};     // Set at the first extension. Its age may make `timeout` longer.
   bool has_awaited_abort = false;  // It was extended for the announced aborts of its holders.
   // For a lock with a precedence: its holders at the start, or at the last extension.
   std::vector<TransactionId> earlier_holders;

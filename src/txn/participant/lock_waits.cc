@@ -18,6 +18,10 @@ constexpr Duration rank_check_interval = 20ms;
 constexpr Duration notice_margin = 15ms;
 // The longest timeout of a wait that may hold up a table locker.
 constexpr Duration timeout_beside_table_locker = 400ms;
+// A retry that is this much older than a holder has had a whole attempt to wait for such holders.
+constexpr Duration min_preemption_age = kv::transaction_timeout + 5s;
+// An older holder is never preempted, or a client that can never commit would make it starve.
+constexpr Duration max_preempted_age = 2 * min_preemption_age;
 
 const lock::LockRequest& get_request(const Branch& branch) {
   return branch.round->steps[branch.round->next_step].request;
@@ -42,7 +46,14 @@ bool has_fixed_timeout(const Branch& branch) {
 }
 
 bool outranks(const Branch& first, const Branch& second) {
-  return std::pair(first.rank, first.id) < std::pair(second.rank, second.id);
+  return std::pair(get_effective_rank(first.rank), first.id) <
+         std::pair(get_effective_rank(second.rank), second.id);
+}
+
+// Returns how long before the first attempt of `blocker` that of `branch` started.
+Duration get_age_difference(const Branch& branch, const Branch& blocker) {
+  if (blocker.rank == lowest_rank) return {};  // Its age is unknown.
+  return get_start_time(blocker.rank) - get_start_time(branch.rank);
 }
 
 // A table locker wins its deadlocks with older retries, except with these, which would starve.
@@ -50,9 +61,8 @@ bool is_starving_beside(const Branch& branch, const Branch& locker) {
   constexpr Duration min_age_difference = 3s;
   const std::uint64_t rank_difference = static_cast<std::uint64_t>(min_age_difference.count())
                                         << rank_time_shift;
-  return get_rank_class(branch.rank) == get_rank_class(locker.rank) &&
-         static_cast<std::uint64_t>(branch.rank) + rank_difference <
-             static_cast<std::uint64_t>(locker.rank);
+  return has_priority(branch.rank) && has_priority(locker.rank) &&
+         get_effective_rank(branch.rank) + rank_difference < get_effective_rank(locker.rank);
 }
 
 }  // namespace
@@ -189,9 +199,11 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
         std::max(max_priority_timeout_with_locks,
                  Duration(holds_locks ? 0 : round.request.priority_timeout_us()));
     // The blockers' own timeouts must pass first, even if the tables are longer than usual.
-    if (!std::exchange(wait.has_priority_timeout, true)) {
-      wait.timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
-    }
+    if (wait.priority_timeout == 0us)
+      wait.priority_timeout = std::max(wait.timeout * (holds_locks ? 2 : 1), timeout);
+    // With any fixed limit, slower holders could take turns on its rows for ever.
+    wait.timeout = std::max(wait.priority_timeout, get_min_age_difference(branch));
+    preempt_holders(branch);
     // In a cycle with a table locker of higher rank or a starving retry, it must abort well before
     // that one. A schema change may so far have locked only as a reader here.
     const auto must_win = [&](TransactionId id) {
@@ -215,6 +227,51 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
     release_time = std::max(release_time, holder.expected_abort_time);
   }
   return release_time;
+}
+
+Duration LockWaits::get_min_age_difference(const Branch& branch) const {
+  std::optional<Duration> min_difference;
+  for (const TransactionId id : list_blockers(branch.id)) {
+    const Branch& blocker = *find_branch(branches_, id);
+    if (!outranks(branch, blocker)) return {};
+    const Duration difference = get_age_difference(branch, blocker);
+    min_difference = std::min(min_difference.value_or(difference), difference);
+  }
+  return min_difference.value_or(0us);
+}
+
+// An attempt waits for its locks one after another, so its waits may add up to more than its
+// deadline. Hence the older it is, the sooner it ends each of them.
+void LockWaits::preempt_holders(Branch& branch) {
+  LockWait& wait = *branch.round->wait;
+  const Duration age =
+      std::min(wait.timeout, Duration(branch.round->request.priority_timeout_us()));
+  if (age < min_preemption_age || wait.has_preempted ||
+      get_rank_class(branch.rank) != RankClass::old_retry ||
+      context_.now - wait.start_time <
+          max_priority_timeout_with_locks * min_preemption_age.count() / age.count() ||
+      !context_.is_version_active(ClusterVersion::v4)) {
+    return;
+  }
+  wait.has_preempted = true;
+  for (const TransactionId id : lock_table_.get_blocking_holders(branch.id)) {
+    const Branch& holder = *find_branch(branches_, id);
+    const Duration difference = get_age_difference(branch, holder);
+    if (difference >= min_preemption_age &&
+        Duration(branch.round->request.priority_timeout_us()) - difference < max_preempted_age &&
+        get_rank_class(holder.rank) != RankClass::schema_change) {
+      send_preemption(branch, id, /*is_forced=*/false);
+    }
+  }
+}
+
+// Only its coordinator can abort a holder, which may commit within this site's lease.
+void LockWaits::send_preemption(const Branch& waiter, TransactionId holder, bool is_forced) {
+  proto::Preemption& preemption =
+      *context_.outbox.get_message(get_home_site(holder)).add_preemptions();
+  preemption.set_transaction_id(to_integer(holder));
+  preemption.set_waiter_rank(static_cast<std::uint64_t>(waiter.rank));
+  preemption.set_is_forced(is_forced);
 }
 
 bool LockWaits::extend_catalog_wait(Branch& branch) {
@@ -246,14 +303,8 @@ bool LockWaits::extend_catalog_wait(Branch& branch) {
       })) {
     return false;
   }
-  // Only its coordinator can abort a holder, which may commit within this site's lease.
-  for (const TransactionId id : holders) {
-    proto::Preemption& preemption =
-        *context_.outbox.get_message(get_home_site(id)).add_preemptions();
-    preemption.set_transaction_id(to_integer(id));
-    preemption.set_waiter_rank(static_cast<std::uint64_t>(branch.rank));
-    preemption.set_is_forced(precedence == proto::PRECEDENCE_REVOCATION);
-  }
+  for (const TransactionId id : holders)
+    send_preemption(branch, id, precedence == proto::PRECEDENCE_REVOCATION);
   return true;
 }
 

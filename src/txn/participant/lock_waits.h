@@ -67,6 +67,10 @@ class LockWaits {
   // Returns true if `branch`, whose extended timeout has passed, waits on for a lock on the
   // catalog.
   bool extend_catalog_wait(Branch& branch);
+  // Returns the least time by which `branch` is older than a blocker, or 0 unless it outranks all.
+  Duration get_min_age_difference(const Branch& branch) const;
+  void preempt_holders(Branch& branch);
+  void send_preemption(const Branch& waiter, TransactionId holder, bool is_forced);
   void expire_wait(Branch& branch);
   // Returns false if `waiter` is not waiting any more.
   bool break_local_deadlocks(TransactionId waiter);

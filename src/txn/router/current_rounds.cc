@@ -241,6 +241,7 @@ proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteM
   encode_parts(round, speculation_.get(), other_sites, request);
   request.set_min_timestamp(round.min_timestamp());
   request.set_is_schema_change(round.is_schema_change());
+  request.set_min_age_us(round.min_age_us());
   request.set_record_outcome(round.record_outcome());
   // The locks must outlast an error until the earlier results are proven.
   request.set_has_savepoint(round.has_savepoint() || (!round.commit() && has_unlocked_results()));

@@ -33,6 +33,12 @@ std::string make_update(int id = 0) {
       "UPDATE items SET amount = amount + 1 WHERE site = 2 AND id = {} RETURNING amount", id);
 }
 
+Statements make_updates(int row_count) {
+  Statements statements;
+  for (int id = 0; id < row_count; ++id) statements.push_back(make_update(id));
+  return statements;
+}
+
 constexpr const char* identity_insert = "INSERT INTO bookings (site) VALUES (1)";
 constexpr const char* read = "SELECT amount FROM items WHERE site = 2 AND id = 0";
 constexpr const char* assignment = "UPDATE items SET amount = 0 WHERE site = 2 AND id = 0";
@@ -111,6 +117,16 @@ class StarvationTest : public testing::TestWithParam<bool> {
                             .reconnects = false});
     }
     context.loop.run_for(2s);
+  }
+
+  // Each holds a row of its own for about 6 s at a time.
+  void start_slow_writers(int count) {
+    for (int id = 0; id < count; ++id) {
+      start_competitors(1, {.make_statements = [id] { return Statements{make_update(id), think}; },
+                            .think_time = 6s,
+                            .reconnects = false});
+      context.loop.run_for(2500ms);
+    }
   }
 
   void expect_commit(const ClientOptions& options, Duration timeout) {
@@ -202,6 +218,28 @@ TEST_P(StarvationTest, RetryInALongQueueOfEqualTransactionsCommits) {
   }
   context.loop.run_for(5s);
   expect_commit({.make_statements = make_booking(0), .think_time = 500ms}, 60s);
+}
+
+// Each holder is slower than the longest fixed timeout, and one of them always has its row.
+TEST_P(StarvationTest, TransferBesideSlowWritersCommits) {
+  start_slow_writers(2);
+  expect_commit({.make_statements = [] { return make_updates(2); }, .reconnects = false}, 30s);
+  expect_commit({.make_statements = [] { return make_updates(2); }}, 45s);
+}
+
+// Its waits for their rows add up to more than its deadline.
+TEST_P(StarvationTest, TransferBesideManySlowWritersCommits) {
+  start_slow_writers(16);
+  expect_commit({.make_statements = [] { return make_updates(16); }, .reconnects = false}, 200s);
+}
+
+TEST_P(StarvationTest, TableLockersBesideSlowWritersCommit) {
+  start_slow_writers(2);
+  for (const char* text : {"LOCK TABLE items", "ALTER TABLE items ALTER amount SET DEFAULT 1"}) {
+    expect_commit(
+        {.make_statements = [&] { return Statements{identity_insert, text}; }, .reconnects = false},
+        45s);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Mirrored, StarvationTest, testing::Bool());

@@ -1,0 +1,90 @@
+#include "sql/session/schema_guard.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/future.h"
+#include "base/hash.h"
+#include "sql/execute/key_description.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/session/session.h"
+
+namespace interlock::sql {
+namespace {
+
+using LockLevel = SchemaStarvationTracker::LockLevel;
+
+}  // namespace
+
+bool SchemaGuard::begin_statement(Session& session) {
+  Engine& engine = session.get_engine();
+  query_id_ = session.get_activity().get_query_id();
+  expects_retry_ = false;
+  if (tracker_ == nullptr) {
+    tracker_ = &engine.schema_starvation;
+    shared_key_ = query_id_;
+    session_key_ = combine_hashes(query_id_, session.get_process_id());
+  }
+  // A later request would deadlock with the changes that wait for the transaction's locks.
+  const Scheduler& scheduler = session.get_scheduler();
+  const bool may_lock = !has_requested_lock_ && !scheduler.has_sent_round() &&
+                        !scheduler.has_pending_statements() && !tracker_->is_empty() &&
+                        engine.transactions.get_cluster_version() >= ClusterVersion::v4;
+  if (may_lock) {
+    const TimePoint now = engine.environment.get_time();
+    const auto shared = tracker_->find_starvation(shared_key_, now);
+    const auto own = tracker_->find_starvation(session_key_, now);
+    starvation_ = {std::max(shared.age, own.age), std::max(shared.lock_level, own.lock_level),
+                   shared.failed_query_id};
+  }
+  has_run_failed_query_ = has_run_failed_query_ || query_id_ == starvation_.failed_query_id;
+  return may_lock && starvation_.lock_level != LockLevel::none;
+}
+
+Task<> SchemaGuard::acquire_lock(Session& session) {
+  has_requested_lock_ = true;
+  proto::Round round;
+  round.set_is_schema_change(true);  // So it queues with the changes, in order of age.
+  round.set_min_age_us(starvation_.age.count());
+  round.set_lock_timeout_us(session.get_settings().get_lock_timeout().count());
+  proto::Part& part = *round.add_parts();
+  part.set_site(schema_lock_site);
+  proto::Operation& operation = *part.add_operations();
+  operation = make_schema_lock_operation(starvation_.lock_level == LockLevel::firm
+                                             ? proto::PRECEDENCE_SCHEMA_CHANGE
+                                             : proto::PRECEDENCE_UNPRIVILEGED);
+  operation.mutable_locks(0)->set_is_exclusive(false);
+  const Future<Result<proto::RoundResult>> finished;
+  std::unique_ptr<kv::Transaction> holder =
+      session.get_engine().transactions.begin_transaction(session.get_process_id());
+  holder->run_round(std::move(round), finished.get_resolver());
+  const Result<proto::RoundResult> result =
+      co_await session.get_scheduler().wait_for_event(finished);
+  if (result.has_value()) lock_holder_ = std::move(holder);
+  session.expire_catalog_check();
+}
+
+void SchemaGuard::record_error(Session& session, const Error& error) {
+  const bool is_stale = error.code == error_code::stale_catalog;
+  if (tracker_ == nullptr || (!is_stale && !error.is_retryable())) return;
+  expects_retry_ = true;
+  const Engine& engine = session.get_engine();
+  const SchemaStarvationTracker::Failure failure{
+      .query_id = query_id_,
+      .catalog_version = engine.catalog_cache.get_catalog()->get_version(),
+      .is_schema_conflict = is_stale || error.message.find(schema_key_text) != std::string::npos,
+      .time = engine.environment.get_time()};
+  tracker_->record_failure(shared_key_, failure);
+  tracker_->record_failure(session_key_, failure);
+}
+
+void SchemaGuard::end_transaction(bool is_committed) {
+  if (tracker_ != nullptr && !tracker_->is_empty() && (is_committed || !expects_retry_)) {
+    tracker_->record_completion(session_key_);
+    if (has_run_failed_query_) tracker_->record_completion(shared_key_);
+  }
+  *this = {};
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace interlock::sql {
+
+// Finds the transactions that keep failing while the schema keeps changing. The coordinator cannot:
+// it recognizes a retry by its operations, which differ for each version of a table.
+// Not thread-safe. Reads no clock.
+class SchemaStarvationTracker {
+ public:
+  // How a transaction takes the schema lock; see SchemaGuard.
+  enum class LockLevel { none, preemptible, firm };
+
+  struct Starvation {
+    Duration age{};  // 0 unless it starves.
+    LockLevel lock_level = LockLevel::none;
+    std::uint64_t failed_query_id = 0;
+  };
+
+  struct Failure {
+    std::uint64_t query_id = 0;
+    std::uint64_t catalog_version = 0;
+    bool is_schema_conflict = false;  // Otherwise a schema change may or may not be the cause.
+    TimePoint time;
+  };
+
+  // `key` stands for the transactions that count as attempts of one.
+  void record_failure(std::uint64_t key, const Failure& failure);
+  void record_completion(std::uint64_t key) { records_.erase(key); }
+  Starvation find_starvation(std::uint64_t key, TimePoint now) const;
+  bool is_empty() const { return records_.empty(); }
+
+ private:
+  struct Record {
+    TimePoint first_failure_time;
+    Failure last_failure;
+    int version_count = 0;  // Of the catalog, at its failures.
+    int score = 0;
+  };
+
+  absl::flat_hash_map<std::uint64_t, Record> records_;
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace interlock::sql

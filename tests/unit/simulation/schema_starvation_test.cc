@@ -1,0 +1,128 @@
+// Retries beside clients that repeat schema changes, in virtual time.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cstddef>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "simulation/scripted_cluster.h"
+
+namespace interlock::simulation {
+namespace {
+
+using Statements = std::vector<std::string>;
+
+std::string make_update(int site, const char* table = "counters") {
+  return fmt::format("UPDATE {} SET amount = amount + 1 WHERE site = {} RETURNING amount", table,
+                     site);
+}
+
+Statements make_block(Statements statements) {
+  statements.insert(statements.begin(), "BEGIN");
+  statements.emplace_back("COMMIT");
+  return statements;
+}
+
+// The parameters are whether the tables are mirrored, and the number of the retries' connections.
+class SchemaStarvationTest : public testing::TestWithParam<std::tuple<bool, int>> {
+ protected:
+  SchemaStarvationTest() {
+    for (const char* table : {"counters", "totals"}) {
+      cluster.run_setup(
+          fmt::format("CREATE TABLE {} (site integer PRIMARY KEY, amount integer) "
+                      "WITH (site_column = 'site', mirrored = {})",
+                      table, std::get<0>(GetParam())));
+      cluster.run_setup(fmt::format("INSERT INTO {} SELECT generate_series(1, 4), 0", table));
+    }
+    for (int index = 0; index < std::get<1>(GetParam()); ++index)
+      pool.push_back(&connect_client(3));
+  }
+
+  SqlClient& connect_client(SiteId site) {
+    SqlClient& client = cluster.add_client(site);
+    cluster.run_query(client, "SELECT 1");
+    return client;
+  }
+
+  Task<> repeat_changes(SqlClient& client, Statements statements) {
+    while (true) {
+      for (const std::string& text : statements) {
+        const Response response = co_await client.execute_query(text);
+        if (response.is_success()) continue;
+        co_await client.execute_query("ROLLBACK");
+        break;
+      }
+      ++change_count;
+    }
+  }
+
+  void start_changes(SiteId site, const Statements& statements) {
+    cluster.start_task(repeat_changes(connect_client(site), statements));
+    context.loop.run_for(1s);
+  }
+
+  bool run_attempt(SqlClient& client, const Statements& statements) {
+    for (const std::string& text : statements) {
+      const Response response = cluster.run_query(client, text);
+      if (response.is_success()) continue;
+      EXPECT_TRUE(response.error_code.starts_with("40")) << response.error_message;
+      cluster.run_query(client, "ROLLBACK");
+      return false;
+    }
+    return true;
+  }
+
+  void expect_commit(const Statements& statements) {
+    const TimePoint deadline = context.get_time() + 60s;
+    for (std::size_t index = 0; !run_attempt(*pool[index % pool.size()], statements); ++index)
+      ASSERT_LT(context.get_time(), deadline) << testing::PrintToString(statements);
+  }
+
+  void expect_all_commits() {
+    expect_commit(make_block({make_update(4), make_update(1), make_update(3), make_update(2)}));
+    expect_commit(make_block({make_update(1, "totals"), "SELECT pg_sleep(4)", make_update(2)}));
+    expect_commit(make_block({"LOCK TABLE totals", "LOCK TABLE counters", make_update(3)}));
+    expect_commit(make_block({make_update(4), "ALTER TABLE totals ALTER amount SET DEFAULT 1"}));
+    expect_commit({"UPDATE counters SET amount = amount / 2"});
+    const int earlier_count = change_count;
+    context.loop.run_for(5s);
+    EXPECT_GT(change_count, earlier_count);
+  }
+
+  ScriptedCluster cluster{1, make_healthy_scenario(4, 1, 80ms)};
+  Context& context = cluster.get_context();
+  std::vector<SqlClient*> pool;
+  int change_count = 0;
+};
+
+TEST_P(SchemaStarvationTest, RetriesCommitBesideColumnChanges) {
+  start_changes(
+      2, {"ALTER TABLE counters ADD IF NOT EXISTS note integer", "ALTER TABLE counters DROP note"});
+  expect_all_commits();
+}
+
+TEST_P(SchemaStarvationTest, RetriesCommitBesideIndexBuilds) {
+  start_changes(
+      2, {"CREATE INDEX IF NOT EXISTS by_amount ON counters (amount)", "DROP INDEX by_amount"});
+  expect_all_commits();
+}
+
+TEST_P(SchemaStarvationTest, RetriesCommitBesideAQueueOfChanges) {
+  for (const SiteId site : {1, 2, 4})
+    start_changes(site, {fmt::format("ALTER TABLE counters ALTER amount SET DEFAULT {}", site)});
+  expect_all_commits();
+}
+
+// Such a change waits for the schema lock while it holds a row that the retry needs.
+TEST_P(SchemaStarvationTest, RetriesCommitBesideChangesThatFirstWrite) {
+  start_changes(2, make_block({make_update(2), "ALTER TABLE counters ALTER amount SET DEFAULT 2"}));
+  expect_all_commits();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clients, SchemaStarvationTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 3)));
+
+}  // namespace
+}  // namespace interlock::simulation
