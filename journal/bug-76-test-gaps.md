@@ -38,4 +38,5 @@ Of the defects that random seeds catch, the latest were `history_during_replay` 
 - CI runs 200 seeds with progress clients, against a failure rate of 1 in 3,500.
 - ThreadSanitizer hides every race with a RocksDB frame, because Debian's build is not instrumented.
 - Three tests skip themselves: without user namespaces, without `INTERLOCK_NODE_MODULES`, and without a non-loopback address.
+- Two tests of `peer_network_test.cc` failed once, at a load of about 200 on 32 cores. Their logs show a handshake's timeout of 5 s, probably while their only thread filled 70 to 160 MB of messages.
 - The simulation has no forced recovery, real stores or threads, and its upgrades run one build on both sides.

@@ -22,8 +22,13 @@ namespace {
 
 enum class ReadMode { snapshot, unlocked };
 
-Task<Result<proto::OperationResult>> read_version_row(kv::TransactionService& transactions,
-                                                      ReadMode mode) {
+// A schema change is prepared for one round trip, unless the links to its site drop messages.
+constexpr Duration prepared_change_timeout = 1s;
+
+// With `start_timer`, the error after prepared_change_timeout is query_canceled.
+Task<Result<proto::OperationResult>> read_version_row(
+    kv::TransactionService& transactions, ReadMode mode,
+    const CatalogChecker::TimerStarter* start_timer = nullptr) {
   proto::Round round;
   round.set_commit(true);
   if (mode == ReadMode::snapshot) round.mutable_read_options()->set_is_read_only(true);
@@ -36,8 +41,15 @@ Task<Result<proto::OperationResult>> read_version_row(kv::TransactionService& tr
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction = transactions.begin_transaction(0);
   transaction->run_round(std::move(round), finished.get_resolver());
+  std::optional<TimerQueue::Timer> timer;
+  if (start_timer != nullptr) {
+    timer.emplace((*start_timer)(prepared_change_timeout, [resolve = finished.get_resolver()] {
+      resolve(Error(error_code::query_canceled, "a schema change is waiting for its commit"));
+    }));
+  }
   Result<proto::RoundResult> result = co_await finished;
   if (!result.has_value()) {
+    if (timer && result.error().code == error_code::query_canceled) co_return result.error();
     // The read wrote nothing, so an unknown outcome is as retryable as an abort.
     if (!result.error().is_retryable()) result.error().code = error_code::serialization_failure;
     co_return result.error();
@@ -96,7 +108,15 @@ Task<> CatalogChecker::serve_requests() {
 
 Task<CatalogLoad> CatalogChecker::check_version() {
   CatalogLoad check{.is_usable = true};
-  Result<proto::OperationResult> row = co_await read_version_row(transactions_, ReadMode::snapshot);
+  const bool can_mark = transactions_.get_cluster_version() >= ClusterVersion::v4;
+  Result<proto::OperationResult> row = co_await read_version_row(
+      transactions_, ReadMode::snapshot, can_mark ? &start_timer_ : nullptr);
+  if (!row.has_value() && row.error().code == error_code::query_canceled) {
+    row.error().code = error_code::serialization_failure;
+    Task<CatalogLoad> bypass = bypass_prepared_change(row.error());
+    CatalogLoad marked = co_await bypass;
+    if (marked.is_usable) co_return marked;
+  }
   if (!row.has_value()) {
     // The site has failed, or a change is in doubt. It is the latter if the site answers without a
     // lock, and the snapshot then fails again.
@@ -113,12 +133,31 @@ Task<CatalogLoad> CatalogChecker::check_version() {
     // A usable catalog lacks at most a change that follows the version in `row`.
     if (!load.is_usable) co_return load;
   }
-  if (!check.error || transactions_.get_cluster_version() < ClusterVersion::v4) {
+  if (!check.error || !can_mark) {
     marked_catalog_.reset();
     co_return check;
   }
   Task<CatalogLoad> marking = mark_in_doubt_change(std::move(*check.error));
   co_return co_await marking;
+}
+
+// The committed version is the same before and after the prepared change is read, so the marked
+// catalog lacks nothing else. Otherwise the result is not usable.
+Task<CatalogLoad> CatalogChecker::bypass_prepared_change(Error error) {
+  Result<proto::OperationResult> row = co_await read_version_row(transactions_, ReadMode::unlocked);
+  if (!row.has_value()) co_return {};
+  const std::uint64_t version = decode_catalog(*row).get_version();
+  if (version != cache_.get_catalog()->get_version()) {
+    const Future<CatalogLoad> loaded;
+    cache_.request_load(loaded.get_resolver());
+    co_await loaded;
+  }
+  Task<CatalogLoad> marking = mark_in_doubt_change(std::move(error));
+  CatalogLoad check = co_await marking;
+  if (!check.is_usable || check.marked_catalog->get_version() != version) co_return {};
+  row = co_await read_version_row(transactions_, ReadMode::unlocked);
+  if (!row.has_value() || decode_catalog(*row).get_version() != version) co_return {};
+  co_return check;
 }
 
 Task<CatalogLoad> CatalogChecker::mark_in_doubt_change(Error in_doubt_error) {

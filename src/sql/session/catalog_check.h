@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -9,6 +10,7 @@
 #include "kv/transaction_service.h"
 #include "sql/parse/parser.h"
 #include "sql/session/catalog_cache.h"
+#include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
 
@@ -17,11 +19,14 @@ namespace interlock::sql {
 // names that it did not find, and a description is checked by no site.
 //
 // It reads the catalog's version on a snapshot of the home site, so a schema change delays it only
-// between its prepare and its decision. Not thread-safe.
+// between its prepare and its decision, and for at most a second. Not thread-safe.
 class CatalogChecker {
  public:
-  CatalogChecker(kv::TransactionService& transactions, CatalogCache& cache)
-      : transactions_(transactions), cache_(cache) {}
+  using TimerStarter = std::function<TimerQueue::Timer(Duration, std::function<void()>)>;
+
+  CatalogChecker(kv::TransactionService& transactions, CatalogCache& cache,
+                 TimerStarter start_timer)
+      : transactions_(transactions), cache_(cache), start_timer_(std::move(start_timer)) {}
 
   // Concurrent requests share one read. An error with CatalogLoad::is_usable means that a schema
   // change is in doubt. `on_checked` runs later, never inside this call.
@@ -30,10 +35,12 @@ class CatalogChecker {
  private:
   Task<> serve_requests();
   Task<CatalogLoad> check_version();
+  Task<CatalogLoad> bypass_prepared_change(Error error);
   Task<CatalogLoad> mark_in_doubt_change(Error in_doubt_error);
 
   kv::TransactionService& transactions_;
   CatalogCache& cache_;
+  const TimerStarter start_timer_;
   std::vector<CatalogCache::LoadCallback> queued_callbacks_;
   std::shared_ptr<const Catalog> marked_catalog_;  // The last one, whose plans are cached.
   Task<> task_;

@@ -48,7 +48,7 @@ struct Engine {
       : transactions(service),
         environment(engine_environment),
         catalog_cache(service),
-        catalog_checker(service, catalog_cache),
+        catalog_checker(service, catalog_cache, std::bind_front(&Engine::start_timer, this)),
         row_count_cache(service),
         sequence_client(service, engine_environment) {}
 

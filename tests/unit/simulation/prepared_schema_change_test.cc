@@ -1,0 +1,32 @@
+#include <gtest/gtest.h>
+
+#include "simulation/scripted_cluster.h"
+
+namespace interlock::simulation {
+namespace {
+
+TEST(PreparedSchemaChangeTest, DelaysOtherTablesForAboutOneSecond) {
+  ScriptedCluster cluster{1, make_healthy_scenario(4, 1, 80ms)};
+  cluster.run_setup("CREATE TABLE pages (id integer)");
+  cluster.run_setup(
+      "CREATE TABLE probes (site integer PRIMARY KEY) WITH (site_column = 'site', mirrored = "
+      "false)");
+  SqlClient& migrator = cluster.add_client(1);
+  SqlClient& writer = cluster.add_client(2);
+  ASSERT_TRUE(cluster.run_query(writer, "DELETE FROM probes WHERE site = 2").is_success());
+  Network& network = cluster.get_cluster().get_network();
+  network.set_send_observer([&](Network::Link link, const proto::PeerMessage& message) {
+    if (link.first.site == 1 && !message.site().decisions().empty()) cluster.isolate_site(1, 10s);
+  });
+  ASSERT_TRUE(cluster.run_query(migrator, "ALTER TABLE pages ALTER id TYPE text").is_success());
+  cluster.get_context().loop.run_for(10ms);
+  network.set_send_observer(nullptr);
+
+  const TimePoint start_time = cluster.get_context().get_time();
+  EXPECT_TRUE(cluster.run_query(writer, "INSERT INTO probes VALUES (2)").is_success());
+  EXPECT_LT(cluster.get_context().get_time() - start_time, 1200ms);
+  EXPECT_EQ(cluster.run_query(writer, "TABLE pages").error_code, "40001");
+}
+
+}  // namespace
+}  // namespace interlock::simulation
