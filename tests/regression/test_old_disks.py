@@ -16,6 +16,8 @@ REFUSAL = "this site does not serve: site 2 runs on old disks"
 def create_legs(cluster):
     assert cluster.poll_query("CREATE TABLE legs (site integer, id integer, note text, "
                               f"PRIMARY KEY (site, id)) {BY_SITE}", timeout_s=60)
+    # Otherwise a copy of site 2 could have the creation in doubt.
+    assert cluster.poll_query("DELETE FROM legs WHERE site = 2", site=2, timeout_s=60)
 
 
 def kill_site(cluster, site):

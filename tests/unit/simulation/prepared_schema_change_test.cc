@@ -14,11 +14,14 @@ TEST(PreparedSchemaChangeTest, DelaysOtherTablesForAboutOneSecond) {
   SqlClient& migrator = cluster.add_client(1);
   SqlClient& writer = cluster.add_client(2);
   ASSERT_TRUE(cluster.run_query(writer, "DELETE FROM probes WHERE site = 2").is_success());
+  cluster.run_query(migrator, "BEGIN");
+  ASSERT_EQ(cluster.run_query(migrator, "ALTER TABLE pages ALTER id TYPE text").error_message, "");
+  cluster.get_context().loop.run_for(100ms);
   Network& network = cluster.get_cluster().get_network();
   network.set_send_observer([&](Network::Link link, const proto::PeerMessage& message) {
     if (link.first.site == 1 && !message.site().decisions().empty()) cluster.isolate_site(1, 10s);
   });
-  ASSERT_TRUE(cluster.run_query(migrator, "ALTER TABLE pages ALTER id TYPE text").is_success());
+  ASSERT_TRUE(cluster.run_query(migrator, "COMMIT").is_success());
   cluster.get_context().loop.run_for(10ms);
   network.set_send_observer(nullptr);
 
