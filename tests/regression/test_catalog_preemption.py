@@ -23,6 +23,7 @@ def start_sessions(start_cluster):
     (OWN_PASSWORD, REVOKE), (OWN_PASSWORD, CREATE),
     ("ALTER USER clerk SET search_path = public", CREATE),
     ("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC", CREATE),
+    ("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC; DROP OWNED BY clerk", CREATE),
     (CATALOG_READ, CREATE), (OWN_TABLE, REVOKE), (OWN_TABLE, "ALTER USER clerk NOLOGIN")])
 def test_change_aborts_the_holder(start_cluster, held, change):
     _, administrator, clerk = start_sessions(start_cluster)

@@ -14,7 +14,7 @@ CASES = [
      "ALTER TABLE staff DROP salary; GRANT SELECT ON staff TO analyst", "TABLE staff", "42501"),
     ("CREATE FUNCTION dropped() RETURNS text SECURITY DEFINER RETURN (TABLE cards)",
      "REVOKE ALL ON FUNCTION dropped FROM PUBLIC; DROP FUNCTION dropped", "SELECT dropped()",
-     "42501"),
+     "40001"),
     ("CREATE VIEW revoked AS TABLE cards; GRANT SELECT ON revoked TO analyst",
      "REVOKE SELECT ON revoked FROM analyst", "TABLE revoked", "42501"),
     ("CREATE VIEW granted AS TABLE cards", "GRANT SELECT ON granted TO analyst", "TABLE granted",

@@ -99,6 +99,7 @@ proto::Precedence choose_precedence(const Node& node, bool is_superuser) {
   const proto::Precedence revoking = is_superuser ? proto::PRECEDENCE_REVOCATION : ordinary;
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+    case PG_QUERY__NODE__NODE_DROP_OWNED_STMT:  // Any user can drop its own default privileges.
       return is_superuser ? revoking : proto::PRECEDENCE_UNPRIVILEGED;
     case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
     case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
@@ -108,7 +109,6 @@ proto::Precedence choose_precedence(const Node& node, bool is_superuser) {
     case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
       return node.grant_role_stmt->is_grant != 0 ? ordinary : revoking;
     case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
-    case PG_QUERY__NODE__NODE_DROP_OWNED_STMT:
       return revoking;
     default:
       return ordinary;

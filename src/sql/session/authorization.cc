@@ -173,8 +173,18 @@ const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& p
 
 void Authorization::check_plan(const StatementDescription& description) {
   if (!description.privileges) return;
-  if (const RequiredPrivilege* missing = find_missing_privilege(*description.privileges))
-    throw make_requirement_error(*missing);
+  const RequiredPrivilege* missing = find_missing_privilege(*description.privileges);
+  if (missing == nullptr) return;
+  // The grants of a dropped object are unknown, so only a new transaction can decide the access.
+  const Catalog* pinned = session_.get_transaction().get_pinned_catalog().get();
+  if (pinned != nullptr && find_definition(*pinned, *pinned, missing->object) &&
+      !find_definition(*session_.get_catalog(), *pinned, missing->object) &&
+      find_missing_in(*pinned, get_current_role(), *description.privileges) == nullptr) {
+    throw Error(error_code::serialization_failure,
+                fmt::format("could not serialize access: \"{}\" was dropped concurrently",
+                            missing->object.name));
+  }
+  throw make_requirement_error(*missing);
 }
 
 void Authorization::check_superuser(std::string_view action) {
