@@ -25,8 +25,8 @@ Ordinary writers commit between two changes of their table, but a retry's age st
 The added round shifted the simulation's random numbers, which showed two tests that passed only with their seed. One needed its client at the leader, because a follower's mirrors go on standby.
 In the other, the simulated client took `$$` for a parameter.
 
-**Alternatives.** Locking before any planning would make `CREATE TABLE IF NOT EXISTS` of an existing table need site 1, and block other changes until its transaction ends. Only a `DO` block that cannot be
-repeated does so. A lock in a separate transaction would hide its deadlocks with table locks from the ranks.
+**Alternatives.** Locking before any planning would make `CREATE TABLE IF NOT EXISTS` of an existing table need site 1, and block other changes until its transaction ends. Only a `DO` block that is being
+repeated does so ([BUG-357](bug-357-schema-block-locks-first.md)). A lock in a separate transaction would hide its deadlocks with table locks from the ranks.
 
 **Cost.** A transaction's first change takes one more round trip, to site 1, and one more check at its own site. It is planned twice after a wait. With the 8 clients, each committed 4 or 5 times in 14 s, without an error.
 

@@ -14,8 +14,6 @@ UNREACHED_CHANGE = "DO $$ BEGIN IF false THEN DROP TABLE nothing; END IF; END $$
 FIRST_BLOCKS = pytest.mark.parametrize("block", [HANDLED_ERROR, SKIPPED_CHANGE, UNREACHED_CHANGE],
                                        ids=["handler", "skipped", "control"])
 
-BUG_357 = pytest.mark.xfail(strict=True, raises=AssertionError,
-                            reason="BUG-357: a DO block takes the schema lock before it starts")
 BUG_358 = pytest.mark.xfail(strict=False, raises=AssertionError,
                             reason="BUG-358: the queue of the schema lock ignores precedence")
 BUG_359 = pytest.mark.xfail(strict=False, raises=AssertionError,
@@ -116,7 +114,7 @@ def test_user_without_privileges_aborts_nobody(start_cluster, change):
 
 
 @pytest.mark.parametrize("is_outage", [False, True], ids=["concurrent", "outage"])
-@pytest.mark.parametrize("template", [pytest.param("DO $$ BEGIN {}; END $$", marks=BUG_357), "{}"],
+@pytest.mark.parametrize("template", ["DO $$ BEGIN {}; END $$", "{}"],
                          ids=["block", "control"])
 def test_block_without_change_takes_no_lock(start_cluster, template, is_outage):
     cluster, administrator, _ = start_sessions(start_cluster, 3)
@@ -132,7 +130,7 @@ def test_block_without_change_takes_no_lock(start_cluster, template, is_outage):
 
 
 @pytest.mark.parametrize("template", [
-    pytest.param("DO $$ BEGIN PERFORM {}; END $$", marks=BUG_357), "SELECT {}"],
+    "DO $$ BEGIN PERFORM {}; END $$", "SELECT {}"],
     ids=["block", "control"])
 def test_advisory_lock_holder_can_migrate(start_cluster, template):
     cluster, holder, _ = start_sessions(start_cluster)

@@ -96,6 +96,27 @@ def test_waiting_change_uses_the_catalog_of_its_turn(start_cluster, statement, e
     assert first.execute("TABLE table2").fetchall() == [(1, 1)]
 
 
+@pytest.mark.parametrize("body, expected", [
+    ("CREATE TABLE notes (id integer); EXCEPTION WHEN duplicate_table THEN NULL", SUCCESS),
+    ("CREATE TABLE IF NOT EXISTS notes (id integer); INSERT INTO table2 VALUES (1, 2)", SUCCESS),
+    ("INSERT INTO table2 VALUES (1, 2); CREATE TABLE drafts (id integer)", "40001"),
+    ("IF append_row() THEN CREATE TABLE drafts (id integer); END IF", "40001"),
+    ("IF pg_try_advisory_lock(1) THEN CREATE TABLE drafts (id integer); END IF", "40001")])
+def test_outdated_block_repeats_no_side_effect(start_cluster, body, expected):
+    cluster = start_with_tables(start_cluster, 2)
+    first, second = cluster.connect(1), cluster.connect(2)
+    second.execute("CREATE FUNCTION append_row() RETURNS boolean LANGUAGE plpgsql AS "
+                   "$$ BEGIN INSERT INTO table2 VALUES (1, 2); RETURN true; END $$")
+    second.execute("BEGIN; INSERT INTO table2 VALUES (1, 1)")
+    first.execute("BEGIN; CREATE TABLE notes (id integer)")
+    call = start_behind_open_change(cluster, second, f"DO $$ BEGIN {body}; END $$")
+    first.execute("COMMIT")
+    assert call.result() == expected
+    second.execute("COMMIT")
+    expected_count = 1 + body.count("INSERT") if expected == SUCCESS else 0
+    assert fetch_value(first, "SELECT count(*) FROM table2") == expected_count
+
+
 def test_change_that_plans_again_sends_only_its_last_notices(start_cluster):
     cluster = start_with_tables(start_cluster, 2)
     first, second = cluster.connect(1), cluster.connect(2)

@@ -97,13 +97,17 @@ Task<> run_protected_block(SchemaContext& context, const Step& block) {
   const Catalog catalog = context.get_catalog();
   const std::uint64_t savepoint = co_await session.add_savepoint();
   std::optional<Error> failure;
+  bool is_outdated = false;
   try {
     co_await run_steps(context, block.body);
+  } catch (const OutdatedSchemaChange&) {
+    is_outdated = true;
   } catch (const Error& error) {
     if (!session.can_recover_from(error)) throw;
     failure = error;
   }
   co_await session.end_savepoint(savepoint, failure.has_value());
+  if (is_outdated) throw OutdatedSchemaChange();
   if (!failure) co_return;
   context.set_catalog(catalog);
   const auto handler = std::ranges::find_if(
@@ -126,7 +130,10 @@ Task<> raise_message(SchemaContext& context, const Step& step) {
   const Value value = co_await evaluate(context, step.sql[0], "text");
   const std::string message = value.is_null() ? "" : value.get_string();
   if (step.word == "exception") throw Error("P0001", message);
-  if (step.word == "warning") context.get_session().add_warning(message);
+  if (step.word == "warning") {
+    context.has_side_effects = true;
+    context.get_session().add_warning(message);
+  }
   if (step.word == "notice" || step.word == "info") context.get_session().add_notice(message);
 }
 
@@ -138,6 +145,7 @@ Task<> run_sql(SchemaContext& context, const Step& step) {
     co_return;
   }
   if (!is_schema_statement(*parsed.node)) {
+    context.has_side_effects = true;  // The block discards its result.
     Task<StatementResult> query = context.run_query(std::string(parsed.text));
     co_await query;
     co_return;
@@ -176,7 +184,12 @@ bool is_schema_block(const Node& node) {
 Task<> run_schema_block(SchemaContext& context) {
   const plpgsql::Program program = parse_block(*context.get_node().do_stmt);
   check_supported(program.block);
-  co_await run_step(context, program.block);
+  try {
+    co_await run_step(context, program.block);
+  } catch (const OutdatedSchemaChange&) {
+    if (!context.has_side_effects) throw;
+    throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+  }
 }
 
 }  // namespace interlock::sql

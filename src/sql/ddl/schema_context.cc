@@ -200,6 +200,8 @@ Task<StatementResult> SchemaContext::run_query(std::string text,
     throw_error(error_code::undefined_parameter, "there is no parameter ${}", count);
   if (const std::shared_ptr<PlanPrivileges>& privileges = statement->get_description().privileges)
     check_privileges(*environment.catalog, role_, *privileges, exempt_tables);
+  has_side_effects |= statement->get_description().effect != StatementEffect::read ||
+                      statement->get_description().pauses_before_rows;
   Task<StatementResult> execution = statement->execute(session_, {});
   co_return co_await execution;
 }

@@ -76,6 +76,8 @@ class SchemaContext {
   // Takes the session's current role and search path, which set_config() can change.
   void update_scope();
 
+  // It has run a query, or sent a warning, that planning it again would repeat.
+  bool has_side_effects = false;
   std::uint64_t row_count = 0;  // For the command tag.
   std::string_view tag;         // See StatementResult::tag.
   // The foreign keys whose values the statement converts. A deferred check has the old values, so

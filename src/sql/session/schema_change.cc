@@ -40,10 +40,15 @@ class SchemaChange final : public Statement {
 
   Task<StatementResult> execute(StatementContext& context, Row) const override {
     const bool is_block = parsed_.node->node_case == PG_QUERY__NODE__NODE_DO_STMT;
-    bool locks_first =
-        is_block && !may_repeat_batch_ && context.get_cluster_version() >= ClusterVersion::v4;
+    // A batch that can restart, but may not be repeated for an outdated block, is a repetition.
+    bool locks_first = is_block && !may_repeat_batch_ && session_.get_scheduler().can_restart() &&
+                       context.get_cluster_version() >= ClusterVersion::v4;
+    const AdvisoryLocks& advisory_locks = session_.get_transaction().get_advisory_locks();
+    const bool had_advisory_locks = !advisory_locks.is_empty();
+    const auto settings = is_block ? session_.get_settings().take_snapshot() : nullptr;
     for (std::shared_ptr<const Statement> plan = first_plan_;;
          plan = plan_change(parsed_, session_)) {
+      bool has_started = false;
       try {
         if (std::exchange(locks_first, false)) {
           const bool is_superuser = session_.get_authorization().get_privileges().is_superuser();
@@ -51,12 +56,18 @@ class SchemaChange final : public Statement {
                                                            ? proto::PRECEDENCE_SUPERUSER
                                                            : proto::PRECEDENCE_UNPRIVILEGED);
         }
+        has_started = true;
         Task<StatementResult> execution = plan->execute(context, {});
         StatementResult result = co_await execution;
         if (is_block) co_await validate_catalog_reads(context);
         co_return result;
       } catch (const OutdatedSchemaChange&) {
-        if (is_block && may_repeat_batch_) throw_stale_catalog();
+        if (is_block && has_started) {
+          // Its conditions may have changed advisory locks or settings.
+          if (may_repeat_batch_ || had_advisory_locks || !advisory_locks.is_empty())
+            throw_stale_catalog();
+          session_.get_settings().restore_snapshot(settings);
+        }
       } catch (const Error&) {
         // The block's conditions may have found an object that the catalog of its plans lacks.
         if (is_block && !session_.get_scheduler().has_schema_lock() &&
