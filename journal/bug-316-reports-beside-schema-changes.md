@@ -10,6 +10,6 @@
 
 **Failed attempt.** Counting only failed version checks left a read that a write follows starving, because that fails as a validation.
 
-**Cost.** Such a block holds up writers until it ends. The count belongs to the session, so a plain block that is retried on a new connection each time can still starve: declare it `READ ONLY`.
+**Cost.** Such a block holds up writers until it ends. The count belongs to the session. [BUG-331](bug-331-retries-beside-schema-changes.md) covers retries on other connections.
 
 **Test.** `tests/regression/test_snapshot_catalog.py`, the last three tests.

@@ -147,3 +147,22 @@ def test_slow_query_completes_beside_schema_changes(start_cluster):
 
     assert wait_until(change_schema, 120)
     assert query.result().fetchone()[1] in (1, 2)
+
+
+@pytest.mark.parametrize("has_varying_start", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception,
+    reason="BUG-331: retries on other connections are recognized by their first statement"))])
+def test_retry_on_new_connections_commits_beside_schema_changes(start_cluster, has_varying_start):
+    cluster = start_cluster(2, settings=["node.gateway_threads=1"])
+    migrator = create_tables(cluster, 2)
+    migrator.execute("SET lock_timeout = '1s'")
+    for attempt in range(12):
+        connection = cluster.connect()
+        first_statement = VERSION + " WHERE true" + " AND site > 0" * attempt * has_varying_start
+        if not try_transaction(connection, "BEGIN", first_statement):
+            continue
+        try_statement(migrator, f"ALTER TABLE versions ADD column_{attempt} integer")
+        if try_transaction(connection, VERSION, "COMMIT"):
+            return
+        time.sleep(0.7)  # A retry counts as starving after 3 s.
+    pytest.fail("a schema change aborted every attempt")
