@@ -10,8 +10,10 @@
 
 **Rejected without a trial.** Checking the whole catalog's version in the first round would give 40001 to each writer with a long timeout after an unrelated change. Reading the catalog before the first plan would fix the timestamp before a `LOCK TABLE` has waited.
 
+**Failed attempt.** The first version confirmed the catalog with the leader before that read, which `FollowerAnswersLaterReadsWithoutItsLeader` caught. A `READ ONLY` long read now skips that, unless a change was in doubt at its last check.
+
 **Limit.** In a block, `to_regclass()` takes no lock, as in PostgreSQL. It can miss a table whose creation commits during its own statement, unless the catalog is pinned by then.
 
-**Cost.** A long read takes one more check and one read of the home site, once. One that is not `READ ONLY` confirms the catalog for each batch, and waits up to 4 s for that while its site has no leader. A single query with `to_regclass()` takes one more round at the home site.
+**Cost.** A long read takes one more read of the home site, once. One that is not `READ ONLY` confirms the catalog for each batch, and waits up to 4 s for that while its site has no leader. A single query with `to_regclass()` takes one more round at the home site.
 
 **Test.** `tests/regression/test_snapshot_catalog.py`.

@@ -93,7 +93,11 @@ Task<> Session::check_catalog() {
   transaction_.suspend_pin(false);
   check_error_.reset();
   try {
-    co_await confirm_catalog();
+    // Such a read uses only its snapshot's catalog, which a follower has without its leader.
+    if (!transaction_.is_long_read() || !settings_.is_read_only() ||
+        !scheduler_.has_fixed_snapshot() || was_catalog_in_doubt_) {
+      co_await confirm_catalog();
+    }
   } catch (const Error& error) {
     // A long read outlasts a failure of the home site, and needs the current catalog only to write.
     if (!error.is_retryable() || !transaction_.is_long_read() || !scheduler_.has_fixed_snapshot())
@@ -133,6 +137,7 @@ Task<> Session::confirm_catalog() {
   CatalogLoad check = co_await scheduler_.wait_for_event(checked, has_deadline());
   if (!check.is_usable) throw Error(*check.error);
   in_doubt_error_ = check.error ? std::make_unique<Error>(std::move(*check.error)) : nullptr;
+  was_catalog_in_doubt_ = in_doubt_error_ != nullptr;
   marked_catalog_ = std::move(check.marked_catalog);
   step_catalog_.reset();
 }

@@ -259,6 +259,7 @@ class Session {
   bool is_in_large_step_ = false;
   bool is_in_short_step_ = false;
   std::size_t row_limit_ = 0;
+  bool was_catalog_in_doubt_ = false;  // At the last check, which may be of an earlier batch.
   bool is_catalog_checked_ = false;
   std::unique_ptr<Error> in_doubt_error_;          // Of this batch's last check.
   std::shared_ptr<const Catalog> marked_catalog_;  // Likewise; see Catalog::mark_in_doubt().
