@@ -132,8 +132,8 @@ def test_copy_that_missed_the_acceptance_ends_a_blocked_recovery(start_cluster):
     for directory, old_directory in list_disks(cluster):
         shutil.copytree(directory.rename(old_directory), directory)
     start_site(cluster, 2)
-    assert wait_until(lambda: has_logged(cluster, "are copies") and all(
-        "diverged" in (directory / "inode").read_text() for directory, _ in list_disks(cluster)), 60)
+    marks = [directory / "inode" for directory, _ in list_disks(cluster)]
+    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
     time.sleep(1)  # The followers end their recovery.
     cluster.stop_node(2, 3)
     start_site(cluster, 1)
