@@ -9,4 +9,6 @@
 **Fix.** After 1 s the check treats the change as in doubt: it reads the prepared writes, and refuses only the names that they affect. It reads the committed version before and after that,
 so that it misses no other change. That needs cluster version 4.
 
+**Failed attempt.** The first version read the cluster version only before the check, so a restarted node's first statement used an unmarked catalog. `test_in_doubt_search_path.py` caught that.
+
 **Tests.** `tests/unit/simulation/prepared_schema_change_test.cc`. Seed 203 also failed without the fix and passed with it, on one commit.
