@@ -13,4 +13,4 @@ and reports any error but one of syntax. A Parse still gets 40001 if it declares
 
 **Rejected.** Planning on the unconfirmed catalog would fix outdated parameter types, which is BUG-13. Waiting for the site would have no deadline.
 
-**Test.** `tests/regression/test_prepare_during_fault.py`. Both cases fail without the fix.
+**Test.** `tests/regression/test_prepare_during_fault.py`. Both cases fail without the fix. The run that showed it has no anomaly with the fix.
