@@ -33,6 +33,9 @@ Of the defects that random seeds catch, the latest were `history_during_replay` 
 
 `make sanitize` runs the SQL suites and the generator of writes under ASan and UBSan. Their first complete run had no report.
 
+Seed 55 of that build exceeded the simulator's 120 s of CPU time. All nodes of a site were isolated, and each client reconnected every 0.3 ms of simulated time.
+A client now waits 20 ms after a refused connection, as it does for a stopped node. The limit and the checks are unchanged.
+
 ## Open
 
 - CI runs 200 seeds with progress clients, against a failure rate of 1 in 3,500.

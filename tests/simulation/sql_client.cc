@@ -99,6 +99,8 @@ Task<> SqlClient::connect(Protocol protocol) {
     std::string startup = prepend_length(encode_integer(protocol_version, 4) +
                                          "user\0interlock\0database\0interlock\0\0"s);
     co_await exchange_messages(std::move(startup));
+    // An isolated node refuses at once, so this loop would run 3,000 times a simulated second.
+    if (!is_connected()) co_await context_.sleep_for(20ms);
   }
 }
 
