@@ -8,7 +8,7 @@ gave 23502 for a function's row of NULLs. Seven records, each with three layouts
 **Cause.** An expression's modifier describes its values, and polymorphic functions pass it on. The domain came only from a scan, and a cast to the base type leaves no node.
 Each modifier had its own variable, so each read needed a variant.
 
-**Fix.** `sql/bind/declared_types.h` traces an output to its source under PostgreSQL's rules, and a routine's select list keeps the casts that matter.
+**Fix.** `sql/bind/column_origins.h` traces an output to its source under PostgreSQL's rules, and a routine's select list keeps the casts that matter.
 A field's variable has the base type. Only an assignment to the field, or a copy into another record, distinguishes layouts by modifier and domain.
 
 **Remainder.** A field has no domain if its value passes `CASE`, `COALESCE`, `VALUES` or a window function, whose arguments may have lost a cast ([BUG-194](bug-194-unchecked-fields.md)).

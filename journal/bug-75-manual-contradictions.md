@@ -40,3 +40,26 @@ It now accepts only the configured administrator until the node has caught up an
 The cost: a `pg_monitor` user gets no metrics from such a node. `/health` still answers.
 
 **Tests.** `tests/regression/test_http_users.py` and `test_server_verification.py`. The wording has no test.
+
+## A second review
+
+An independent tester (a model) read the pages again, ran their examples on 0.3.1, and compared the manual's promises with those of 0.3.0.
+
+| Contradictions | Verdict |
+|---|---|
+| C5, C6, C7, C11 | Resolved. The first three were run again; C11 has its test |
+| C1 to C4, C9, C10, C12, C13, C15 to C17 | Resolved in the text. Each condition was already on a detailed page of 0.3.0, so the product promises no less. The limits themselves [remain](limits.md) |
+| C8, C14 | `docs/configuration.md` still had both statements without their exceptions. It has them now |
+| C18 | Resolved for the 34 unsupported statements that were tried. A write to a view got 42809 instead of 0A000 |
+
+No promise was dropped. These conditions are new since 0.3.0:
+
+| Condition | Verdict |
+|---|---|
+| Two further causes of 40001 in a long read; import skips a row of `""`; a strong `LOCK TABLE` after a read; the crash of a stop's witness; `findOrCreate()`; `SKIP LOCKED` and forced recovery with replicated tables; rolled-back volumes | Known issues. Their pages stated them as if by design, or omitted them, and now link to the README |
+| 48 MiB of definitions; 250,000 locks for `SKIP LOCKED`; the memory of connections; HTTP users of a recovering node; the rank of a schema change | The cost of a fix. The changelog lists each as a behaviour change |
+| A terminated session's client must read within 10 s | [A bound](bug-236-close-timeout.md) that was shorter in 0.3.0, and not documented |
+| `ON CONFLICT DO UPDATE` cannot set another site; a round trip of 1 s | 0.3.0 fails in the same way, and did not say so |
+
+The changelog's repair queries ran after a rolling upgrade from 0.3.0, and its rewrite restored two rows that 0.3.0 had hidden. The query for large routines measured `prosrc`, which is
+empty for a `RETURN` or `BEGIN ATOMIC` body, so it now uses `pg_get_functiondef()`.

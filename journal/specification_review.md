@@ -1,6 +1,6 @@
 # Review against outside specifications
 
-A reviewer who wrote none of the code read `pgwire`, `sql/session`, `storage`, `raft`, `net` and the
+A reviewer (a model) who wrote none of the code read `pgwire`, `sql/session`, `storage`, `raft`, `net` and the
 monitor's request handling. Each fault in the table had a test that failed before its fix, except
 where the table says otherwise.
 
@@ -103,7 +103,7 @@ commits that without further access, and continues after undoing an INSERT.
 
 ## Review of LIMIT locks, run validation and concurrent backfill
 
-A second reviewer read the changes from 19adfda to 5d58b54 in `sql/{execute,plan,ddl}`, the scheduler,
+A second reviewer (a model) read the changes from 19adfda to 5d58b54 in `sql/{execute,plan,ddl}`, the scheduler,
 `kv`, `storage`, `tuner`, and the parts of `txn` that run operations. It found no defect.
 
 | Change | Checked by reading |
