@@ -61,5 +61,7 @@ No promise was dropped. These conditions are new since 0.3.0:
 | A terminated session's client must read within 10 s | [A bound](bug-236-close-timeout.md) that was shorter in 0.3.0, and not documented |
 | `ON CONFLICT DO UPDATE` cannot set another site; a round trip of 1 s | 0.3.0 fails in the same way, and did not say so |
 
+Two stated restrictions did not hold, and are gone: a cursor can lock rows in a subquery, and a cast to `text[]` follows `IntervalStyle`.
+
 The changelog's repair queries ran after a rolling upgrade from 0.3.0, and its rewrite restored two rows that 0.3.0 had hidden. The query for large routines measured `prosrc`, which is
 empty for a `RETURN` or `BEGIN ATOMIC` body, so it now uses `pg_get_functiondef()`.
