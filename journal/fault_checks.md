@@ -278,7 +278,7 @@ weakening by choice: it is the setting's minimum.
 
 ## The check of general speculation and locks by column
 
-An engineer who wrote none of the code checked 5d30f6e. No check found a wrong result or a lost write. One promise,
+An independent tester (a model) who wrote none of the code checked 5d30f6e. No check found a wrong result or a lost write. One promise,
 no starvation, is still missed by clients that reconnect for each retry.
 
 **Separate machines:** 4 sites of 3 virtual servers, 80 to 120 ms apart, with 400,000 rows a site and all tables mirrored. The

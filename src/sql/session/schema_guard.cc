@@ -11,11 +11,6 @@
 #include "sql/session/session.h"
 
 namespace interlock::sql {
-namespace {
-
-using LockLevel = SchemaStarvationTracker::LockLevel;
-
-}  // namespace
 
 bool SchemaGuard::begin_statement(Session& session) {
   Engine& engine = session.get_engine();
@@ -30,30 +25,31 @@ bool SchemaGuard::begin_statement(Session& session) {
   const Scheduler& scheduler = session.get_scheduler();
   const bool may_lock = !has_requested_lock_ && !scheduler.has_sent_round() &&
                         !scheduler.has_pending_statements() && !tracker_->is_empty() &&
+                        !session.get_transaction().is_long_read() &&
                         engine.transactions.get_cluster_version() >= ClusterVersion::v4;
   if (may_lock) {
     const TimePoint now = engine.environment.get_time();
     const auto shared = tracker_->find_starvation(shared_key_, now);
     const auto own = tracker_->find_starvation(session_key_, now);
-    starvation_ = {std::max(shared.age, own.age), std::max(shared.lock_level, own.lock_level),
+    starvation_ = {std::max(shared.age, own.age), shared.needs_lock || own.needs_lock,
                    shared.failed_query_id};
   }
   has_run_failed_query_ = has_run_failed_query_ || query_id_ == starvation_.failed_query_id;
-  return may_lock && starvation_.lock_level != LockLevel::none;
+  return may_lock && starvation_.needs_lock;
 }
 
 Task<> SchemaGuard::acquire_lock(Session& session) {
   has_requested_lock_ = true;
   proto::Round round;
-  round.set_is_schema_change(true);  // So it queues with the changes, in order of age.
-  round.set_min_age_us(starvation_.age.count());
+  // Any user can make a transaction starve, so its lock has no more power than that user's own
+  // change: it queues with the changes, without its age, and they can take it away. The next lock
+  // then counts as an older retry, which only a revocation aborts.
+  round.set_is_schema_change(true);
   round.set_lock_timeout_us(session.get_settings().get_lock_timeout().count());
   proto::Part& part = *round.add_parts();
   part.set_site(schema_lock_site);
   proto::Operation& operation = *part.add_operations();
-  operation = make_schema_lock_operation(starvation_.lock_level == LockLevel::firm
-                                             ? proto::PRECEDENCE_SCHEMA_CHANGE
-                                             : proto::PRECEDENCE_UNPRIVILEGED);
+  operation = make_schema_lock_operation(proto::PRECEDENCE_UNPRIVILEGED);
   operation.mutable_locks(0)->set_is_exclusive(false);
   const Future<Result<proto::RoundResult>> finished;
   std::unique_ptr<kv::Transaction> holder =

@@ -11,8 +11,8 @@ constexpr Duration min_starvation_age = 3s;
 constexpr int min_version_count = 3;
 // A failure with another version of the catalog scores 1, or this if a change has caused it.
 constexpr int conflict_score = 3;
-constexpr int preemptible_lock_score = min_version_count * conflict_score;
-constexpr int firm_lock_score = 2 * preemptible_lock_score;
+constexpr int min_lock_score = min_version_count * conflict_score;
+constexpr int max_score = 2 * min_lock_score;
 // Outlasts a client's backoff, and its attempts on other gateway threads.
 constexpr Duration record_timeout = 60s;
 constexpr std::size_t max_record_count = 65536;
@@ -33,7 +33,7 @@ void SchemaStarvationTracker::record_failure(std::uint64_t key, const Failure& f
   if (record.version_count == 0 || failure.catalog_version != record.last_failure.catalog_version) {
     record.version_count = std::min(record.version_count + 1, min_version_count);
     record.score =
-        std::min(record.score + (failure.is_schema_conflict ? conflict_score : 1), firm_lock_score);
+        std::min(record.score + (failure.is_schema_conflict ? conflict_score : 1), max_score);
   } else if (!failure.is_schema_conflict) {
     // A transaction that fails without any change must stop delaying them.
     record.score = std::max(record.score - 1, 0);
@@ -54,8 +54,7 @@ SchemaStarvationTracker::Starvation SchemaStarvationTracker::find_starvation(std
     return starvation;
   }
   starvation.age = age;
-  if (record.score >= preemptible_lock_score) starvation.lock_level = LockLevel::preemptible;
-  if (record.score >= firm_lock_score) starvation.lock_level = LockLevel::firm;
+  starvation.needs_lock = record.score >= min_lock_score;
   return starvation;
 }
 

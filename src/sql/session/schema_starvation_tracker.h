@@ -13,12 +13,9 @@ namespace interlock::sql {
 // Not thread-safe. Reads no clock.
 class SchemaStarvationTracker {
  public:
-  // How a transaction takes the schema lock; see SchemaGuard.
-  enum class LockLevel { none, preemptible, firm };
-
   struct Starvation {
-    Duration age{};  // 0 unless it starves.
-    LockLevel lock_level = LockLevel::none;
+    Duration age{};           // 0 unless it starves.
+    bool needs_lock = false;  // The schema lock; see SchemaGuard.
     std::uint64_t failed_query_id = 0;
   };
 

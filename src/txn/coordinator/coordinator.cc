@@ -463,7 +463,11 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
     // schema change blocks its whole table while it waits.
     const TimePoint start_time =
         std::min(transaction.priority_start_time, transaction.attempt.first_start_time);
-    const Duration age = round.is_schema_change() ? 0us : context_.now - start_time;
+    Duration age = round.is_schema_change() ? 0us : context_.now - start_time;
+    // A greater age aborts holders, which only helps a retry whose waits exceed its deadline. One
+    // that fails for another reason, such as an unreachable site, would abort them for ever.
+    if (age > kv::transaction_timeout && !retries_.follows_missed_deadline(transaction.attempt))
+      age = kv::transaction_timeout;
     execute.set_priority_timeout_us(std::max(age, max_priority_timeout_with_locks).count());
   }
   execute.set_other_lock_count(transaction.lock_count - site.lock_count);
@@ -697,6 +701,10 @@ Backoff Coordinator::draw_backoff(const Transaction& transaction, AbortCause cau
 }
 
 void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause) {
+  // The gateway's deadline is earlier by the delay of the first round.
+  constexpr Duration deadline_margin = 2s;
+  if (context_.now + deadline_margin >= transaction.deadline)
+    retries_.record_missed_deadline(transaction.attempt, context_.now);
   const Backoff backoff = draw_backoff(transaction, cause);
   RememberedLocks* locks = retries_.record_abort(transaction.attempt, context_.now, backoff);
   if (locks == nullptr) return;

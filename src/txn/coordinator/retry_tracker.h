@@ -85,6 +85,10 @@ class RetryTracker {
 
   // For a retryable abort. The caller adds the attempt's locks to the result, unless it is null.
   RememberedLocks* record_abort(const Attempt& attempt, TimePoint now, Backoff backoff);
+  // Call it in addition if `attempt` has reached its deadline.
+  void record_missed_deadline(const Attempt& attempt, TimePoint now);
+  // True if `attempt` repeats one that has just reached its deadline.
+  bool follows_missed_deadline(const Attempt& attempt) const;
   // For every other end of an attempt, which ends its transaction.
   void record_completion(const Attempt& attempt, TimePoint now);
 
@@ -155,6 +159,7 @@ class RetryTracker {
   absl::btree_set<std::pair<std::uint64_t, LogicalTime>> index_;
   CommonFirstRounds first_rounds_;
   StarvationTracker starvation_{/*min_abort_count=*/2};  // For all but own retries.
+  StarvationTracker missed_deadlines_{/*min_abort_count=*/1};
   LogicalTime last_serial_time_{};
 };
 

@@ -14,6 +14,10 @@ namespace {
 
 using Statements = std::vector<std::string>;
 
+constexpr const char* first_statement = "SELECT amount FROM counters WHERE site = 3";
+constexpr const char* schema_failure =
+    "DO $$ BEGIN RAISE '(schema)' USING ERRCODE = '40001'; END $$";
+
 std::string make_update(int site, const char* table = "counters") {
   return fmt::format("UPDATE {} SET amount = amount + 1 WHERE site = {} RETURNING amount", table,
                      site);
@@ -91,6 +95,15 @@ class SchemaStarvationTest : public testing::TestWithParam<std::tuple<bool, int>
     EXPECT_GT(change_count, earlier_count);
   }
 
+  // Afterwards, a transaction that begins with `first_statement` counts as starving.
+  void fail_with_new_catalogs(SqlClient& client) {
+    for (int index = 0; index < 8; ++index) {
+      cluster.run_setup(fmt::format("ALTER TABLE totals ALTER amount SET DEFAULT {}", index));
+      EXPECT_FALSE(run_attempt(client, make_block({first_statement, schema_failure})));
+      context.loop.run_for(1s);
+    }
+  }
+
   ScriptedCluster cluster{1, make_healthy_scenario(4, 1, 80ms)};
   Context& context = cluster.get_context();
   std::vector<SqlClient*> pool;
@@ -119,6 +132,24 @@ TEST_P(SchemaStarvationTest, RetriesCommitBesideAQueueOfChanges) {
 TEST_P(SchemaStarvationTest, RetriesCommitBesideChangesThatFirstWrite) {
   start_changes(2, make_block({make_update(2), "ALTER TABLE counters ALTER amount SET DEFAULT 2"}));
   expect_all_commits();
+}
+
+// Any user can make its transactions fail like that, so it must not keep changes out.
+TEST_P(SchemaStarvationTest, ChangeCommitsBesideTransactionsThatAlwaysFail) {
+  fail_with_new_catalogs(*pool.front());
+  for (SqlClient* client : pool) {
+    cluster.start_task(repeat_changes(
+        *client, make_block({first_statement, "SELECT pg_sleep(8)", schema_failure})));
+    context.loop.run_for(2500ms);
+  }
+  EXPECT_TRUE(run_attempt(connect_client(2), {"CREATE TABLE fares (id integer)"}));
+}
+
+TEST_P(SchemaStarvationTest, LongReadDelaysNoChange) {
+  fail_with_new_catalogs(*pool.front());
+  ASSERT_TRUE(run_attempt(*pool.front(), {"BEGIN READ ONLY DEFERRABLE", first_statement}));
+  EXPECT_TRUE(run_attempt(connect_client(2),
+                          {"SET lock_timeout = 100", "CREATE TABLE fares (id integer)"}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Clients, SchemaStarvationTest,

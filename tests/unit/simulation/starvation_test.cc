@@ -77,6 +77,7 @@ class StarvationTest : public testing::TestWithParam<bool> {
       const Response response = co_await client.execute_query(text);
       if (response.is_success()) continue;
       EXPECT_TRUE(is_retryable_abort(response)) << text << ": " << response.error_message;
+      if (response.error_message.find("much older retry") != std::string::npos) ++preemption_count;
       std::string rollback = "ROLLBACK";
       co_await client.execute_query(rollback);
       co_return false;
@@ -145,6 +146,7 @@ class StarvationTest : public testing::TestWithParam<bool> {
   Context& context = cluster.get_context();
   bool has_committed = false;
   int key_count = 0;
+  int preemption_count = 0;
 };
 
 TEST_P(StarvationTest, RetryWithGeneratedKeysCommits) {
@@ -231,6 +233,26 @@ TEST_P(StarvationTest, TransferBesideSlowWritersCommits) {
 TEST_P(StarvationTest, TransferBesideManySlowWritersCommits) {
   start_slow_writers(16);
   expect_commit({.make_statements = [] { return make_updates(16); }, .reconnects = false}, 200s);
+  expect_commit({.make_statements = [] { return make_updates(16); }, .backoff = 3s}, 300s);
+}
+
+// It ages for the whole outage, but no abort of a holder would let it commit.
+TEST_P(StarvationTest, RetryThatNeedsAnUnreachableSiteAbortsNoHolder) {
+  cluster.isolate_site(1, 200s);
+  start_competitors(
+      1, {.site = 2,
+          .make_statements =
+              [] { return Statements{make_update(), "INSERT INTO events VALUES (1, 'key')"}; },
+          .backoff = 100ms,
+          .reconnects = false});
+  context.loop.run_for(90s);
+  for (int index = 0; index < 10; ++index) {
+    expect_commit({.site = 2,
+                   .make_statements = [] { return Statements{make_update(), think}; },
+                   .think_time = 3s},
+                  5s);
+  }
+  EXPECT_EQ(preemption_count, 0);
 }
 
 TEST_P(StarvationTest, TableLockersBesideSlowWritersCommit) {
