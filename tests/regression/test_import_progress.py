@@ -79,13 +79,33 @@ def test_import_refuses_a_title_that_names_a_column(start_cluster):
     assert read_rows(connection, "cities") == [("name;code", None)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="BUG-329: the row counts as empty")
 def test_import_keeps_a_row_of_empty_strings(start_cluster):
     cluster = start_cluster()
     connection = cluster.connect()
+    for index, (text, expected) in enumerate([
+            ('name\n""\na\n\n""', [("", None, None), ("a", None, None), ("", None, None)]),
+            ('name,code\n"",""\n,\n , \n""\n," "\n', [("", "", None), (None, " ", None)]),
+            ('"name","code"\n"",""\n" ",""\n', [(" ", None, None)]),
+            ('name,amount\n,""\n"",\n', [("", None, None)]),
+            ('""\nname,\n,""\na,\n', [("a", None, None)])]):
+        table = f"cities{index}"
+        connection.execute(f"CREATE TABLE {table} (id serial, name text, code text, amount int)")
+        for _ in range(2):
+            cluster.import_text(table, text).check_returncode()
+            assert [row[1:] for row in read_rows(connection, table)] == expected, text
+
+
+def test_resumed_import_adds_the_empty_strings_that_an_earlier_release_skipped(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
     connection.execute("CREATE TABLE cities (name text)")
-    cluster.import_text("cities", 'name\n""\na\n').check_returncode()
-    assert read_rows(connection, "cities") == [("",), ("a",)]
+    # Release 0.3.0 read each "" as an empty line, and recorded no conversion.
+    text = 'name\n""\na\n""\n""\nb\n""\nc\n""\nd\n""\n""\n'
+    cluster.import_text("cities", text.replace('""', ""), "--chunk-rows", "2").check_returncode()
+    connection.execute("DELETE FROM import_progress WHERE table_name LIKE 'conversion%'")
+    for _ in range(2):
+        cluster.import_text("cities", text).check_returncode()
+        assert read_rows(connection, "cities") == [("",)] * 7 + [(name,) for name in "abcd"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -69,7 +69,7 @@ void ChunkLoader::load_chunk(Chunk chunk) {
 }
 
 ChunkLoader::CopyData ChunkLoader::convert_chunk(const Chunk& chunk) const {
-  CsvReader reader(source_.text, source_.converter.get_layout().delimiter, chunk.position);
+  CsvReader reader = source_.converter.make_reader(source_.text, chunk.position);
   CopyData data;
   CsvRecord record;
   std::vector<RowConverter::Value> values;
@@ -124,7 +124,7 @@ CsvError ChunkLoader::locate_error(const CopyData& data, Error error) {
 std::string ChunkLoader::find_invalid_column(CsvPosition position, const Error& error) {
   if (!error.column_name.empty() || !is_value_error(error)) return error.column_name;
   CsvRecord record;
-  CsvReader(source_.text, source_.converter.get_layout().delimiter, position).read_record(record);
+  source_.converter.make_reader(source_.text, position).read_record(record);
   std::vector<RowConverter::Value> values;
   source_.converter.convert_record(record, values);
   // The value at fault is the one that causes the same error when all others are NULL.

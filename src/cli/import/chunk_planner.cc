@@ -22,14 +22,26 @@ std::int64_t hash_record(const CsvRecord& record, std::int64_t previous_hash = 0
   return static_cast<std::int64_t>(XXH64(record.text.data(), record.text.size(), previous_hash));
 }
 
-// `reader` follows the first record of `chunk`. Returns it advanced past the others, if they match.
-std::optional<CsvReader> match_chunk(const Chunk& chunk, CsvReader reader) {
+struct ChunkMatch {
+  CsvReader reader;  // Past the chunk's last record.
+  // The rows of empty strings between its records, which releases before 0.3.1 did not import.
+  std::vector<CsvRecord> omitted_records;
+};
+
+// `reader` follows the first record of `chunk`. Returns nullopt unless the others match.
+std::optional<ChunkMatch> match_chunk(const Chunk& chunk, const CsvReader& reader) {
+  ChunkMatch match{reader};
   CsvRecord record;
   std::int64_t hash = chunk.first_record_hash;
-  for (std::size_t row = 1; row < chunk.row_count && reader.read_record(record); ++row) {
-    hash = hash_record(record, hash);
+  for (std::size_t row = 1; row < chunk.row_count && match.reader.read_record(record);) {
+    if (!chunk.conversion_hash && is_blank_record(record)) {
+      match.omitted_records.push_back(record);
+    } else {
+      hash = hash_record(record, hash);
+      ++row;
+    }
   }
-  return hash == chunk.content_hash ? std::optional(reader) : std::nullopt;
+  return hash == chunk.content_hash ? std::optional(std::move(match)) : std::nullopt;
 }
 
 // The key of a chunk in the import log: its line and content_hash.
@@ -77,8 +89,14 @@ class ChunkMatcher {
     std::vector<Chunk> chunks;
     bool is_chunk_open = false;
     for (CsvRecord record; reader.read_record(record);) {
-      if (skip_imported_chunk(record, reader)) {
+      if (const std::optional<ChunkMatch> match = match_unseen_chunk(record, reader)) {
+        reader = match->reader;
         is_chunk_open = false;
+        // Each is a chunk of its own, because the next record is imported.
+        for (const CsvRecord& omitted : match->omitted_records) {
+          if (!match_unseen_chunk(omitted, CsvReader("", ',')))
+            chunks.push_back({omitted.position, 1, hash_record(omitted), hash_record(omitted)});
+        }
         continue;
       }
       if (!is_chunk_open) chunks.push_back({record.position, 0, hash_record(record)});
@@ -114,9 +132,11 @@ class ChunkMatcher {
                : !unmoved_keys_.contains(get_key(chunk));
   }
 
-  // If an unseen chunk starts with `first_record`, advances `reader` past its end.
-  bool skip_imported_chunk(const CsvRecord& first_record, CsvReader& reader) {
-    if (unseen_chunks_.empty()) return false;
+  // Finds an unseen chunk that starts with `first_record`, which `reader` follows, and marks it
+  // seen.
+  std::optional<ChunkMatch> match_unseen_chunk(const CsvRecord& first_record,
+                                               const CsvReader& reader) {
+    if (unseen_chunks_.empty()) return std::nullopt;
     const auto [begin, end] = unseen_chunks_.equal_range(hash_record(first_record));
     for (const bool is_moved : {false, true}) {
       if (!is_moved && strategy_ != MatchStrategy::keep_lines) continue;
@@ -124,15 +144,14 @@ class ChunkMatcher {
         const Chunk& chunk = entry->second;
         if (is_moved ? !may_move(chunk) : chunk.position.line != first_record.position.line)
           continue;
-        const std::optional<CsvReader> advanced_reader = match_chunk(chunk, reader);
-        if (!advanced_reader) continue;
-        reader = *advanced_reader;
+        std::optional<ChunkMatch> match = match_chunk(chunk, reader);
+        if (!match) continue;
         (matched_chunks_[get_key(chunk)] = chunk).position = first_record.position;
         unseen_chunks_.erase(entry);
-        return true;
+        return match;
       }
     }
-    return false;
+    return std::nullopt;
   }
 
   std::span<const Chunk> imported_chunks_;
@@ -144,7 +163,7 @@ class ChunkMatcher {
 
 }  // namespace
 
-std::vector<Chunk> plan_chunks(CsvReader reader, const std::vector<Chunk>& imported_chunks,
+std::vector<Chunk> plan_chunks(const CsvReader& reader, const std::vector<Chunk>& imported_chunks,
                                std::size_t max_row_count,
                                absl::FunctionRef<void(const Chunk&)> check_imported_chunk) {
   std::vector<Chunk> sorted_chunks = imported_chunks;

@@ -25,7 +25,7 @@ struct Chunk {
 // `imported_chunks` are recognized by their content, not their position, so other records may have
 // been corrected, added or removed since. Throws CsvError if one of them is no longer in the file.
 // Calls `check_imported_chunk` for each of them, with its current position.
-std::vector<Chunk> plan_chunks(CsvReader reader, const std::vector<Chunk>& imported_chunks,
+std::vector<Chunk> plan_chunks(const CsvReader& reader, const std::vector<Chunk>& imported_chunks,
                                std::size_t max_row_count,
                                absl::FunctionRef<void(const Chunk&)> check_imported_chunk);
 

@@ -40,7 +40,8 @@ bool CsvReader::read_record(CsvRecord& record) {
     skip_character('\r');
     skip_character('\n');
     ++position_.line;
-    if (!std::ranges::all_of(record.fields, is_blank)) return true;
+    if (!is_blank_record(record) || (keeps_blank_record_ && keeps_blank_record_(record)))
+      return true;
   }
   return false;
 }
@@ -83,6 +84,10 @@ bool CsvReader::skip_character(char character) {
   if (position_.offset == text_.size() || text_[position_.offset] != character) return false;
   ++position_.offset;
   return true;
+}
+
+bool is_blank_record(const CsvRecord& record) {
+  return std::ranges::all_of(record.fields, is_blank);
 }
 
 std::string_view trim_cell_text(std::string_view text) {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 namespace interlock::cli {
@@ -32,12 +34,16 @@ class CsvError : public std::runtime_error {
 };
 
 // Splits RFC 4180 text into records. Lines end with LF, CRLF or CR. Records whose fields are all
-// blank are skipped. A copy reads on independently.
+// blank are skipped, unless `keeps_blank_record` is true for them. A copy reads on independently.
 class CsvReader {
  public:
   // `text` must outlive the reader and its records.
-  CsvReader(std::string_view text, char delimiter, CsvPosition position = {})
-      : text_(text), delimiter_(delimiter), position_(position) {}
+  CsvReader(std::string_view text, char delimiter, CsvPosition position = {},
+            std::function<bool(const CsvRecord&)> keeps_blank_record = nullptr)
+      : text_(text),
+        delimiter_(delimiter),
+        position_(position),
+        keeps_blank_record_(std::move(keeps_blank_record)) {}
 
   // Returns false at the end of the text. Throws CsvError if quotes do not match.
   bool read_record(CsvRecord& record);
@@ -52,7 +58,11 @@ class CsvReader {
   std::string_view text_;
   char delimiter_;
   CsvPosition position_;
+  std::function<bool(const CsvRecord&)> keeps_blank_record_;
 };
+
+// True if each field of `record` is empty or has only whitespace, with or without quotes.
+bool is_blank_record(const CsvRecord& record);
 
 // Returns `text` without leading and trailing ASCII whitespace and no-break spaces.
 std::string_view trim_cell_text(std::string_view text);

@@ -160,7 +160,7 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   const std::vector<Chunk> imported_chunks =
       retry_aborts([&] { return read_imported_chunks(connection, source, options.is_restarted); });
   const std::vector<Chunk> chunks =
-      plan_chunks(CsvReader(source.text, layout.delimiter, layout.first_record), imported_chunks,
+      plan_chunks(source.converter.make_reader(source.text, layout.first_record), imported_chunks,
                   options.chunk_row_count, std::bind_front(check_conversion, std::cref(source)));
   ImportOptions load_options = options;
   // A chunk may then refer to the rows of any earlier one.

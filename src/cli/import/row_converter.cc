@@ -72,6 +72,23 @@ RowConverter::RowConverter(std::string_view text, CsvLayout layout, SpellingOpti
   detect_conventions(text, spelling);
 }
 
+CsvReader RowConverter::make_reader(std::string_view text, CsvPosition position) const {
+  return {text, layout_.delimiter, position,
+          [this](const CsvRecord& record) { return has_quoted_string(record); }};
+}
+
+bool RowConverter::has_quoted_string(const CsvRecord& record) const {
+  bool has_string = false;
+  for (std::size_t index = 0; index < layout_.columns.size(); ++index) {
+    const std::optional<ColumnDescription>& target = layout_.columns[index].target;
+    if (!target) continue;
+    if (index >= record.fields.size()) return false;
+    const CsvField& field = record.fields[index];
+    has_string = has_string || (field.is_quoted && convert_field(field, target->type));
+  }
+  return has_string;
+}
+
 void RowConverter::detect_conventions(std::string_view text, SpellingOptions spelling) {
   ConventionDetector marks({"--decimal-mark", {"point", "comma"}}, to_index(spelling.decimal_mark));
   ConventionDetector orders({"--date-order", {"dmy", "mdy"}}, to_index(spelling.date_order));
@@ -80,7 +97,7 @@ void RowConverter::detect_conventions(std::string_view text, SpellingOptions spe
   std::optional<CsvCell> plain_fraction;
   bool is_regional = layout_.delimiter == ';';
 
-  CsvReader reader(text, layout_.delimiter, layout_.first_record);
+  CsvReader reader = make_reader(text, layout_.first_record);
   for (CsvRecord record; reader.read_record(record);) {
     const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
     for (std::size_t index = 0; index < field_count; ++index) {
@@ -156,7 +173,7 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
   };
   bool uses_decimal_mark = false;
   bool uses_date_order = false;
-  CsvReader reader(text, layout_.delimiter, position);
+  CsvReader reader = make_reader(text, position);
   for (CsvRecord record; row_count > 0 && reader.read_record(record); --row_count) {
     const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
     for (std::size_t index = 0; index < field_count; ++index) {

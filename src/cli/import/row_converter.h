@@ -28,6 +28,8 @@ class RowConverter {
   // The columns that the file has, in its order.
   const std::vector<ColumnDescription>& get_columns() const { return columns_; }
 
+  // Returns a reader of the rows of `text` from `position`. This object must outlive it.
+  CsvReader make_reader(std::string_view text, CsvPosition position) const;
   // Replaces `values` with one value for each of get_columns(). Throws CsvError.
   void convert_record(const CsvRecord& record, std::vector<Value>& values) const;
   // Returns a hash of all that determines the values of the `row_count` records of `text` from
@@ -38,6 +40,8 @@ class RowConverter {
 
  private:
   void detect_conventions(std::string_view text, SpellingOptions spelling);
+  // True if the blank `record` has all columns, and a quoted string that is a value and not NULL.
+  bool has_quoted_string(const CsvRecord& record) const;
   Value convert_field(const CsvField& field, Oid type) const;
 
   CsvLayout layout_;
