@@ -9,7 +9,10 @@
 **Fix.** They have PostgreSQL's type, `name`. A view of an earlier release keeps its `text` column. Treating them as `name` only in a call was rejected, because a subquery or record would hide them.
 A comparison of all system columns and functions with PostgreSQL found the same mistake in `table_privileges` and `role_table_grants`, which is fixed too.
 
-**Open.** `text` stands for the types `inet`, `pg_lsn` and `pg_node_tree`, which Interlock lacks, so `text(client_addr)` still reaches a routine `text(text)`. So does `text()` of any
-`text` value, as in PostgreSQL. A fix needs those types.
+**Types that Interlock lacks.** `text` stands for `inet`, `pg_lsn` and `pg_node_tree` in system tables, so `text(client_addr)` reached the routine too. Tracing such a column
+through aggregates, views and records would miss some paths. So once a statement, routine or view has named a system table, itself or through another, a call of a string type's name
+with one `text` argument is a cast. The rule is per text, so that a view's meaning does not depend on the statement that uses it.
 
-**Tests.** `test_cast_of_system_column_is_not_captured`, whose `client_addr` case is expected to fail, `test_cast_of_name_is_not_captured` and the comparison with PostgreSQL in `tests/regression/test_captured_calls.py`.
+**Cost.** There, a routine `text(text)` needs its schema even for a real `text` value. A copy of such a column in a user's table is `text`, and follows PostgreSQL's rule for that type.
+
+**Tests.** The `test_cast_of_*` tests and the comparison with PostgreSQL in `tests/regression/test_captured_calls.py`.

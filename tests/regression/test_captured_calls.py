@@ -46,13 +46,28 @@ def test_cast_of_name_is_not_captured(start_cluster):
 @pytest.mark.parametrize("column, relation", [
     ("grantee", "information_schema.table_privileges"),
     ("privilege_type", "information_schema.table_privileges"),
-    pytest.param("client_addr", "pg_stat_activity", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="BUG-340: text stands for the type inet"))])
+    ("client_addr", "pg_stat_activity"),
+    ("max(address)", "(SELECT coalesce(client_addr, NULL) FROM pg_stat_activity) a (address)"),
+    ("(SELECT adbin FROM pg_attrdef)", "(VALUES (1)) a")])
 def test_cast_of_system_column_is_not_captured(start_cluster, column, relation):
     connection = start_cluster().connect()
-    connection.execute("CREATE TABLE notes (); "
+    connection.execute("CREATE TABLE notes (id int DEFAULT 1); "
                        "CREATE FUNCTION text(text) RETURNS text RETURN 'routine'")
     assert fetch_value(connection, f"SELECT text({column}) FROM {relation}") != "routine"
+
+
+def test_cast_of_copied_system_column_is_not_captured(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE FUNCTION text(text) RETURNS text RETURN 'routine'
+CREATE FUNCTION "varchar"(text) RETURNS text RETURN 'routine'
+CREATE VIEW addresses AS SELECT client_addr FROM pg_stat_activity WHERE pid = pg_backend_pid()
+CREATE VIEW casts AS SELECT text(client_addr) AS a, public.text(client_addr) AS b FROM addresses
+CREATE VIEW calls AS SELECT text('a'::text) AS c
+CREATE FUNCTION get_address() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$DECLARE r record;
+  BEGIN SELECT * INTO r FROM addresses; RETURN text(r.client_addr); END$$
+SELECT "varchar"(client_addr), get_address(), a, b, c FROM addresses, casts, calls
+-- expected: 127.0.0.1 | 127.0.0.1 | 127.0.0.1 | routine | routine
+""")
 
 
 def test_only_typed_parameter_is_exact_match(start_cluster):

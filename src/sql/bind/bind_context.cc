@@ -102,6 +102,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects = enclosing_objects;
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
+  context.first_system_relation = shared->system_relation_count;
   context.is_within_definition = is_definition_only();
   context.definer_role = context.relation_role = definer_role;
   context.has_sequence_access = has_sequence_access;

@@ -201,6 +201,13 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
       find_type_by_name(name) == argument_types->front()) {
     argument_types->front() = TypeId::unknown;
   }
+  // In system tables, text also stands for inet, pg_lsn and pg_node_tree, whose conversion to a
+  // string PostgreSQL takes for a cast. Any text there may derive from such a column.
+  if (const std::optional<TypeId> type = find_type_by_name(name);
+      type && get_type_info(*type).category == TypeCategory::string &&
+      *argument_types == std::vector{TypeId::text} && context_.reads_system_relation()) {
+    argument_types->front() = TypeId::unknown;
+  }
   if (!is_catalog_call(name, call, *argument_types, parameter_types)) return true;
   if (is_overload || !is_candidate) return false;
   require_trusted_owner(context_, routine);

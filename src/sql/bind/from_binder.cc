@@ -200,6 +200,7 @@ class FromBinder {
       return add_query(std::move(*query), relation.relname, relation.alias);
     }
     if (const VirtualTable* table = context_.find_virtual_table(relation)) {
+      ++context_.shared->system_relation_count;
       if (!table->query.empty()) {
         return add_query(bind_system_query(context_, table->name, table->query), relation.relname,
                          relation.alias);
