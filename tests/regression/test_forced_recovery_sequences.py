@@ -1,5 +1,7 @@
 """A sequence repeats no value after a forced recovery."""
 
+import subprocess
+
 import psycopg
 import pytest
 
@@ -134,6 +136,20 @@ ALTER SEQUENCE cycling MAXVALUE 300 RESTART 41
 SELECT nextval('cycling')
 -- expected: 41
 """)
+
+
+def test_dump_refuses_a_suspended_cycle(start_cluster):
+    """A restored cycle would continue from its end to the lost values."""
+    cluster, _ = lose_sequence_values(
+        start_cluster, {"plain": "MAXVALUE 200", "cycling": "MAXVALUE 200 CYCLE"})
+    connection = cluster.connect(2)
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    command = ["pg_dump", cluster.get_url(2)]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode != 0 and "Call setval()" in result.stderr, result.stdout
+    connection.execute("SELECT setval('cycling', 100)")
+    dump = subprocess.check_output(command, text=True)
+    assert "'public.cycling', 100, true" in dump and "'public.plain', 200, true" in dump
 
 
 def test_alteration_keeps_a_suspended_sequence_usable_at_other_sites(start_cluster):

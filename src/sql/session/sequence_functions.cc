@@ -1,10 +1,13 @@
 #include "sql/session/sequence_functions.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "base/future.h"
+#include "sql/catalog/sequence_suspension.h"
 #include "sql/parse/nodes.h"
 #include "sql/parse/quoting.h"
 #include "sql/parse/relation_name.h"
@@ -216,6 +219,15 @@ Task<Value> read_last_value(Session& session, const Sequence& sequence, const Ro
 // Returns {last_value, is_called}, for a sequence that is read as a table.
 Task<Value> read_state(Session& session, const Sequence& sequence, const Row&) {
   const CounterStates states = co_await read_counters(session, sequence);
+  // A dump would have the sequence's end, after which a restored cycle repeats the lost values.
+  if (sequence.is_cycling && has_suspended_counter(states)) {
+    Error error(error_code::object_not_in_prerequisite_state,
+                fmt::format("cannot read the state of the CYCLE sequence \"{}\", which may have "
+                            "lost its position in a forced recovery",
+                            sequence.name));
+    error.hint = "Call setval() with a value beyond all that the sequence has handed out.";
+    throw error;
+  }
   const proto::SequenceOrigin last = sequence.find_last_value(states);
   Row state(2, Value(last.value()));
   state.back() = Value(last.is_called());
