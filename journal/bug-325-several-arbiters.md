@@ -8,7 +8,11 @@
 
 **Fix.** Inferred indexes have equal keys, so one that covers the rows of the others finds all their conflicts. The binder chooses it.
 
-**Still open.** Of two partial indexes with unrelated predicates, only one is used, and a conflict in the other gets 23505. A fix needs several arbiters in the
-program that sites receive, and in the batching of upserts on global keys. It was not attempted.
+If none covers the others, the program lists them all, and the first with a conflict applies, as in PostgreSQL. Before cluster version 4, a site gets only the first.
 
-**Test.** `test_arbiter_covers_the_rows_of_other_inferred_indexes` in `test_minor_sql_differences.py`. `incomparable_arbiters` in `test_open_sql_differences.py` is expected to fail.
+**Cost.** With several arbiters on global keys, `DO UPDATE` starts a new batch of rounds at each repeated key, or at each row if it may assign the key. It also does at each row if a trigger moves rows.
+
+**Still open.** The gateway checks for a row that is written twice if the statement writes row by row, and knows which arbiter has the first conflict only for global keys. If the statement has written a row with the proposed key in a later arbiter,
+it otherwise gives 21000 where PostgreSQL updates another row through an earlier one.
+
+**Tests.** `test_arbiter_covers_the_rows_of_other_inferred_indexes` in `test_minor_sql_differences.py`, and `test_several_arbiters.py`. `row_by_row_arbiters` in `test_open_sql_differences.py` is expected to fail.

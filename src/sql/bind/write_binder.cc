@@ -382,9 +382,9 @@ class WriteBinder {
 
   void bind_conflict_clause(const PgQuery__OnConflictClause& clause, logical::Insert& insert) {
     if (clause.infer != nullptr) {
-      const std::uint32_t arbiter = find_arbiter(*clause.infer);
-      insert.conflict_index_position = arbiter;
-      context_.require_columns(*table_, privilege::select, table_->indexes[arbiter].columns);
+      insert.conflict_index_positions = find_arbiters(*clause.infer);
+      for (const std::uint32_t arbiter : insert.conflict_index_positions)
+        context_.require_columns(*table_, privilege::select, table_->indexes[arbiter].columns);
     }
     insert.conflict_action = ConflictAction::do_nothing;
     if (clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_NOTHING) return;
@@ -403,8 +403,8 @@ class WriteBinder {
     insert.conditions = bind_conditions(scope, clause.where_clause);
   }
 
-  // Returns the position of the unique index that `clause` names.
-  std::uint32_t find_arbiter(const PgQuery__InferClause& clause) {
+  // Returns the positions of the unique indexes that `clause` names.
+  std::vector<std::uint32_t> find_arbiters(const PgQuery__InferClause& clause) {
     const auto localize = [&](Expression expression) {
       move_columns(expression, target_, 0);
       return expression;
@@ -437,25 +437,29 @@ class WriteBinder {
       }
       return index.covers_rows(predicate);
     };
-    std::optional<std::uint32_t> arbiter;
+    std::vector<std::uint32_t> arbiters;
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {
       const Index& index = table_->indexes[position];
       if (index.is_unique && index.state == IndexState::ready &&
-          (index.name == clause.conname || is_inferred(index)) &&
-          (!arbiter || (covers_index(index, table_->indexes[*arbiter]) &&
-                        !covers_index(table_->indexes[*arbiter], index))))
-        arbiter = position;
+          (index.name == clause.conname || is_inferred(index)))
+        arbiters.push_back(position);
     }
-    if (arbiter) {
+    if (!arbiters.empty()) {
       if (context_.text_references != nullptr && is_set(clause.conname))
-        context_.text_references->required_keys.insert(table_->indexes[*arbiter].key_space);
-      return *arbiter;
+        context_.text_references->required_keys.insert(table_->indexes[arbiters[0]].key_space);
+      const auto covering = std::ranges::find_if(arbiters, [&](std::uint32_t position) {
+        return std::ranges::all_of(arbiters, [&](std::uint32_t other) {
+          return other == position ||
+                 covers_index(table_->indexes[position], table_->indexes[other]);
+        });
+      });
+      return covering != arbiters.end() ? std::vector{*covering} : arbiters;
     }
     if (is_set(clause.conname)) {
       throw_error(error_code::undefined_object, "constraint \"{}\" for table \"{}\" does not exist",
                   clause.conname, table_->name);
     }
-    if (context_.is_definition_only()) return 0;  // A dump creates routines before keys.
+    if (context_.is_definition_only()) return {0};  // A dump creates routines before keys.
     throw_error(
         error_code::invalid_column_reference,
         "there is no unique or exclusion constraint matching the ON CONFLICT specification");

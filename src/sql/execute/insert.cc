@@ -56,12 +56,11 @@ class Inserter {
 
   // Returns the primary key of a row with which ON CONFLICT applies to `row`.
   std::optional<std::string> find_conflict(const Row& row, bool is_key_used) {
-    const std::optional<std::uint32_t> target = run_.definition.conflict_index_position;
-    if (is_key_used && target.value_or(0) == 0) return key_;
+    if (is_key_used && is_arbiter(run_.definition, 0)) return key_;
     std::string entry_key;
     for (std::uint32_t position = 1; position < run_.table.indexes.size(); ++position) {
       const Index& index = run_.table.indexes[position];
-      if (index.is_unique && target.value_or(position) == position && has_index_entry(index, row) &&
+      if (index.is_unique && is_arbiter(run_.definition, position) && has_index_entry(index, row) &&
           encode_key(index, row, entry_key) && read_unique_key(entry_key)) {
         return get_primary_key_of_entry(run_.table, buffer_);
       }

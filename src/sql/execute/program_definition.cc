@@ -57,8 +57,9 @@ void encode_definition(const ProgramDefinition& definition, proto::Program& enco
   encoded.set_reports_rejected_rows(definition.reports_rejected_rows);
   encoded.set_reports_old_keys(definition.reports_old_keys);
   encoded.set_advances_clock(definition.advances_clock);
-  if (definition.conflict_index_position) {
-    encoded.set_conflict_index_position(*definition.conflict_index_position);
+  if (const auto& positions = definition.conflict_index_positions; !positions.empty()) {
+    encoded.set_conflict_index_position(positions.front());
+    encoded.mutable_other_conflict_index_positions()->Add(positions.begin() + 1, positions.end());
   }
   for (const Expression& column : definition.series_columns) {
     encode_expression(column, *encoded.add_series_columns());
@@ -95,7 +96,9 @@ ProgramDefinition decode_definition(const proto::Program& encoded) {
     definition.assignments.push_back({assignment.column(), decode_expression(assignment.value())});
   }
   if (encoded.has_conflict_index_position()) {
-    definition.conflict_index_position = encoded.conflict_index_position();
+    definition.conflict_index_positions = {encoded.conflict_index_position()};
+    for (const std::uint32_t position : encoded.other_conflict_index_positions())
+      definition.conflict_index_positions.push_back(position);
   }
   for (const auto& column : encoded.series_columns()) {
     definition.series_columns.push_back(decode_expression(column));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -56,8 +57,9 @@ struct ProgramDefinition {
   std::vector<Assignment> assignments;
 
   ConflictAction conflict_action = ConflictAction::fail;
-  // The position of the unique index that ON CONFLICT names; nullopt means any.
-  std::optional<std::uint32_t> conflict_index_position;
+  // The ascending positions of the unique indexes that ON CONFLICT names, which have equal keys.
+  // The first with a conflict applies. Empty means all. More than one needs cluster version 4.
+  std::vector<std::uint32_t> conflict_index_positions;
   // One for each table column, cast to its type. Column 0 is the number, and so it is in `filter`.
   // Not for ConflictAction::do_update.
   std::vector<Expression> series_columns;
@@ -74,6 +76,12 @@ struct ProgramDefinition {
   // cluster version 4.
   bool advances_clock = false;
 };
+
+// True if ON CONFLICT applies to the unique index at `position`.
+inline bool is_arbiter(const ProgramDefinition& definition, std::uint32_t position) {
+  return definition.conflict_index_positions.empty() ||
+         std::ranges::binary_search(definition.conflict_index_positions, position);
+}
 
 // True if the program's scan ends once the result has `limit` rows.
 inline bool ends_at_limit(const ProgramDefinition& definition, std::uint64_t limit) {

@@ -241,7 +241,7 @@ enum class WriteMode : std::uint8_t {
 struct Insert : TableColumns {
   std::vector<RowTemplate> templates;
   ConflictAction conflict_action = ConflictAction::fail;
-  std::optional<std::uint32_t> conflict_index_position;  // nullopt means any unique index.
+  std::vector<std::uint32_t> conflict_index_positions;  // As in ProgramDefinition.
   // For do_update. They see the existing row in this node's columns, and the proposed one from
   // `first_excluded_column`. Their subqueries must not depend on either.
   std::vector<Assignment> assignments;

@@ -36,7 +36,8 @@ std::vector<std::uint32_t> StatementScope::list_recorded_indexes(const LogicalNo
     if (insert == nullptr) {
       positions.insert(0);
     } else if (insert->conflict_action == ConflictAction::do_update) {
-      positions.insert(insert->conflict_index_position.value());
+      positions.insert(insert->conflict_index_positions.begin(),
+                       insert->conflict_index_positions.end());
     }
   }
   return {positions.begin(), positions.end()};

@@ -88,17 +88,16 @@ UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::Tab
   const ProgramDefinition& definition = program.get_definition();
   if (completion == nullptr || definition.conflict_action == ConflictAction::fail) return;
   for (const GlobalKeyPlan& key : completion->global_keys) {
-    const std::uint32_t position = key.get_index_position();
-    if (definition.conflict_index_position.value_or(position) == position)
-      global_arbiters.push_back(&key);
+    if (is_arbiter(definition, key.get_index_position())) global_arbiters.push_back(&key);
   }
   if (definition.assignments.empty()) return;
 
   const Table& table = program.get_table();
-  const Index& arbiter = table.indexes[definition.conflict_index_position.value()];
   const UpdateAnalysis update(table, definition.assignments);
   assigned_global_keys = list_assigned_global_keys(*completion, definition.assignments);
   if (global_arbiters.empty()) return;
+  // Any further arbiter has the same keys, and count_independent_rows() allows for its predicate.
+  const Index& arbiter = table.indexes[definition.conflict_index_positions.at(0)];
   may_change_entry =
       (arbiter.predicate && update.may_change(arbiter.predicate->value)) ||
       std::ranges::count(definition.assignments, table.get_primary_key().columns.front(),
@@ -113,7 +112,13 @@ UpsertPlan::UpsertPlan(const Program& insert_program, const WriteCompletion::Tab
 
 std::vector<std::uint32_t> list_arbiter_columns(const Table& table,
                                                 const ProgramDefinition& definition) {
-  return table.indexes[definition.conflict_index_position.value()].list_used_columns();
+  std::vector<std::uint32_t> columns;
+  for (const std::uint32_t position : definition.conflict_index_positions) {
+    for (const std::uint32_t column : table.indexes[position].list_used_columns()) {
+      if (std::ranges::count(columns, column) == 0) columns.push_back(column);
+    }
+  }
+  return columns;
 }
 
 std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
@@ -127,8 +132,10 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
     }
     sites.push_back(get_own_site(row));
   }
+  sites.resize(count_independent_rows(rows));
+  std::vector<std::uint32_t> conflict_positions(sites.size(), UINT32_MAX);
   for (const GlobalKeyPlan* key : plan_.global_arbiters)
-    find_conflicts(*key, rows.first(sites.size()), sites);
+    find_conflicts(*key, rows.first(sites.size()), sites, conflict_positions);
 
   const ProgramDefinition& definition = plan_.program.get_definition();
   if (definition.assignments.empty()) return sites;
@@ -137,14 +144,14 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
       sites.size() > 1 && (plan_.global_arbiters.empty() ? definition.moves_conflicting_rows
                                                          : plan_.may_take_other_key);
   proposed_keys_ = {};
-  for (const Row& row : rows.first(sites.size())) {
-    const std::optional<std::string> key = encode_arbiter_key(row);
-    if (!key) continue;
-    if (written_keys_.find_key(*key) ||
-        (plan_.checks_other_writes && get_written_keys(execution_).has_new_key(*key))) {
-      throw_repeated_upsert();
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    for (const std::string& key : list_arbiter_keys(rows[index], conflict_positions[index])) {
+      if (written_keys_.find_key(key) ||
+          (plan_.checks_other_writes && get_written_keys(execution_).has_new_key(key))) {
+        throw_repeated_upsert();
+      }
+      if (checks_keys) proposed_keys_.insert_key(key);
     }
-    if (checks_keys) proposed_keys_.insert_key(*key);
   }
   grant_.grow(written_keys_.get_byte_count() + proposed_keys_.get_byte_count());
   return sites;
@@ -159,8 +166,28 @@ void UpsertBatches::end_batch(RequestPointer request, std::span<const SiteId> si
     check_key_order(execution_.wait_for(*last_request_), sites);
 }
 
+std::size_t UpsertBatches::count_independent_rows(std::span<const Row> rows) const {
+  const ProgramDefinition& definition = plan_.program.get_definition();
+  if (definition.assignments.empty() || definition.conflict_index_positions.size() == 1)
+    return rows.size();
+  if (plan_.global_arbiters.empty()) return definition.moves_conflicting_rows ? 1 : rows.size();
+  if (plan_.may_take_other_key) return 1;
+  // Only rows with equal keys can then affect each other, whichever predicates they satisfy.
+  const Index& arbiter = plan_.program.get_table().indexes[definition.conflict_index_positions[0]];
+  KeyTable keys;
+  std::string key;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    execution_.charge_row();
+    if (list_arbiter_keys(rows[index]).empty() || !encode_key(arbiter, rows[index], key)) continue;
+    if (keys.find_key(key)) return index;
+    keys.insert_key(key);
+  }
+  return rows.size();
+}
+
 void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
-                                   std::vector<SiteId>& sites) {
+                                   std::vector<SiteId>& sites,
+                                   std::vector<std::uint32_t>& conflict_positions) {
   KeySet keys;
   std::vector<std::string> encoded_keys(rows.size());
   for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -179,6 +206,8 @@ void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row
     const auto [proposal, is_first] = proposed_sites.emplace(encoded, own_site);
     if (const auto existing = existing_sites.find(encoded); existing != existing_sites.end()) {
       if (!is_first && plan_.may_change_entry) return sites.resize(index);
+      if (conflict_positions[index] < key.get_index_position()) continue;
+      conflict_positions[index] = key.get_index_position();
       sites[index] = static_cast<SiteId>(existing->second);
     } else if (proposal->second != own_site) {
       return sites.resize(index);
@@ -192,36 +221,40 @@ SiteId UpsertBatches::get_own_site(const Row& row) const {
                       execution_.site_count);
 }
 
-std::optional<std::string> UpsertBatches::encode_arbiter_key(const Row& row) const {
-  const Program& program = plan_.program;
-  const Index& arbiter =
-      program.get_table().indexes[program.get_definition().conflict_index_position.value()];
-  return encode_unique_key(arbiter, row);
+std::vector<std::string> UpsertBatches::list_arbiter_keys(const Row& row,
+                                                          std::uint32_t last_position) const {
+  std::vector<std::string> keys;
+  for (const std::uint32_t position : plan_.program.get_definition().conflict_index_positions) {
+    if (position > last_position) break;
+    if (auto key = encode_unique_key(plan_.program.get_table().indexes[position], row))
+      keys.push_back(std::move(*key));
+  }
+  return keys;
 }
 
-std::vector<std::optional<std::string>> UpsertBatches::list_written_keys(
+std::vector<std::vector<std::string>> UpsertBatches::list_written_keys(
     const proto::OperationResult& result) const {
   const Table& table = plan_.program.get_table();
   const std::vector<std::uint32_t> columns =
       list_arbiter_columns(table, plan_.program.get_definition());
   std::vector<Row> outputs;
   decode_result_rows(result, outputs);
-  std::vector<std::optional<std::string>> keys;
+  std::vector<std::vector<std::string>> keys;
   Row row(table.columns.size());
   for (Row& output : outputs) {
     execution_.charge_row();
     const std::span<Value> values = std::span(output).last(columns.size());
     for (std::size_t index = 0; index < columns.size(); ++index)
       row[columns[index]] = std::move(values[index]);
-    keys.push_back(encode_arbiter_key(row));
+    keys.push_back(list_arbiter_keys(row));
   }
   return keys;
 }
 
 void UpsertBatches::add_written_keys(const OperationResults& results) {
   for (const proto::OperationResult& result : results) {
-    for (const std::optional<std::string>& key : list_written_keys(result)) {
-      if (key) written_keys_.insert_key(*key);
+    for (const std::vector<std::string>& keys : list_written_keys(result)) {
+      for (const std::string& key : keys) written_keys_.insert_key(key);
     }
   }
   grant_.grow(written_keys_.get_byte_count());
@@ -242,23 +275,23 @@ void UpsertBatches::record_old_keys(const OperationResults& results) const {
 }
 
 void UpsertBatches::check_reassigned_keys(const OperationResults& results) const {
-  const auto find_proposal = [&](const std::optional<std::string>& key) {
-    return key ? proposed_keys_.find_key(*key) : std::nullopt;
+  // Such a batch has several rows only if there is one arbiter.
+  const auto find_proposal = [&](const std::vector<std::string>& keys) {
+    return keys.empty() ? std::nullopt : proposed_keys_.find_key(keys.front());
   };
   std::vector<bool> is_inserted(proposed_keys_.size());
   std::vector<std::uint32_t> later_proposals;
   ChangedRow change;
   for (const proto::OperationResult& result : results) {
     std::string_view changes = result.changed_rows();  // Of the written and the rejected rows.
-    for (const std::optional<std::string>& key : list_written_keys(result)) {
+    for (const std::vector<std::string>& keys : list_written_keys(result)) {
       do {
         consume_changed_row(changes, change);
       } while (change.new_row.empty());
-      const std::optional<std::uint32_t> proposal = find_proposal(key);
+      const std::optional<std::uint32_t> proposal = find_proposal(keys);
       if (!proposal) continue;
       if (change.old_row.empty()) is_inserted[*proposal] = true;
-      const auto own_proposal =
-          change.old_row.empty() ? std::nullopt : find_proposal(encode_arbiter_key(change.old_row));
+      const auto own_proposal = find_proposal(list_arbiter_keys(change.old_row));
       if (own_proposal && own_proposal < proposal) {
         later_proposals.push_back(*proposal);
       }

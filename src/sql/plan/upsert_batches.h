@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -57,13 +58,19 @@ class UpsertBatches {
   void end_batch(RequestPointer request, std::span<const SiteId> sites);
 
  private:
-  // Redirects the rows that conflict in `key`, and shortens `sites` to the end of the batch.
+  // Returns how many leading `rows` of a DO UPDATE cannot affect each other through another arbiter
+  // than the one in which they conflict.
+  std::size_t count_independent_rows(std::span<const Row> rows) const;
+  // Redirects the rows that conflict in `key`, and sets their `conflict_positions` to its position,
+  // unless they have that of an earlier arbiter. Shortens `sites` to the end of the batch.
   void find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
-                      std::vector<SiteId>& sites);
+                      std::vector<SiteId>& sites, std::vector<std::uint32_t>& conflict_positions);
   SiteId get_own_site(const Row& row) const;
-  std::optional<std::string> encode_arbiter_key(const Row& row) const;
-  // Returns the arbiter key of each row that `result` has written.
-  std::vector<std::optional<std::string>> list_written_keys(
+  // Returns the key of `row` in each arbiter up to `last_position` in which it can conflict.
+  std::vector<std::string> list_arbiter_keys(const Row& row,
+                                             std::uint32_t last_position = UINT32_MAX) const;
+  // Returns the arbiter keys of each row that `result` has written.
+  std::vector<std::vector<std::string>> list_written_keys(
       const proto::OperationResult& result) const;
   void add_written_keys(const OperationResults& results);
   // Adds the primary keys that the updated rows had to the statement's WrittenKeys.
@@ -76,7 +83,7 @@ class UpsertBatches {
   Execution& execution_;
   const UpsertPlan& plan_;
   RequestPointer last_request_;
-  KeyTable written_keys_;  // In the arbiter, of the rows that earlier batches have written.
+  KeyTable written_keys_;  // In the arbiters, of the rows that earlier batches have written.
   // If DO UPDATE may assign a key that is proposed at another site: the keys of the batch, in its
   // order.
   KeyTable proposed_keys_;

@@ -67,10 +67,12 @@ bool must_report_old_keys(const LogicalNode& write, const std::optional<Statemen
 ProgramDefinition define_insertion(const LogicalNode& write, ClusterVersion version,
                                    const std::optional<StatementScope>& scope) {
   const auto& insert = *write.get_if<logical::Insert>();
+  std::vector<std::uint32_t> arbiters = insert.conflict_index_positions;
+  if (version < ClusterVersion::v4 && arbiters.size() > 1) arbiters.resize(1);
   return {.kind = ProgramKind::insert,
           .assignments = insert.assignments,
           .conflict_action = insert.conflict_action,
-          .conflict_index_position = insert.conflict_index_position,
+          .conflict_index_positions = std::move(arbiters),
           .moves_conflicting_rows = has_trigger_that_moves_rows(insert),
           .reports_old_keys = version >= ClusterVersion::v4 && must_report_old_keys(write, scope)};
 }
@@ -297,7 +299,9 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   if (insert.conflict_action == ConflictAction::do_update &&
       (!node.inputs.empty() || insert.templates.size() > 1) &&
       (!is_batch || definition.moves_conflicting_rows ||
-       table.indexes[insert.conflict_index_position.value()].is_global())) {
+       std::ranges::any_of(definition.conflict_index_positions, [&](std::uint32_t position) {
+         return table.indexes[position].is_global();
+       }))) {
     for (const std::uint32_t position : list_arbiter_columns(table, definition)) {
       definition.outputs.push_back(make_column(position, table.columns[position].type));
       returning.columns.push_back(allocate_column());
