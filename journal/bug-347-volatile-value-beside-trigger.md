@@ -8,7 +8,11 @@
 
 **Fix.** Such a check is omitted if it tests the value that the last trigger returns, because the write checks the stored row.
 
-**Open.** An upsert omits the other checks of a volatile value too, which undoes BUG-194's fix for that case. A site's expression cannot name a value to use it twice, and an upsert cannot call
-a trigger, so the alternative is to refuse a statement that worked. An invalid value that a later assignment replaces goes unnoticed.
+An upsert cannot call a trigger, and at first omitted the other checks of a volatile value too. It now evaluates the value once, in a `checked_let` expression that has the checks and the value's one use.
+Before cluster version 4, the planner removes that expression with its checks.
 
-**Tests.** The `volatile_value` tests in `tests/regression/test_domain_copies.py`. `test_trigger_checks_replaced_volatile_value[upsert]` is expected to fail.
+**Rejected.** Checking a second draw of the value: a constraint that uses `VALUE` twice could fail for a valid value, and the stored draw would go unchecked.
+
+**Limit.** The check of a replaced value is still omitted if it needs two volatile values of the statement.
+
+**Tests.** The `volatile_value` tests in `tests/regression/test_domain_copies.py`.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import SUCCESS, fetch_value, try_statement
+from support import BY_SITE, SUCCESS, fetch_value, try_statement
 
 
 def collect_outcomes(connection, setup, statements):
@@ -116,13 +116,30 @@ def test_update_with_volatile_value_inlines_trigger(start_cluster):
     assert sum(line.startswith("Round") for line, in plan) == 1, plan
 
 
-@pytest.mark.parametrize("statement", [
-    "UPDATE sessions SET token = ",
-    pytest.param(UPSERT, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="BUG-347: an upsert checks only the last value"))],
-    ids=["update", "upsert"])
+@pytest.mark.parametrize("statement", ["UPDATE sessions SET token = ", UPSERT],
+                         ids=["update", "upsert"])
 def test_trigger_checks_replaced_volatile_value(start_cluster, statement):
     connection = start_cluster().connect()
     create_sessions(connection, "NEW.token := upper(NEW.token); NEW.token := 'abcd'")
-    assert try_statement(connection, statement + "left(gen_random_uuid()::text, 1)") != SUCCESS
+    assert try_statement(connection, statement + "left(gen_random_uuid()::text, 1)") == "23514"
+    assert try_statement(connection, statement + "gen_random_uuid()") == SUCCESS
+
+
+def test_upsert_checks_the_volatile_value_that_it_stores(start_cluster):
+    connection = start_cluster(2, 1).connect(1)
+    connection.execute(f"""
+        CREATE DOMAIN digit AS int CHECK (VALUE < 5) CHECK (VALUE < 2 OR VALUE >= 2);
+        CREATE TABLE draws (site int PRIMARY KEY, a digit, b digit) {BY_SITE};
+        INSERT INTO draws VALUES (2, 0, 0);
+        CREATE FUNCTION negate() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          NEW.a := abs(NEW.a); NEW.a := -NEW.a; NEW.b := abs(NEW.b); NEW.b := -NEW.b;
+          RETURN NEW; END$$;
+        CREATE TRIGGER first BEFORE UPDATE ON draws FOR EACH ROW EXECUTE FUNCTION negate();
+        CREATE TRIGGER second BEFORE UPDATE ON draws FOR EACH ROW EXECUTE FUNCTION negate()""")
+    upsert = """INSERT INTO draws VALUES (2, 0, 0) ON CONFLICT (site)
+        DO UPDATE SET a = -floor(random() * {0}), b = -floor(random() * {0})"""
+    connection.execute("EXPLAIN ANALYZE " + upsert.format(5))
+    for _ in range(50):
+        assert try_statement(connection, upsert.format(5)) == SUCCESS
+        assert try_statement(connection, upsert.format(8)) in (SUCCESS, "23514")
+        assert fetch_value(connection, "SELECT least(a, b) FROM draws") > -5

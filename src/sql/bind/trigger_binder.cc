@@ -243,12 +243,13 @@ class TriggerBinder {
     // The reads of a trigger see the earlier writes of the statement, unlike inlined ones.
     if (!is_conflict_update_ && !summarize_tree(context_.get_plan(), call).scans.empty())
       return std::nullopt;
-    // An upsert would otherwise be refused. It still checks the value that it stores.
     const auto can_omit_check = [&](const Expression& check, const Values& row) {
-      return is_conflict_update_ || (is_last && is_checked_by_write(check, row));
+      return is_last && is_checked_by_write(check, row);
     };
-    std::optional<InlinedTrigger> inlined =
-        inline_trigger(*call.get_if<logical::Call>(), event_ != Trigger::on_delete, can_omit_check);
+    // Any other write can call the trigger instead, also before cluster version 4.
+    const bool allows_let = is_conflict_update_;
+    std::optional<InlinedTrigger> inlined = inline_trigger(
+        *call.get_if<logical::Call>(), event_ != Trigger::on_delete, allows_let, can_omit_check);
     if (!inlined) return std::nullopt;
     if (inlined->dropped_values.empty()) return std::move(inlined->row);
     // A column that the write computes anyway evaluates the dropped values too. In the site column,

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <iterator>
 #include <ranges>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -72,6 +73,45 @@ bool evaluate_symbolically(std::span<const Step> steps, ColumnValues& variables,
   return true;
 }
 
+// Returns the parameters of `value` that are among `ids`.
+template <typename Ids>
+std::set<ColumnId> find_parameters(const Expression& value, const Ids& ids) {
+  std::set<ColumnId> found;
+  visit_nodes(value, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::parameter && std::ranges::count(ids, node.index) != 0)
+      found.insert(node.index);
+  });
+  return found;
+}
+
+// If `root` has the only use of a volatile argument, makes it evaluate that once for itself and for
+// those `checks` that use it. A check is omitted if it also needs another volatile argument, an
+// unassigned variable or a subquery, since the alternative is to refuse the statement.
+void add_volatile_checks(Expression& root, const Values& checks,
+                         const absl::flat_hash_set<ColumnId>& volatile_arguments,
+                         const ColumnIds& variables) {
+  const std::set<ColumnId> ids = find_parameters(root, volatile_arguments);
+  if (ids.size() != 1) return;
+  Values own_checks;
+  std::ranges::copy_if(checks, std::back_inserter(own_checks), [&](const Expression& check) {
+    return find_parameters(check, volatile_arguments) == ids &&
+           find_parameters(check, variables).empty() &&
+           !contains_kind(check, ExpressionKind::subquery);
+  });
+  if (own_checks.empty()) return;
+  Expression let{.kind = ExpressionKind::checked_let, .type = root.type};
+  let.arguments.push_back(
+      make_evaluation_sequence(std::move(own_checks), make_constant({}, TypeId::boolean)));
+  let.arguments.push_back(std::move(root));
+  Expression argument;
+  rewrite_nodes(let, [&](Expression& node) {
+    if (node.kind == ExpressionKind::parameter && ids.contains(node.index))
+      argument = std::exchange(node, {.kind = ExpressionKind::bound_value, .type = node.type});
+  });
+  let.arguments.insert(let.arguments.begin(), std::move(argument));
+  root = std::move(let);
+}
+
 // A value that is no expression, such as the result of a query, is listed as a constant.
 Values list_assigned_values(const Step& block, ColumnId variable) {
   Values values;
@@ -87,7 +127,7 @@ Values list_assigned_values(const Step& block, ColumnId variable) {
 }  // namespace
 
 std::optional<InlinedTrigger> inline_trigger(
-    const logical::Call& call, bool uses_row,
+    const logical::Call& call, bool uses_row, bool allows_let,
     absl::FunctionRef<bool(const Expression&, const Values&)> can_omit_check) {
   const procedure::Procedure& procedure = call.procedure.value();
   Values values;  // All that the call computes.
@@ -103,6 +143,7 @@ std::optional<InlinedTrigger> inline_trigger(
   for (const auto& [id, value] : call.arguments) {
     if (is_volatile(value)) volatile_arguments.insert(id);
   }
+  Values volatile_checks;
   std::erase_if(assigned_values, [&](const Expression& value) {
     if (!is_domain_check(value)) return false;
     bool uses_volatile_argument = false;
@@ -110,7 +151,10 @@ std::optional<InlinedTrigger> inline_trigger(
       uses_volatile_argument |=
           node.kind == ExpressionKind::parameter && volatile_arguments.contains(node.index);
     });
-    return uses_volatile_argument && can_omit_check(value, *row);
+    if (!uses_volatile_argument) return false;
+    if (can_omit_check(value, *row)) return true;
+    if (allows_let) volatile_checks.push_back(value);
+    return allows_let;
   });
   std::ranges::copy_if(assigned_values, std::back_inserter(values), may_fail);
 
@@ -146,6 +190,7 @@ std::optional<InlinedTrigger> inline_trigger(
   }
   for (Values* list : lists) {
     for (Expression& value : *list) {
+      add_volatile_checks(value, volatile_checks, volatile_arguments, procedure.variables);
       replace_columns(value, arguments);
       if (compute_depth(value) > max_expression_depth) return std::nullopt;
     }

@@ -18,11 +18,11 @@ struct InlinedTrigger {
 };
 
 // Returns nullopt unless the routine of `call` only assigns, and then returns a row. Without
-// `uses_row`, that row is dropped too. A domain's check would evaluate a volatile argument again,
-// so the trigger is inlined only if `can_omit_check` holds for each such check and the returned
-// row.
+// `uses_row`, that row is dropped too. A domain's check would evaluate a volatile argument again.
+// Such a check is omitted if `can_omit_check` holds for it and the returned row. Any other needs an
+// ExpressionKind::checked_let, so the trigger is then inlined only with `allows_let`.
 std::optional<InlinedTrigger> inline_trigger(
-    const logical::Call& call, bool uses_row,
+    const logical::Call& call, bool uses_row, bool allows_let,
     absl::FunctionRef<bool(const Expression&, const std::vector<Expression>&)> can_omit_check);
 
 // True if output `index` of `call` can only be a copy of an argument whose expression is `value`.

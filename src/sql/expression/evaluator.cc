@@ -11,6 +11,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/types/array_format.h"
 #include "sql/types/cast.h"
+#include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
 namespace {
@@ -106,6 +107,13 @@ Value evaluate_coalesce(const Expression& expression, const EvaluationContext& c
     if (Value value = evaluate_expression(argument, context); !value.is_null()) return value;
   }
   return {};
+}
+
+Value evaluate_checked_let(const Expression& expression, EvaluationContext context) {
+  const Value value = evaluate_expression(expression.arguments[0], context);
+  context.bound_value = &value;
+  evaluate_expression(expression.arguments[1], context);
+  return evaluate_expression(expression.arguments[2], context);
 }
 
 // The `index` of an in_list whose items are constants in ascending order.
@@ -215,6 +223,11 @@ Value evaluate_expression(const Expression& expression, const EvaluationContext&
       return evaluate_in_array(expression, context);
     case ExpressionKind::subquery:
       return context.subqueries->evaluate_subquery(expression, context);
+    case ExpressionKind::checked_let:
+      return evaluate_checked_let(expression, context);
+    case ExpressionKind::bound_value:
+      if (context.bound_value == nullptr) throw_malformed_encoding();
+      return *context.bound_value;
     default:
       return evaluate_comparison(expression, context);
   }

@@ -22,6 +22,7 @@ struct EvaluationContext {
   std::span<const Value> parameters;
   Environment& environment;
   SubqueryEvaluator* subqueries = nullptr;
+  const Value* bound_value = nullptr;  // Of the enclosing ExpressionKind::checked_let.
 };
 
 // Throws Error.

@@ -45,7 +45,10 @@ bool has_valid_arity(const Expression& node) {
     case ExpressionKind::constant:
     case ExpressionKind::column:
     case ExpressionKind::parameter:
+    case ExpressionKind::bound_value:
       return count == 0;
+    case ExpressionKind::checked_let:
+      return count == 3;
     case ExpressionKind::call:
       return node.function->accepts_argument_count(count);
     case ExpressionKind::cast:
@@ -96,6 +99,7 @@ bool contains_kind(const Expression& expression, ExpressionKind kind) {
 bool is_volatile(const Expression& expression) {
   return contains_node(expression, [](const Expression& node) {
     if (node.kind == ExpressionKind::subquery) return node.value.is_true();
+    if (node.kind == ExpressionKind::bound_value) return true;
     return node.function != nullptr && node.function->volatility == Volatility::per_call;
   });
 }

@@ -42,6 +42,10 @@ enum class ExpressionKind : std::uint8_t {
   // The operand, then an array whose elements have its ValueKind: operand = ANY (array).
   in_array = 40,
   subquery = 41,  // See Subquery in sql/logical/logical_plan.h. Never stored.
+  // A volatile value, a check and the result. The last two have the value as `bound_value`, outside
+  // any subquery, and the result has it once. Never stored, and needs cluster version 4.
+  checked_let = 42,
+  bound_value = 43,
 };
 
 // Values of Expression::origin_mark.

@@ -34,6 +34,18 @@ void convert_conflict_expression(Expression& expression, const logical::Insert& 
   });
 }
 
+// Sites before cluster version 4 cannot evaluate a checked_let. They check only the stored row.
+void remove_checked_lets(Expression& expression) {
+  rewrite_nodes(expression, [](Expression& let) {
+    if (let.kind != ExpressionKind::checked_let) return;
+    Expression result = std::move(let.arguments[2]);
+    rewrite_nodes(result, [&](Expression& node) {
+      if (node.kind == ExpressionKind::bound_value) node = let.arguments[0];
+    });
+    let = std::move(result);
+  });
+}
+
 bool may_move_rows(const logical::Modify& modify) {
   return modify.table->fixed_site == 0 &&
          std::ranges::any_of(modify.assignments, [&](const Assignment& assignment) {
@@ -283,6 +295,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   const bool is_batch = insert.mode == logical::WriteMode::batch;
   std::vector<ComputedColumn> row_parameters;
   visit_expressions(definition, [&](Expression& expression) {
+    if (version_ < ClusterVersion::v4) remove_checked_lets(expression);
     refuse_if(has_subquery_with_side_effects(get_plan(), expression),
               "a volatile call in ON CONFLICT DO UPDATE");
     rewrite_nodes(expression, [&](Expression& part) {
