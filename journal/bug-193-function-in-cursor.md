@@ -12,9 +12,9 @@ A cursor that reads only in such routines does not start before its first fetch.
 A round for each remote call would make a large fetch reach the deadline. So the buffer reads ahead, discards that after a write, and starts again with chunks of 1, 4, 16 and more rows.
 A stale plan can be replaced only while the cursor opens. So a portal computes its first rows then, and `DECLARE` checks the versions of all its tables.
 
-**Open.** A write still completes a call below a join, sort, grouping or set operation, or in a subquery that reads a table itself. A call without a column among its arguments runs once in a
+**Open.** A write still completes a call below a join, sort, grouping or set operation, in a subquery that reads a table itself, or in an expression that does. A call without a column among its arguments runs once in a
 condition: testing it for each row would make `WHERE id = f()` read the whole table for any client that sets a row limit, as asyncpg's `fetchrow()` does. `RENAME` completes all calls, whose plans it makes stale.
 
 **Cost.** A write makes a cursor with such a condition keep all the rows that it has yet to test, also below `LIMIT`. A row limit on such a query ends the batch's round.
 
-**Tests.** `tests/regression/test_cursor_evaluation.py`. Its `constant_call_in_condition` shows the remainder, and is expected to fail.
+**Tests.** `tests/regression/test_cursor_evaluation.py`. Its `constant_call_in_condition` and `subquery_in_argument` show the remainder, and are expected to fail.

@@ -12,6 +12,6 @@ Only a batch that is being repeated locks first, so that it cannot starve. The a
 
 **Rejected.** 40001 for every outdated block would fail a conditional `CREATE TABLE` that only waited for its turn.
 
-**Cost.** In a transaction that has returned a result, a block with such effects before its first change gets 40001 behind another change, where it succeeded. Continuous schema changes can abort each of its retries.
+**Cost.** In a transaction that has returned a result, a block with such effects before its first change gets 40001 behind another change, where it succeeded. If that repeats, [it locks first](bug-385-block-starves-beside-changes.md).
 
 **Tests.** `test_block_without_change_takes_no_lock` and `test_advisory_lock_holder_can_migrate` in `tests/regression/test_catalog_queue_defects.py`, and `test_outdated_block_repeats_no_side_effect` in `test_concurrent_schema_changes.py`.

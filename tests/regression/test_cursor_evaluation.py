@@ -157,6 +157,13 @@ FETCH pending
 UPDATE jobs SET n = 1
 MOVE ALL IN pending
 -- expected: MOVE 0
+"""),
+    "subquery_in_argument": ("BUG-193: the function misses a write before the first fetch", """
+BEGIN
+DECLARE pending CURSOR FOR SELECT get_n((SELECT min(id) FROM jobs))
+UPDATE jobs SET n = 77
+FETCH pending
+-- expected: 77
 """)}
 SCRIPTS = CASES | {name: script for name, (_, script) in OPEN_CASES.items()}
 

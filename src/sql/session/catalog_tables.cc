@@ -157,9 +157,11 @@ std::span<const SessionFunctionDefinition> get_catalog_functions() {
 
 const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session) {
   TransactionState& transaction = session.get_transaction();
-  return transaction.get_read_catalog() && !transaction.get_catalog()
-             ? session.apply_search_path(transaction.get_read_catalog())
-             : session.get_planning_catalog();
+  if (transaction.get_read_catalog() && !transaction.get_catalog())
+    return session.apply_search_path(transaction.get_read_catalog());
+  if (const std::shared_ptr<const Catalog>& pinned = transaction.get_pinned_catalog())
+    transaction.get_shown_version() = pinned->get_version();
+  return session.get_planning_catalog();
 }
 
 bool has_seen_other_catalog(Session& session, std::uint64_t version) {

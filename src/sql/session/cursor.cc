@@ -84,8 +84,15 @@ Task<> Cursor::fetch_page() {
                 "a cursor that has failed cannot be run");
   }
   deadline_timer_ = {};
-  session_.get_scheduler().resume_statement(std::move(statement_));
-  return session_.flush_results();
+  std::unique_ptr<PendingStatement> statement = std::move(statement_);
+  // Its calls run now, so a REVOKE since it was opened applies to them.
+  if (statement->get_description().pauses_before_rows) {
+    if (session_.needs_catalog_check()) co_await session_.check_catalog();
+    if (session_.get_catalog()->get_version() != options_.catalog_version)
+      session_.get_authorization().check_plan(statement->get_description());
+  }
+  session_.get_scheduler().resume_statement(std::move(statement));
+  co_await session_.flush_results();
 }
 
 Task<> Cursor::run_to_end() {

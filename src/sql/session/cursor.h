@@ -23,6 +23,7 @@ struct CursorOptions {
   // It reads only in VOLATILE routines, which see the writes before its first fetch.
   bool reads_only_in_routines = false;
   bool has_routine_reads = false;
+  std::uint64_t catalog_version = 0;    // With which its privileges were checked.
   std::uint64_t first_fetch_count = 0;  // If not 0, the client fetches these rows at once.
 };
 

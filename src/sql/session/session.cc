@@ -37,6 +37,11 @@ bool is_unknown_name(const Error& error) {
          error.code == error_code::invalid_schema_name;
 }
 
+Error make_schema_conflict_error() {
+  return {error_code::serialization_failure,
+          "could not serialize access due to a concurrent schema change"};
+}
+
 class SnapshotRunner final : public RoundRunner {
  public:
   explicit SnapshotRunner(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -83,15 +88,22 @@ void Session::check_not_failed(const CachedStatement& statement) const {
 }
 
 bool Session::needs_catalog_check() const {
-  // After a schema change the transaction holds the catalog's lock, so its copy is current.
-  return !is_catalog_checked_ && !transaction_.get_catalog() &&
-         transaction_.get_status() != TransactionStatus::failed &&
+  return !is_catalog_checked_ && transaction_.get_status() != TransactionStatus::failed &&
          !(transaction_.is_pin_final() && transaction_.is_long_read());
 }
 
 Task<> Session::check_catalog() {
   transaction_.suspend_pin(false);
   check_error_.reset();
+  if (transaction_.get_catalog()) {
+    // Only a round reports that the attempt has lost the catalog's lock. A statement without one,
+    // such as setval(), would keep the privileges of the transaction's own copy.
+    co_await confirm_catalog();
+    if (get_shared_catalog()->get_version() > transaction_.get_base_version())
+      throw make_schema_conflict_error();
+    is_catalog_checked_ = true;
+    co_return;
+  }
   try {
     // Such a read uses only its snapshot's catalog, which a follower has without its leader.
     if (!transaction_.is_long_read() || !settings_.is_read_only() ||
@@ -156,6 +168,14 @@ void Session::check_role_schema() {
   }
   throw_error(error_code::serialization_failure,
               "schema \"{}\" of the search path was created during the transaction", role_name);
+}
+
+// The first write ends the pin, and no site validates the read of the pinned catalog.
+void Session::check_shown_catalog() {
+  std::optional<std::uint64_t>& shown_version = transaction_.get_shown_version();
+  if (shown_version && *shown_version != get_shared_catalog()->get_version())
+    throw make_schema_conflict_error();
+  shown_version.reset();
 }
 
 Task<> Session::check_catalog_for_change() {
@@ -312,8 +332,10 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
     plan = make_read_only_statement(std::move(plan));
   }
   check_writable(plan->get_description());
-  if (check_error_ && plan->get_description().effect != StatementEffect::read)
-    throw Error(*check_error_);
+  if (plan->get_description().effect != StatementEffect::read) {
+    if (check_error_) throw Error(*check_error_);
+    check_shown_catalog();
+  }
   authorization_.check_plan(plan->get_description());
   if (SchemaGuard& guard = transaction_.get_schema_guard(); guard.begin_statement(*this))
     co_await guard.acquire_lock(*this);
@@ -333,6 +355,7 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   options.ignores_writes = description.pauses_before_rows && description.read_table_ids.empty() &&
                            !description.reads_system_tables;
   options.has_routine_reads = description.has_routine_reads;
+  options.catalog_version = get_catalog()->get_version();
   options.reads_only_in_routines = description.reads_only_in_routines;
   const auto cursor = std::make_shared<Cursor>(*this, options);
   if (is_write) co_await complete_cursors(false);  // It may open other cursors.
@@ -373,6 +396,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   std::shared_ptr<const Statement> plan =
       prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
   check_writable(plan->get_description());
+  check_shown_catalog();
   settings_.forbid_read_write_mode();
   const std::shared_ptr<const Catalog> earlier_catalog = get_catalog();
   scheduler_.start_statement(
@@ -441,8 +465,7 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   if (in_doubt_error_ && is_unknown_name(error)) error = *in_doubt_error_;
   if (error.code == error_code::stale_catalog) {
     error.code = error_code::serialization_failure;
-    if (error.hint.empty())
-      error.message = "could not serialize access due to a concurrent schema change";
+    if (error.hint.empty()) error.message = make_schema_conflict_error().message;
   }
   transaction_.fail(error);
   // The timeout is short, because the error may be that of a cancel or of the deadline.

@@ -233,6 +233,7 @@ class Session {
     if (step_catalog_) return step_catalog_;
     return marked_catalog_ ? marked_catalog_ : engine_.catalog_cache.get_catalog();
   }
+  void check_shown_catalog();
   void end_batch();
 
   // Defined in transaction_control.cc.

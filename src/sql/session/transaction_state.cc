@@ -52,6 +52,7 @@ void TransactionState::restart_attempt() {
   scheduler_.restart();
   snapshot_catalog_.reset();
   read_catalog_.reset();
+  shown_version_.reset();
   discard_catalogs();
 }
 
@@ -78,6 +79,7 @@ void TransactionState::end_transaction(bool is_committed) {
   is_pin_suspended_ = false;
   first_catalog_.reset();
   read_catalog_.reset();
+  shown_version_.reset();
 }
 
 bool TransactionState::is_long_read() const {
@@ -202,6 +204,7 @@ void TransactionState::close_cursors(std::uint64_t kept_statement_count, bool is
 
 // ROLLBACK TO leaves the catalog locked, and a reload would then wait for this transaction.
 void TransactionState::begin_schema_change(const std::shared_ptr<const Catalog>& catalog) {
+  if (!catalog_) base_version_ = catalog->get_version();
   for (Savepoint& savepoint : savepoints_ | std::views::reverse) {
     if (savepoint.catalog) break;
     savepoint.catalog = catalog;

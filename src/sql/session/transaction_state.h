@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -95,13 +96,15 @@ class TransactionState {
   // Returns null if there is none.
   std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);
 
-  // Returns null unless the transaction has begun to change the schema. It then holds the lock on
-  // the catalog, so its own copy is current.
+  // Returns null unless the transaction has begun to change the schema. Its own copy is current
+  // for as long as it holds the lock on the catalog.
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   void set_catalog(std::shared_ptr<const Catalog> catalog) {
     catalog_ = std::move(catalog);
     catalog_snapshot_.reset();
   }
+  // The version of the catalog that get_catalog() was copied from.
+  std::uint64_t get_base_version() const { return base_version_; }
   // Returns the catalog to plan with in place of the current one, or null. That is
   // get_snapshot_catalog(), or get_read_catalog() for a read-only transaction or a long read. A
   // transaction that has written has none, because it reads current rows.
@@ -117,6 +120,8 @@ class TransactionState {
   std::shared_ptr<const Catalog>& get_first_catalog() { return first_catalog_; }
   // The catalog that the attempt has read like a table's rows, for pg_catalog. Null until then.
   std::shared_ptr<const Catalog>& get_read_catalog() { return read_catalog_; }
+  // The version of the pinned catalog from which a catalog function has answered, if one has.
+  std::optional<std::uint64_t>& get_shown_version() { return shown_version_; }
   // Forgets the transaction's copies of the catalog, which must have no change that it keeps.
   void discard_catalogs();
   // A schema change that was planned with `catalog` is about to lock it.
@@ -160,7 +165,9 @@ class TransactionState {
   bool is_pin_suspended_ = false;
   std::shared_ptr<const Catalog> first_catalog_;
   std::shared_ptr<const Catalog> read_catalog_;
+  std::optional<std::uint64_t> shown_version_;
   std::shared_ptr<const Catalog> catalog_;
+  std::uint64_t base_version_ = 0;
 };
 
 }  // namespace interlock::sql
