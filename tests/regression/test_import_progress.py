@@ -108,8 +108,6 @@ def test_resumed_import_adds_the_empty_strings_that_an_earlier_release_skipped(s
         assert read_rows(connection, "cities") == [("",)] * 7 + [(name,) for name in "abcd"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-329: release 0.3.0 did not record the table's earlier id")
 def test_import_resumes_after_a_rewrite_by_an_earlier_release(create_cluster, tmp_path):
     """`tools/write_release_fixture stored_definitions/0.3.0-import` wrote the fixture."""
     cluster = open_data_directories(
@@ -121,3 +119,63 @@ def test_import_resumes_after_a_rewrite_by_an_earlier_release(create_cluster, tm
         run_interlock("import", "--data-dir", cluster.directory, "--table", "counts", path,
                       check=False).check_returncode()
         assert read_rows(connection, "counts") == [(1,)]
+
+
+def orphan_imports(connection):
+    """Leaves the log as release 0.3.0 did after a rewrite or TRUNCATE."""
+    connection.execute("""
+        DELETE FROM import_progress WHERE table_name ~ '^conversion|^relfilenode 1$';
+        UPDATE import_progress SET table_name = 'relfilenode 1'""")
+
+
+def test_orphaned_import_is_recognized_by_its_rows(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("""CREATE TYPE kind AS ENUM ('fixed'); CREATE DOMAIN code AS varchar(9);
+        CREATE TABLE fees (amount numeric(6, 2), content code, kind kind, details json,
+                           day timestamptz, flag bool, tags int[], mark char(3), id serial)""")
+    text = ("amount,content,kind,details,day,flag,tags,mark\n"
+            "1,it's a\\b,fixed,{},2027-01-02,t,{1},x\n" + "2,,,,,,,\n" * 2)
+    cluster.import_text("fees", text, "--chunk-rows", "2").check_returncode()
+    orphan_imports(connection)
+    for _ in range(2):
+        cluster.import_text("fees", text + "3,,,,,,,\n").check_returncode()
+        assert [row[0] for row in read_rows(connection, "fees")] == [1, 2, 2, 3]
+
+    orphan_imports(connection)
+    connection.execute("TRUNCATE fees; INSERT INTO fees VALUES (0)")
+    cluster.import_text("fees", text + "3,,,,,,,\n").check_returncode()
+    assert [row[0] for row in read_rows(connection, "fees")] == [0, 1, 2, 2, 3]
+
+
+@pytest.mark.parametrize("row_count, change", [
+    (3, "DELETE FROM fees WHERE code = 1"), (20_001, "SELECT"),
+    (3, "INSERT INTO import_progress SELECT 'relfilenode ' || relfilenode, 'other', 2, 0, 0, 1 "
+        "FROM pg_class WHERE relname = 'fees'")], ids=["some_rows", "large", "other_file"])
+def test_uncertain_orphaned_import_is_refused(start_cluster, row_count, change):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int)")
+    text = "code\n" + "".join(f"{code}\n" for code in range(row_count))
+    cluster.import_text("fees", text).check_returncode()
+    orphan_imports(connection)
+    connection.execute(change)
+    expected = read_rows(connection, "fees")
+    error = cluster.import_text("fees", text).stderr
+    assert "--restart" in error
+    connection.execute(error.split("first run: ")[1])
+    cluster.import_text("fees", text).check_returncode()
+    assert read_rows(connection, "fees") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-329: nothing tells such a rewrite from a TRUNCATE and an INSERT")
+def test_orphaned_import_is_recognized_after_its_values_changed(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (amount int)")
+    cluster.import_text("fees", "amount\n1\n").check_returncode()
+    connection.execute("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100")
+    orphan_imports(connection)
+    cluster.import_text("fees", "amount\n1\n")
+    assert read_rows(connection, "fees") == [(100,)]

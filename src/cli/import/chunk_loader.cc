@@ -9,8 +9,6 @@
 namespace interlock::cli {
 namespace {
 
-bool is_value_error(const Error& error) { return error.code.starts_with("22"); }
-
 bool is_data_error(const Error& error) {
   return is_value_error(error) || error.code.starts_with("23");
 }
@@ -23,6 +21,8 @@ bool is_connection_error(const Error& error) {
 }
 
 }  // namespace
+
+bool is_value_error(const Error& error) { return error.code.starts_with("22"); }
 
 SqlConnection connect_to_any(std::span<const std::string> connection_strings, std::size_t& index) {
   for (std::size_t attempt_count = 1;; ++attempt_count, ++index) {

@@ -18,6 +18,9 @@ constexpr Duration retry_interval = 200ms;
 // A node that runs answers every statement within its transaction's deadline, a commit included.
 constexpr Duration import_response_timeout = 35s;
 
+// True if `error` says that a value is invalid for its type.
+bool is_value_error(const Error& error);
+
 // Connects with the first of `connection_strings` that works, from `index`, which it advances to
 // that one. Throws the last Error if none does.
 SqlConnection connect_to_any(std::span<const std::string> connection_strings, std::size_t& index);

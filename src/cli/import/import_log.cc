@@ -4,11 +4,27 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <utility>
 
 #include "base/error.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::cli {
+namespace {
+
+// Returns no rows if the user lacks a privilege for `query`.
+SqlConnection::Rows query_if_permitted(SqlConnection& connection, const std::string& query,
+                                       std::span<const std::string> parameters) {
+  try {
+    return connection.execute(query, parameters);
+  } catch (const Error& error) {
+    if (error.code != error_code::insufficient_privilege) throw;
+    return {};
+  }
+}
+
+}  // namespace
 
 ImportLog::ImportLog(SqlConnection& connection, const std::string& table_name,
                      std::string file_path)
@@ -18,8 +34,7 @@ ImportLog::ImportLog(SqlConnection& connection, const std::string& table_name,
       "JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = to_regclass($1)",
       std::array{SqlConnection::quote_identifier(table_name)});
   const std::string& schema = tables.at(0)[1];
-  table_key_ = "relfilenode " + tables[0][0];
-  conversion_key_ = "conversion of " + table_key_;
+  set_table_key("relfilenode " + tables[0][0]);
   // An earlier run may have had another search path.
   bool has_own_log = false;
   for (const auto& row : connection.execute(
@@ -30,6 +45,7 @@ ImportLog::ImportLog(SqlConnection& connection, const std::string& table_name,
            std::array{schema})) {
     has_own_log = has_own_log || row[0] == schema;
     quoted_log_name_ = SqlConnection::quote_identifier(row[0]) + ".import_progress";
+    searched_log_names_.push_back(quoted_log_name_);
     if (has_chunks(connection, quoted_log_name_)) return;
   }
   quoted_log_name_ = has_own_log || tables[0][2] == "t"
@@ -49,18 +65,58 @@ ImportLog::ImportLog(SqlConnection& connection, const std::string& table_name,
   }
 }
 
+void ImportLog::set_table_key(std::string key) {
+  table_key_ = std::move(key);
+  conversion_key_ = "conversion of " + table_key_;
+}
+
 bool ImportLog::has_chunks(SqlConnection& connection, const std::string& quoted_name) const {
-  try {
-    return !connection
-                .execute(
-                    fmt::format("SELECT 1 FROM {} WHERE table_name = $1 AND file_path = $2 LIMIT 1",
-                                quoted_name),
-                    std::array{table_key_, file_path_})
-                .empty();
-  } catch (const Error& error) {
-    if (error.code != error_code::insufficient_privilege) throw;
-    return false;
+  return !query_if_permitted(
+              connection,
+              fmt::format("SELECT 1 FROM {} WHERE table_name = $1 AND file_path = $2 LIMIT 1",
+                          quoted_name),
+              std::array{table_key_, file_path_})
+              .empty();
+}
+
+std::vector<ImportLog> ImportLog::list_orphaned_logs(SqlConnection& connection) const {
+  std::vector<ImportLog> logs;
+  for (const std::string& name : searched_log_names_) {
+    const std::string query = fmt::format(
+        "SELECT DISTINCT table_name FROM {0} WHERE file_path = $1 AND table_name LIKE 'relfilenode "
+        "%' "
+        "EXCEPT SELECT replace(table_name, 'conversion of ', '') FROM {0} WHERE file_path = $1 AND "
+        "table_name LIKE 'conversion of %' ORDER BY 1",
+        name);
+    for (const auto& row : query_if_permitted(connection, query, std::array{file_path_})) {
+      if (!connection
+               .execute("SELECT 1 FROM pg_class WHERE 'relfilenode ' || relfilenode::text = $1",
+                        row)
+               .empty())
+        continue;
+      ImportLog& log = logs.emplace_back(*this);
+      log.quoted_log_name_ = name;
+      log.set_table_key(row[0]);
+    }
   }
+  return logs;
+}
+
+std::string ImportLog::format_adoption(const ImportLog& orphan) const {
+  return fmt::format(
+      "INSERT INTO {} SELECT '{}', file_path, line, content_hash, first_record_hash, row_count "
+      "FROM {} WHERE table_name = {} AND file_path = {} ON CONFLICT DO NOTHING",
+      quoted_log_name_, table_key_, orphan.quoted_log_name_, sql::quote_literal(orphan.table_key_),
+      sql::quote_literal(file_path_));
+}
+
+bool ImportLog::has_other_files(SqlConnection& connection) const {
+  return !connection
+              .execute(
+                  fmt::format("SELECT 1 FROM {} WHERE table_name = $1 AND file_path <> $2 LIMIT 1",
+                              quoted_log_name_),
+                  std::array{table_key_, file_path_})
+              .empty();
 }
 
 std::vector<Chunk> ImportLog::read_chunks(SqlConnection& connection) const {

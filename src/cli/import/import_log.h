@@ -24,11 +24,21 @@ class ImportLog {
   void clear_if_table_is_empty(SqlConnection& connection,
                                const std::string& quoted_table_name) const;
 
+  // Returns the file's logs that a release before 0.3.1 wrote for a table that no longer has its
+  // key.
+  std::vector<ImportLog> list_orphaned_logs(SqlConnection& connection) const;
+  // Returns the statement that copies the chunks of `orphan` to this log.
+  std::string format_adoption(const ImportLog& orphan) const;
+  // True if another file has been imported into the table.
+  bool has_other_files(SqlConnection& connection) const;
+
  private:
+  void set_table_key(std::string key);
   // Also false if the user may not read the log `quoted_name`.
   bool has_chunks(SqlConnection& connection, const std::string& quoted_name) const;
 
   std::string quoted_log_name_;
+  std::vector<std::string> searched_log_names_;  // Those that an earlier run may have used.
   // Identifies the table's contents: it survives a rename and a rewrite, and changes when the table
   // is truncated or created again.
   std::string table_key_;

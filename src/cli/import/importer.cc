@@ -14,6 +14,7 @@
 #include "cli/common/parallel.h"
 #include "cli/import/chunk_loader.h"
 #include "cli/import/input_file.h"
+#include "cli/import/orphaned_import.h"
 #include "cli/import/progress_bar.h"
 
 namespace interlock::cli {
@@ -70,6 +71,9 @@ std::vector<Chunk> read_imported_chunks(SqlConnection& connection, const ImportS
                                         bool is_restarted) {
   source.log.clear_if_table_is_empty(connection, source.quoted_table_name);
   if (is_restarted) source.log.clear_file(connection);
+  std::vector<Chunk> chunks = source.log.read_chunks(connection);
+  if (is_restarted || !chunks.empty()) return chunks;
+  adopt_orphaned_import(connection, source);
   return source.log.read_chunks(connection);
 }
 
