@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <list>
 #include <optional>
+#include <utility>
 
 #include "net/framing.h"
 #include "proto/operation.pb.h"
@@ -57,8 +59,11 @@ class PeerNetworkTest : public NetworkFixture {
   }
 
   void run_timers(TimePoint now) override {
-    sender->run_timers(now);
-    receiver->run_timers(now);
+    // One thread runs both nodes and the proxy, so while it stalls, neither node can answer. The
+    // timeouts would then drop the connection with its messages, and these tests resend few.
+    timer_time += std::min(now - std::exchange(last_turn_time, now), max_turn_duration);
+    sender->run_timers(timer_time);
+    receiver->run_timers(timer_time);
     for (auto& [inbound, outbound, is_cut] : proxied) {
       is_cut |= is_partitioned;
       if (is_cut) continue;
@@ -91,6 +96,9 @@ class PeerNetworkTest : public NetworkFixture {
     EXPECT_EQ(receiver->get_counters().rejected_connections, 1U);
   }
 
+  static constexpr Duration max_turn_duration = 100ms;
+  TimePoint last_turn_time = read_clock();
+  TimePoint timer_time = last_turn_time;  // Each turn adds at most max_turn_duration.
   std::vector<std::string> received;
   Endpoint destination;
   bool is_partitioned = false;
