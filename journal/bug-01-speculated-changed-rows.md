@@ -17,6 +17,7 @@ an empty `changed_rows` can be wrong too.
 
 A second tester showed that a gateway of 0.3.0 then starved on an upgraded site: it omits the field from a digested result, also when it answers from locked rows. Until
 version 4, a site accepts that omission after a transaction's first round there. So clients of nodes that are not upgraded yet can still meet this bug.
+`test_mixed_releases.py` expects that failure. It needs `INTERLOCK_PREVIOUS_EXECUTABLE`, because the fault is in the code of 0.3.0.
 
 **Cost.** During a rolling upgrade, clients of upgraded nodes take a round trip for each remote statement. A row move gets 40001 if the row changed concurrently.
 

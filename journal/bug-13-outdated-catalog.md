@@ -21,6 +21,7 @@ a plan found, but nothing checked the names that it did not find, a description,
 **Objects that are created after the check.** A transaction inserted into `public.notes`. Another then created `tenant.notes`, earlier in the path, and set a flag, which the first
 one read. No serial order gives that. So a plan has a version check, at the home site, that each name which it passed over in an existing schema is absent. Tables are stored by id,
 so a new table also writes a row under its name. That needs cluster version 4. It costs such a statement what a view does: one more operation at its home site.
+A read of a remote row that the transaction has already locked then takes a round trip, which `test_read_of_locked_remote_row_takes_no_round_trip` expects as a failure.
 
 **Schemas that are missing or unusable.** A plan also checks that each missing schema which its path names is still absent, and checks the names in a schema without `USAGE`. If that schema
 has an object of the name, the plan checks the catalog's version, because a grant, a membership or a new owner can each give `USAGE`. Such a statement conflicts with every schema change.

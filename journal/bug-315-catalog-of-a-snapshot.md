@@ -13,7 +13,8 @@
 **Failed attempt.** The first version confirmed the catalog with the leader before that read, which `FollowerAnswersLaterReadsWithoutItsLeader` caught. A `READ ONLY` long read now skips that, unless a change was in doubt at its last check.
 
 **Limit.** In a block, `to_regclass()` takes no lock, as in PostgreSQL. It can miss a table whose creation commits during its own statement, unless the catalog is pinned by then.
+A reviewer (a model) reproduced it: a block that has written waits for a migration's row, returns that row beside a NULL from `to_regclass()`, and commits. So does a block that calls it before the migration and reads afterwards, for which PostgreSQL returns the earlier row. This is open, and no fix was attempted.
 
 **Cost.** A long read takes one more read of the home site, once. One that is not `READ ONLY` confirms the catalog for each batch, and waits up to 4 s for that while its site has no leader. A single query with `to_regclass()` takes one more round at the home site.
 
-**Test.** `tests/regression/test_snapshot_catalog.py`.
+**Test.** `tests/regression/test_snapshot_catalog.py`. The case `writer` of `test_block_sees_all_of_a_migration_that_it_waits_for` is expected to fail.

@@ -17,6 +17,7 @@ A shared lock on the home site's catalog would save the round trip. It was rejec
 **Cost.** Two hash lookups for each transaction, and one or two removals, while its gateway thread has had an abort within about a minute. This was not measured. A starving attempt costs a round trip to site 1, and delays
 all schema changes until it ends. Its lock counts as one rolled back transaction in the site's statistics.
 
-**What remains.** The last step of an online index build does not take the schema lock, so it can still abort such an attempt. A pool's retries that each begin with another statement are not counted together.
+**What remains.** The last step of an online index build does not take the schema lock, so it can still abort such an attempt. A reviewer (a model) found no starvation from that: with a build ending during every attempt, the third attempt
+committed, because it holds locks for which the step waits. `RetriesCommitBesideSuccessiveIndexBuilds` passes. A pool's retries that each begin with another statement are not counted together.
 
 **Tests.** `tests/unit/simulation/schema_starvation_test.cc`. The tester's two cases on real processes now commit.

@@ -8,7 +8,7 @@ A block that waits for an advisory lock holds the schema lock meanwhile, so the 
 **Cause.** `SchemaChange::execute()` locked first if the batch could not be repeated, because a block cannot be planned again once it has had effects.
 
 **Fix.** The block takes the lock at its first write to the catalog. If it is outdated by then, it is planned again under the lock, unless it has run a write, `PERFORM` or `RAISE WARNING`, or its session has an advisory lock: then it gets 40001.
-Only a batch that is being repeated locks first, so that it cannot starve. The advisory lock's cycle remains possible in that repetition.
+Only a batch that is being repeated locks first, so that it cannot starve. The advisory lock's cycle remains possible in that repetition: a reviewer (a model) reproduced it, and `test_advisory_lock_holder_migrates_before_a_block` in `test_schema_blocks.py` expects that failure.
 
 **Rejected.** 40001 for every outdated block would fail a conditional `CREATE TABLE` that only waited for its turn.
 

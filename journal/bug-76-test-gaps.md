@@ -17,6 +17,40 @@ The review read the change and found no error. A transaction that overlaps a fau
 | `RecoversFromShortTimeouts`, 1.1 to 0.95 times the rate and 0.1 to 0.25 of the aborts | With priority, three seeds give 1.06, 1.04 and 1.05 times the rate, and about 0.16 of the aborts. Fixed timeouts of 100 and 400 ms commit less than the tuned table | Kept: the earlier bounds are false, and these leave 9% and 50% for other seeds. The variant without priority has the earlier bounds |
 | The retried read after a heal in `test_replicated_tables.py` | 300 reads just after the heal got the documented 40001 for a row in doubt in 12 of 24 runs, so the earlier form was wrong. One read that succeeds did not exclude a later failure | It waits until all sites reach each other, and no read is retried. Those reads then failed in 0 of 24 runs |
 
+## Later changes
+
+A second reviewer (a model), who wrote none of these, checked them.
+
+| Change | Evidence | Result |
+|---|---|---|
+| Three tests wait 5 s longer | Each must outlast a site's retention, which rose from 10 to 15 s. Their assertions are unchanged | As strict |
+| `test_long_read_survives_partition_just_after_its_start` skips after a 40001 that comes 15 s or more after its start | It was a non-strict expected failure. On 0.3.0 it fails after 13 s, so a machine that is 2 s slower would skip the defect | Kept. `SiteRetentionTest` shows it in virtual time, and fails with a retention of 10 s |
+| `test_results_of_waiting_rounds_have_bounded_memory` skips after 24 s, if memory stayed below 1,024 MiB | It is new. The defect needs 1,200 MB of results, and both cases fail on 0.3.0 | Kept |
+| `test_long_read_privileges.py` expects 40001 for a dropped routine | The code is still exact, no row is returned, and the manual states it. No case had 42501 for a dropped routine any more | Kept. A case without the privilege gets 42501, and the retry of the 40001 gets 42883 |
+| `create_legs()` runs a `DELETE` at site 2 | It changes no row, and waits for the creation's decision. The lost commits still follow the copy | As strict |
+
+The known issues were compared with the expected failures. Tests were added for three rows that had none, and for three claims whose tests passed or were missing:
+the table `recovered_*`, a path that is computed after a write, and the reserved names of routines. The remainders of BUG-315 and BUG-357 got a row and a test. That of BUG-331 starved nothing.
+
+| Test | Without its fix |
+|---|---|
+| `AdoptsALongerRouteWithinAMinute`, `AdoptsFurtherLongerRoutes` | Both fail without the change of 86dd9077 |
+| `AdoptingAnotherSendersQueueAddsNoDelay` | It guards against a side effect of that fix, so it passes without it. If the window doubles after an adoption, it fails with 1,658 ms |
+| `RestartedNodeContinuesABackfill`, `BackfillContinuesAfterTheLeaderDropsItsFirstEntries` | Both fail without the change of 6cca6b62 |
+| `DeliversItsLastBytesAfterAPauseWithinTheWriteTimeout` | It fails with and without TLS if the stream has one timeout of 3 s |
+
+## Two network tests under load
+
+`DoesNotDelayOneStreamBehindAnother` and `DeliversABacklogInOrder` failed once, at a load of about 200. Both fail with the same log lines on a core that they share with 30 busy loops.
+One thread runs both nodes and their proxy. While it copied 70 to 160 MB, the timeouts of 3 s for a connection and 5 s for a handshake expired, although neither node had run. The connection was dropped with its messages,
+as it should be, and these tests send each message once. So the tests were wrong: the nodes' timers now advance by at most 100 ms in a turn of the loop.
+Sizes, assertions and the limit of 30 s are unchanged, and all 12 tests pass beside the same busy loops. The change was made by the second reviewer, and nobody else has checked it.
+
+## A round trip of 1 s
+
+The manual's limit of 600 ms is no regression. With two sites, 0.3.0 and this release both commit at 600, 800 and 900 ms. At 1,000 and 1,200 ms the sites of both connect, but
+0.3.0 cannot create a table, and this release creates it and cannot insert at the other site. Each such statement reaches its deadline of 25 s. The cause was not traced.
+
 ## Planted defects
 
 | Defect | Before | Now |
@@ -40,6 +74,6 @@ A client now waits 20 ms after a refused connection, as it does for a stopped no
 
 - CI runs 200 seeds with progress clients, against a failure rate of 1 in 3,500.
 - ThreadSanitizer hides every race with a RocksDB frame, because Debian's build is not instrumented.
-- Three tests skip themselves: without user namespaces, without `INTERLOCK_NODE_MODULES`, and without a non-loopback address.
-- Two tests of `peer_network_test.cc` failed once, at a load of about 200 on 32 cores. Their logs show a handshake's timeout of 5 s, probably while their only thread filled 70 to 160 MB of messages.
+- Four tests skip themselves: without user namespaces, `INTERLOCK_NODE_MODULES`, a non-loopback address or `INTERLOCK_PREVIOUS_EXECUTABLE`. Two more can skip on a slow machine, as above.
+- No test shows a global key whose comparison fails 10 times, or its repair before cluster version 4.
 - The simulation has no forced recovery, real stores or threads, and its upgrades run one build on both sides.

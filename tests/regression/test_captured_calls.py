@@ -211,6 +211,14 @@ def test_ordinary_user_names_routine_as_builtin(start_cluster):
     assert try_statement(connection, "CREATE FUNCTION age(date) RETURNS int RETURN 1") == SUCCESS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-46: no routine can have these names")
+@pytest.mark.parametrize("name", ["nextval", "gen_random_uuid"])
+def test_superuser_names_routine_as_reserved_builtin(start_cluster, name):
+    sql = f"CREATE FUNCTION {name}(date) RETURNS int RETURN 1"
+    assert try_statement(start_cluster().connect(), sql) == SUCCESS
+
+
 def test_catalog_signatures_are_those_of_postgresql():
     written = subprocess.check_output([REPOSITORY / "tools" / "write_catalog_signatures"])
     assert written == (REPOSITORY / "src" / "sql" / "bind" / "catalog_signatures.inc").read_bytes()

@@ -280,12 +280,30 @@ def test_large_sequence_skips_lost_values(start_cluster):
         assert abs(fetch_value(cluster.connect(2), f"SELECT nextval('{name}')")) > abs(values[-1])
 
 
-def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(create_cluster):
+def recover_from_lost_rewrite(create_cluster):
     """`tools/write_release_fixture --old-site 2 lost_rewrite/0.3.0` wrote the fixture."""
     cluster = install_data_directories(
         create_cluster, REPOSITORY / "tests" / "fixtures" / "lost_rewrite" / "0.3.0")
     cluster.run_command("restart", "--force-recovery", site=2)
     cluster.start()
+    return cluster
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-83: a rewrite by 0.3.0 looks like a TRUNCATE")
+def test_rows_stay_in_their_table_after_the_loss_of_an_earlier_rewrite(create_cluster):
+    cluster = recover_from_lost_rewrite(create_cluster)
+
+    def try_read():
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
+            return connection.execute("SELECT site FROM legs ORDER BY site").fetchall()
+
+    rows = wait_until(try_read, 60) or pytest.fail("site 2 does not serve")
+    assert rows == [(1,), (2,)]
+
+
+def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(create_cluster):
+    cluster = recover_from_lost_rewrite(create_cluster)
 
     def find_recovered_table():
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:

@@ -2,7 +2,8 @@
 
 import pytest
 
-from support import RETRYABLE_ABORTS, SUCCESS, fetch_value, start_call, try_statement, wait_until
+from support import (RETRYABLE_ABORTS, SUCCESS, create_counters, fetch_value, start_call,
+                     try_statement, wait_until)
 
 SETUP = """
 CREATE TABLE notes (id integer);
@@ -124,3 +125,19 @@ def test_name_is_usable_after_the_relation_that_hid_it_is_gone(start_cluster):
                       "CREATE INDEX notes ON drafts (id)", "DROP TABLE drafts", INSERT):
         user.execute(statement)
     assert fetch_value(user, "SELECT count(*) FROM public.notes") == 3
+
+
+@pytest.mark.parametrize("table", ["public.counters", pytest.param(
+    "counters", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="BUG-13: the home site checks the names that the search path passed over"))],
+    ids=["qualified", "later_schema"])
+def test_read_of_locked_remote_row_takes_no_round_trip(start_cluster, table):
+    connection = start_cluster(2).connect(1)
+    create_counters(connection, 2, 1)
+    connection.execute("CREATE SCHEMA tenant; SET search_path = tenant, public")
+    query = f"SELECT amount FROM {table} WHERE site = 2 AND id = 1 FOR UPDATE"
+    for statement in ("BEGIN", query, query.replace("amount", "amount AS repeated"), "COMMIT"):
+        connection.execute(statement)
+    assert fetch_value(connection, "SELECT round_trips FROM pg_stat_statements "
+                       "WHERE query LIKE 'SELECT amount AS repeated%'") == 0

@@ -15,6 +15,9 @@ CASES = [
     ("CREATE FUNCTION dropped() RETURNS text SECURITY DEFINER RETURN (TABLE cards)",
      "REVOKE ALL ON FUNCTION dropped FROM PUBLIC; DROP FUNCTION dropped", "SELECT dropped()",
      "40001"),
+    ("CREATE FUNCTION denied() RETURNS text SECURITY DEFINER RETURN (TABLE cards);"
+     "REVOKE ALL ON FUNCTION denied FROM PUBLIC", "DROP FUNCTION denied", "SELECT denied()",
+     "42501"),
     ("CREATE VIEW revoked AS TABLE cards; GRANT SELECT ON revoked TO analyst",
      "REVOKE SELECT ON revoked FROM analyst", "TABLE revoked", "42501"),
     ("CREATE VIEW granted AS TABLE cards", "GRANT SELECT ON granted TO analyst", "TABLE granted",
@@ -44,6 +47,7 @@ def test_long_read_needs_privileges_on_its_definitions(start_cluster):
         sqlstates[query] = try_statement(analyst, query)
         analyst.execute("ROLLBACK")
     assert sqlstates == {query: expected for _, _, query, expected in CASES}
+    assert try_statement(analyst, "SELECT dropped()") == "42883"  # The retry of the 40001.
 
 
 def test_long_read_follows_search_path(start_cluster):

@@ -90,6 +90,37 @@ def test_block_that_reaches_no_change_is_serializable(start_cluster, condition):
     assert fetch_value(connection, "SELECT count(*) FROM t") == 2
 
 
+@pytest.mark.parametrize("is_repeated", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="BUG-357: a repeated block locks first"))],
+    ids=["control", "repeated"])
+def test_advisory_lock_holder_migrates_before_a_block(start_cluster, is_repeated):
+    """A schema change outdates the block while it has lock 1, which `holder` then gets."""
+    cluster = start_cluster()
+    connection = create_table(cluster)
+    holder, migrator = (cluster.connect(options="-c lock_timeout=20s") for _ in range(2))
+
+    def wait_for_refusal(function):
+        if not wait_until(lambda: not fetch_value(connection, f"SELECT {function}(1)"), 15):
+            pytest.fail(f"{function}(1) still succeeds")
+
+    connection.execute("SELECT pg_advisory_lock(2)")
+    block = start_call(try_statement, migrator, """DO $$BEGIN
+        PERFORM pg_advisory_xact_lock_shared(1); PERFORM pg_advisory_xact_lock(2);
+        CREATE TABLE fares (); END$$""")
+    wait_for_refusal("pg_try_advisory_xact_lock")
+    lock = start_call(holder.execute, "SELECT pg_advisory_lock(1)")
+    wait_for_refusal("pg_try_advisory_xact_lock_shared")  # `holder` is in the queue.
+    if is_repeated:
+        connection.execute("CREATE TABLE notes ()")
+    connection.execute("SELECT pg_advisory_unlock(2)")
+    lock.result()
+    wait_until(lambda: block.done() or connection.execute("TABLE pg_locks").rowcount, 15)
+    holder.execute("SET lock_timeout = '1s'")
+    sqlstate = try_statement(holder, "CREATE TABLE routes ()")
+    holder.execute("SELECT pg_advisory_unlock(1)")
+    assert (sqlstate, block.result()) == (SUCCESS, SUCCESS)
+
+
 def test_parameter_is_undefined(start_cluster):
     connection = create_table(start_cluster())
     for step in ("UPDATE t SET old = $1", "IF $1::integer IS NULL THEN DELETE FROM t; END IF"):

@@ -146,3 +146,14 @@ def test_loop_over_search_paths(start_cluster):
 {READ_TENANTS}
 -- expected: 11 | 21 | 30
 """)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-51: a path that is computed after a write gets 0A000")
+def test_computed_path_after_write(start_cluster):
+    assert_script_results(start_cluster().connect(), f"""{TENANTS}
+DO $$ DECLARE tenant text; BEGIN INSERT INTO log DEFAULT VALUES RETURNING 'north' INTO tenant;
+  PERFORM set_config('search_path', tenant, true); UPDATE credit SET amount = 1; END $$
+{READ_TENANTS}
+-- expected: 1 | 20 | 30
+""")

@@ -1,8 +1,10 @@
 """The definitions that a transaction plans with match the rows that it reads."""
 
+import contextlib
 import threading
 import time
 
+import psycopg
 import pytest
 
 from support import (BY_SITE, SUCCESS, fetch_value, start_call, try_statement, try_transaction,
@@ -73,6 +75,28 @@ def test_read_sees_all_of_a_migration_or_none(start_cluster, read, migration_cou
     for version in range(2, 2 + migration_count):
         assert read_during_migration(migrator, readers, read, version) <= {
             (version - 1, False), (version, True)}
+
+
+@pytest.mark.parametrize("has_written", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="BUG-315: to_regclass() in a block is not checked against the rows"))],
+    ids=["control", "writer"])
+def test_block_sees_all_of_a_migration_that_it_waits_for(start_cluster, has_written):
+    cluster = start_cluster()
+    migrator, connection, observer = create_tables(cluster), cluster.connect(), cluster.connect()
+    migrator.execute(f"BEGIN; {MIGRATION}")
+    connection.execute("BEGIN; SET LOCAL lock_timeout = '20s'")
+    if has_written:
+        connection.execute("INSERT INTO trains VALUES (2)")
+    query = start_call(connection.execute, "SELECT version, to_regclass('fares') IS NOT NULL "
+                       "FROM versions FOR UPDATE")
+    if not wait_until(lambda: observer.execute("TABLE interlock_lock_waits").rowcount, 15):
+        pytest.fail("the query does not wait")
+    migrator.execute("COMMIT")
+    with contextlib.suppress(psycopg.errors.SerializationFailure):
+        row = query.result().fetchone()
+        connection.execute("COMMIT")
+        assert row == (2, True)
 
 
 @pytest.mark.parametrize("begin", ["BEGIN DEFERRABLE",

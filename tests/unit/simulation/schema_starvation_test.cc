@@ -122,6 +122,13 @@ TEST_P(SchemaStarvationTest, RetriesCommitBesideIndexBuilds) {
   expect_all_commits();
 }
 
+// A build's last step takes no schema lock, and here each attempt can meet one.
+TEST_P(SchemaStarvationTest, RetriesCommitBesideSuccessiveIndexBuilds) {
+  start_changes(2, {"CREATE INDEX ON counters (amount)"});
+  expect_all_commits();
+  EXPECT_GT(cluster.run_query(*pool[0], "TABLE pg_indexes").results.at(0).rows.size(), 10U);
+}
+
 TEST_P(SchemaStarvationTest, RetriesCommitBesideAQueueOfChanges) {
   for (const SiteId site : {1, 2, 4})
     start_changes(site, {fmt::format("ALTER TABLE counters ALTER amount SET DEFAULT {}", site)});

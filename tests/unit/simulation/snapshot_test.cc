@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "simulation/scripted_cluster.h"
+#include "site/replica.h"
 
 namespace interlock::simulation {
 namespace {
@@ -12,7 +15,8 @@ using testing::HasSubstr;
 
 class SnapshotTest : public testing::Test {
  protected:
-  SnapshotTest() {
+  explicit SnapshotTest(Scenario scenario = make_healthy_scenario(3, 3, 80ms))
+      : cluster(1, std::move(scenario)) {
     cluster.run_setup(
         "CREATE TABLE items (site integer, id integer, amount integer, PRIMARY KEY (site, id)) "
         "WITH (site_column = 'site')");
@@ -49,7 +53,7 @@ class SnapshotTest : public testing::Test {
 
   const std::string sum_query = "SELECT sum(amount) FROM items";
   const std::string home_query = "SELECT amount FROM items WHERE site = 1 AND id = 1";
-  ScriptedCluster cluster{1, 3};
+  ScriptedCluster cluster;
   SqlClient& reader = cluster.add_client(1);
   SqlClient& writer = cluster.add_client(2);
 };
@@ -163,6 +167,29 @@ TEST_F(SnapshotTest, LongReadOutlastsFailoversAndSchemaChanges) {
     EXPECT_EQ(fetch_value(reader, sum_query), "7");
     run_for(5s);
   }
+}
+
+// The sites keep their versions for as long as real nodes do.
+class SiteRetentionTest : public SnapshotTest {
+ protected:
+  SiteRetentionTest() : SnapshotTest(make_scenario()) {}
+
+  static Scenario make_scenario() {
+    Scenario scenario = make_healthy_scenario(3, 3, 80ms);
+    scenario.versions = site::ReplicaOptions().versions;
+    return scenario;
+  }
+};
+
+// Site 2 is cut off before the gateway names the read's timestamp, so only its retention applies.
+TEST_F(SiteRetentionTest, LongReadSurvivesAPartitionJustAfterItsStart) {
+  EXPECT_EQ(fetch_value(reader, "BEGIN READ ONLY DEFERRABLE;" + sum_query), "7");
+  cluster.isolate_site(2, 13s);
+  for (const TimePoint end_time = get_time() + 14s; get_time() < end_time; run_for(500ms)) {
+    EXPECT_EQ(fetch_value(writer, "UPDATE items SET amount = amount + 1 WHERE site = 2"),
+              "UPDATE 1");
+  }
+  EXPECT_EQ(fetch_value(reader, sum_query), "7");
 }
 
 TEST_F(SnapshotTest, ReadPassesAnUpdateInDoubtOfOtherColumns) {
