@@ -29,7 +29,7 @@ A second reviewer (a model), who wrote none of these, checked them.
 | `test_long_read_privileges.py` expects 40001 for a dropped routine | The code is still exact, no row is returned, and the manual states it. No case had 42501 for a dropped routine any more | Kept. A case without the privilege gets 42501, and the retry of the 40001 gets 42883 |
 | `create_legs()` runs a `DELETE` at site 2 | It changes no row, and waits for the creation's decision. The lost commits still follow the copy | As strict |
 
-The known issues were compared with the expected failures. Tests were added for three rows that had none, and for three claims whose tests passed or were missing:
+The known issues were compared with the expected failures. Tests were added for three rows that had none, of which BUG-311's has since been fixed, and for three claims whose tests passed or were missing:
 the table `recovered_*`, a path that is computed after a write, and the reserved names of routines. The remainders of BUG-315 and BUG-357 got a row and a test. That of BUG-331 starved nothing.
 
 | Test | Without its fix |

@@ -1,6 +1,5 @@
 // A transaction's privileges after its schema change has failed under a savepoint.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <initializer_list>
@@ -52,10 +51,8 @@ TEST(FailedSchemaChange, RevocationAppliesAtVersion4) {
   EXPECT_THAT(delete_after_revocation(ClusterVersion::v4), testing::AnyOf("42501", "40001"));
 }
 
-// Expected to fail, as the remainder of BUG-311.
 TEST(FailedSchemaChange, RevocationAppliesAtVersion3) {
-  const std::string error_code = delete_after_revocation(ClusterVersion::v3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_code, ""), "error_code");
+  EXPECT_THAT(delete_after_revocation(ClusterVersion::v3), testing::AnyOf("42501", "40001"));
 }
 
 }  // namespace
