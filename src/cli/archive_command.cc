@@ -44,9 +44,8 @@ void archive_site(const std::filesystem::path& directory, SiteId site, LogFollow
 }
 
 void run_archive(const ArchiveArguments& arguments) {
-  const std::vector<std::string> connection_strings =
-      arguments.connection.list_connection_strings();
-  const SiteId site_count = fetch_site_count(connection_strings);
+  const ClusterEndpoints endpoints(arguments.connection.list_connection_strings());
+  const SiteId site_count = endpoints.fetch_site_count();
   const std::filesystem::path directory = arguments.output_directory;
   try {
     storage::create_durable_directory(directory);
@@ -57,10 +56,9 @@ void run_archive(const ArchiveArguments& arguments) {
     }
     const std::uint32_t reader_id = open_archive_manifest(directory, site_count);
     run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
-      archive_site(
-          directory, index + 1,
-          {{connection_strings, index + 1, stop_token}, proto::LogReader::ARCHIVE, reader_id},
-          stop_token);
+      archive_site(directory, index + 1,
+                   {{endpoints, index + 1, stop_token}, proto::LogReader::ARCHIVE, reader_id},
+                   stop_token);
     });
   } catch (const storage::StorageError& error) {
     throw_error(error.code, "cannot write the archive: {}", error.cause);

@@ -52,58 +52,55 @@ SiteFileSummary copy_site(SiteClient client, const std::string& backup_id,
 }
 
 // Returns each site's value.
-std::vector<std::string> call_sites(const std::vector<std::string>& connection_strings,
-                                    SiteId site_count, Duration timeout, std::string_view name,
+std::vector<std::string> call_sites(const ClusterEndpoints& endpoints, SiteId site_count,
+                                    Duration timeout, std::string_view name,
                                     const std::string& argument = {}) {
   std::vector<std::string> values(site_count);
   run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
-    values[index] =
-        SiteClient(connection_strings, index + 1, stop_token, timeout).call_site(name, argument);
+    values[index] = SiteClient(endpoints, index + 1, stop_token, timeout).call_site(name, argument);
   });
   return values;
 }
 
-std::vector<SiteFileSummary> copy_cut(const std::vector<std::string>& connection_strings,
-                                      SiteId site_count, Duration cut_timeout,
+std::vector<SiteFileSummary> copy_cut(const ClusterEndpoints& endpoints, SiteId site_count,
+                                      Duration cut_timeout,
                                       const std::filesystem::path& directory) {
   // A failed backup may have marked only some sites. Its id would give their old state, so the new
   // id is above that of every site.
   std::uint64_t backup_id = 0;
   for (const std::string& id :
-       call_sites(connection_strings, site_count, cut_timeout, kv::site_call::get_next_backup_id)) {
+       call_sites(endpoints, site_count, cut_timeout, kv::site_call::get_next_backup_id)) {
     backup_id = std::max<std::uint64_t>(backup_id, std::stoull(id));
   }
   storage::create_durable_directory(directory);
   std::vector<SiteFileSummary> sites(site_count);
   run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
-    sites[index] = copy_site({connection_strings, index + 1, stop_token, progress_timeout},
+    sites[index] = copy_site({endpoints, index + 1, stop_token, progress_timeout},
                              std::to_string(backup_id), directory, stop_token);
   });
   return sites;
 }
 
 // Any one site that hears of the backup is enough for the alert on its age.
-void record_backup(const std::vector<std::string>& connection_strings, SiteId site_count,
-                   Duration age) {
+void record_backup(const ClusterEndpoints& endpoints, SiteId site_count, Duration age) {
   try {
-    call_sites(connection_strings, site_count, first_cut_timeout, kv::site_call::record_backup,
+    call_sites(endpoints, site_count, first_cut_timeout, kv::site_call::record_backup,
                std::to_string(age / 1ms));
   } catch (const Error& error) {
     fmt::print(stderr, "warning: not every site has recorded the backup: {}\n", error.message);
   }
 }
 
-std::vector<SiteFileSummary> copy_cluster(const std::vector<std::string>& connection_strings,
+std::vector<SiteFileSummary> copy_cluster(const ClusterEndpoints& endpoints,
                                           const std::filesystem::path& directory) {
-  const SiteId site_count = fetch_site_count(connection_strings);
+  const SiteId site_count = endpoints.fetch_site_count();
   for (int cut_count = 1;; ++cut_count) {
     try {
       const TimePoint cut_time = net::read_clock();
-      std::vector<SiteFileSummary> sites =
-          copy_cut(connection_strings, site_count,
-                   cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
+      std::vector<SiteFileSummary> sites = copy_cut(
+          endpoints, site_count, cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
       write_manifest(directory, sites);
-      record_backup(connection_strings, site_count, net::read_clock() - cut_time);
+      record_backup(endpoints, site_count, net::read_clock() - cut_time);
       return sites;
     } catch (const Error& error) {
       // The directory stays usable for another command.
@@ -124,7 +121,8 @@ void create_backup(const BackupArguments& arguments) {
   }
   std::vector<SiteFileSummary> sites;
   try {
-    sites = copy_cluster(arguments.connection.list_connection_strings(), directory);
+    sites =
+        copy_cluster(ClusterEndpoints(arguments.connection.list_connection_strings()), directory);
   } catch (const storage::StorageError& error) {
     throw_error(error.code, "cannot write the backup: {}", error.cause);
   }

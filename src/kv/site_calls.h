@@ -36,6 +36,9 @@ inline constexpr std::string_view estimate_sizes = "estimate_sizes";
 inline constexpr std::string_view read_prepared_writes = "read_prepared_writes";
 // Cluster version 4. Returns one value: the site's encoded proto::SiteLineage.
 inline constexpr std::string_view read_lineage = "read_lineage";
+// Cluster version 4. Returns one value: the SiteLineage.site_id of every site, in decimal between
+// commas. It is 0 for a site that the called one has not heard of.
+inline constexpr std::string_view list_site_ids = "list_site_ids";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

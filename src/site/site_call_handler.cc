@@ -163,6 +163,15 @@ void estimate_sizes(const SiteCallHandler& handler, const proto::SiteCall& call,
       [on_result, table] { on_result(std::move(*table)); });
 }
 
+std::string format_site_ids(const proto::SiteLineage& lineage, SiteId own_site) {
+  std::vector<std::uint64_t> site_ids;
+  for (const proto::SitePosition& position : lineage.sites())
+    site_ids.push_back(position.site_id());
+  site_ids.resize(std::max<std::size_t>(site_ids.size(), own_site));
+  site_ids[own_site - 1] = lineage.site_id();
+  return fmt::format("{}", fmt::join(site_ids, ","));
+}
+
 std::optional<Error> run_tuner_command(tuner::Tuner& tuner, const proto::SiteCall& call) {
   if (call.name() == kv::site_call::reset_timeouts) {
     tuner.reset_timeouts();
@@ -203,6 +212,8 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
     return on_result(read_prepared_writes(*this, call));
   if (call.name() == kv::site_call::read_lineage)
     return on_result(make_value_table(serialize_message(state.get_lineage())));
+  if (call.name() == kv::site_call::list_site_ids)
+    return on_result(make_value_table(format_site_ids(state.get_lineage(), context.site)));
   if (call.name() == kv::site_call::get_next_backup_id) {
     return on_result(make_value_table(backup.get_marked_id() + 1));
   }

@@ -64,10 +64,11 @@ proto::ChangeCursor parse_cursor(const std::string& text, SiteId site_count) {
 class ChangeFeed {
  public:
   explicit ChangeFeed(const std::vector<std::string>& connection_strings)
-      : site_count_(fetch_site_count(connection_strings)),
-        create_follower_([this, connection_strings](SiteId site, std::stop_token stop_token) {
-          return LogFollower({connection_strings, site, std::move(stop_token)},
-                             proto::LogReader::FEED, reader_id_);
+      : endpoints_(connection_strings),
+        site_count_(endpoints_.fetch_site_count()),
+        create_follower_([this](SiteId site, std::stop_token stop_token) {
+          return LogFollower({endpoints_, site, std::move(stop_token)}, proto::LogReader::FEED,
+                             reader_id_);
         }),
         sites_(site_count_) {}
 
@@ -331,6 +332,7 @@ class ChangeFeed {
     encoder_.finish_line(absl::WebSafeBase64Escape(serialize_message(cursor_)));
   }
 
+  const ClusterEndpoints endpoints_;
   const SiteId site_count_;
   std::uint32_t reader_id_ = generate_reader_id();
   const FollowerFactory create_follower_;

@@ -1,13 +1,18 @@
 #include "cli/common/site_client.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 #include <utility>
 
 #include "base/error.h"
+#include "kv/site_calls.h"
 #include "net/event_loop.h"
+#include "site/log_page.h"
 
 namespace interlock::cli {
 namespace {
@@ -21,12 +26,57 @@ constexpr Duration max_fallback_duration = 5min;
 
 }  // namespace
 
-SiteClient::SiteClient(std::vector<std::string> connection_strings, SiteId site,
-                       std::stop_token stop_token, Duration max_wait)
-    : connection_strings_(std::move(connection_strings)),
-      site_(site),
-      stop_token_(std::move(stop_token)),
-      max_wait_(max_wait) {}
+ClusterEndpoints::ClusterEndpoints(std::vector<std::string> connection_strings)
+    : connection_strings_(std::move(connection_strings)) {}
+
+SiteId ClusterEndpoints::fetch_site_count() const {
+  for (std::size_t index = 0;; ++index) {
+    try {
+      SqlConnection connection(connection_strings_[index], response_timeout);
+      return std::stoul(connection.execute("SELECT interlock_site_count()")[0][0]);
+    } catch (const Error& error) {
+      if (!is_transient_error(error) || index + 1 == connection_strings_.size()) throw;
+    }
+  }
+}
+
+SqlConnection ClusterEndpoints::connect_to_site(std::size_t index, SiteId site) const {
+  SqlConnection connection(connection_strings_[index], response_timeout);
+  try {
+    const std::array parameters{std::to_string(site), std::string(kv::site_call::list_site_ids)};
+    merge_site_ids(site,
+                   connection.execute("SELECT interlock_call_site($1, $2, NULL, NULL)", parameters)
+                       .at(0)
+                       .at(0));
+  } catch (const Error& error) {
+    // Release 0.3.0 lacks the call, and refuses any unknown one to a role that is no superuser.
+    if (error.code != error_code::undefined_function &&
+        error.code != error_code::insufficient_privilege)
+      throw;
+  }
+  return connection;
+}
+
+void ClusterEndpoints::merge_site_ids(SiteId site, std::string_view text) const {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',');
+  const std::scoped_lock lock(mutex_);
+  site_ids_.resize(std::max(site_ids_.size(), fields.size()));
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    std::uint64_t id = 0;
+    if (!absl::SimpleAtoi(fields[index], &id) || id == 0) continue;
+    if (site_ids_[index] != 0 && site_ids_[index] != id) {
+      throw_error(site::invalid_position,
+                  "site {} answers from another history than an earlier connection: the --url "
+                  "options name different clusters, or the cluster has been restored since",
+                  site);
+    }
+    site_ids_[index] = id;
+  }
+}
+
+SiteClient::SiteClient(const ClusterEndpoints& endpoints, SiteId site, std::stop_token stop_token,
+                       Duration max_wait)
+    : endpoints_(endpoints), site_(site), stop_token_(std::move(stop_token)), max_wait_(max_wait) {}
 
 std::string SiteClient::call_site(std::string_view name, const std::string& first_argument,
                                   const std::string& second_argument) {
@@ -46,8 +96,8 @@ std::optional<std::string> SiteClient::try_call(std::string_view name,
   }
   try {
     if (!connection_) {
-      const std::size_t index = (site_ - 1 + connection_offset_) % connection_strings_.size();
-      connection_.emplace(connection_strings_[index], response_timeout);
+      const std::size_t index = (site_ - 1 + connection_offset_) % endpoints_.get_count();
+      connection_ = endpoints_.connect_to_site(index, site_);
       connection_time_ = start_time;
     }
     SqlConnection::Rows rows = connection_->execute(
@@ -76,20 +126,9 @@ std::optional<std::string> SiteClient::try_call(std::string_view name,
     failure_time_ = failure_time_.value_or(start_time);
   }
   connection_.reset();
-  connection_offset_ = (connection_offset_ + 1) % connection_strings_.size();
+  connection_offset_ = (connection_offset_ + 1) % endpoints_.get_count();
   std::this_thread::sleep_for(retry_interval);
   return std::nullopt;
-}
-
-SiteId fetch_site_count(const std::vector<std::string>& connection_strings) {
-  for (std::size_t index = 0;; ++index) {
-    try {
-      SqlConnection connection(connection_strings[index], response_timeout);
-      return std::stoul(connection.execute("SELECT interlock_site_count()")[0][0]);
-    } catch (const Error& error) {
-      if (!is_transient_error(error) || index + 1 == connection_strings.size()) throw;
-    }
-  }
 }
 
 }  // namespace interlock::cli

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -13,13 +15,33 @@
 
 namespace interlock::cli {
 
+// The connection strings of one command. Thread-safe.
+class ClusterEndpoints {
+ public:
+  explicit ClusterEndpoints(std::vector<std::string> connection_strings);
+
+  // Asks the first connection string that answers. Throws Error if none does.
+  SiteId fetch_site_count() const;
+  std::size_t get_count() const { return connection_strings_.size(); }
+  // Connects with the string at `index`. Throws Error, also if `site` answers there from another
+  // cluster than an earlier connection's: a copy of both would hold halves of transactions.
+  SqlConnection connect_to_site(std::size_t index, SiteId site) const;
+
+ private:
+  void merge_site_ids(SiteId site, std::string_view text) const;
+
+  const std::vector<std::string> connection_strings_;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::uint64_t> site_ids_;  // In site order. 0 if no site has reported one.
+};
+
 // Makes the calls of kv/site_calls.h at one site, through whichever node answers. It waits out
 // failovers, outages and paused nodes, and reports that on stderr. Not thread-safe.
 class SiteClient {
  public:
-  // It tries `connection_strings` in turn, from that of `site`. A call throws its last error once
-  // it has failed for `max_wait`, or `stop_token` is signaled.
-  SiteClient(std::vector<std::string> connection_strings, SiteId site, std::stop_token stop_token,
+  // It tries `endpoints`, which must outlive it, in turn, from that of `site`. A call throws its
+  // last error once it has failed for `max_wait`, or `stop_token` is signaled.
+  SiteClient(const ClusterEndpoints& endpoints, SiteId site, std::stop_token stop_token,
              Duration max_wait = Duration::max());
 
   // Returns the call's value. Throws Error.
@@ -32,7 +54,7 @@ class SiteClient {
   SiteId get_site() const { return site_; }
 
  private:
-  const std::vector<std::string> connection_strings_;
+  const ClusterEndpoints& endpoints_;
   const SiteId site_;
   const std::stop_token stop_token_;
   const Duration max_wait_;
@@ -42,8 +64,5 @@ class SiteClient {
   std::optional<TimePoint> failure_time_;  // Of the first of consecutive failures.
   TimePoint report_time_;
 };
-
-// Asks the first of `connection_strings` that answers. Throws Error if none does.
-SiteId fetch_site_count(const std::vector<std::string>& connection_strings);
 
 }  // namespace interlock::cli
