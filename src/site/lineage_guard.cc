@@ -95,7 +95,7 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
       peers_(options.site_count),
       is_accepted_(options.site_count == 1),
       copy_state_(options.copy_state) {
-  if (options.site_count == 1 || options.is_recovery_forced) set_copy_kind(CopyKind::original);
+  if (options.site_count == 1) set_copy_kind(CopyKind::original);
   if (copy_state_.kind == CopyKind::copy) copy_state_.branch_id = options.seed | 1;
 }
 
@@ -152,6 +152,8 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
   leadership_ = {
       status.term, status.applied_index, status.forced_recovery_term,
       lineage.term_starts().empty() ? applied_term_ : Term{lineage.earlier_release_term()}, now};
+  // Only a forced election leads to the repair. The option alone causes none beside a leader.
+  if (status.forced_recovery_term == status.term) set_copy_kind(CopyKind::original);
   if (is_copy()) {
     set_copy_kind(CopyKind::diverged);
     log_event_(describe_refusal());

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support import EXECUTABLE, run_interlock, try_statement, wait_until
+from support import BY_SITE, EXECUTABLE, run_interlock, try_statement, wait_until
 from test_old_disks import REFUSAL, copy_disks, create_legs, kill_site, list_disks, start_site
 
 COUNT_BY_SITE = "SELECT sum((site = 1)::integer), sum((site = 2)::integer) FROM legs"
@@ -108,6 +108,52 @@ def test_old_disks_of_three_nodes_can_be_forced(start_cluster):
         cluster.start_node(2, node)
     assert wait_until(cluster.is_healthy, 60)
     assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 0)
+
+
+def test_forced_node_does_not_verify_running_copies(start_cluster):
+    """Two copies keep their majority, so no forced election, and no repair, takes place."""
+    cluster = start_cluster(2, 3, is_manual=True)
+    create_legs(cluster)
+    assert cluster.poll_query(f"CREATE TABLE wagons (site int NOT NULL, id bigserial) {BY_SITE}",
+                              timeout_s=60)
+    assert cluster.poll_query("DELETE FROM wagons WHERE site = 2", site=2, timeout_s=60)
+    copy_disks(cluster)
+    # These rows survive at site 1, with ids from the counter of site 2.
+    insert = "INSERT INTO wagons (site) SELECT {} FROM generate_series(1, 10) RETURNING id"
+    used_ids = set(cluster.poll_query(insert.format(1), site=2, timeout_s=60))
+    kill_site(cluster, 1)
+    start_on_old_disks(cluster)
+    marks = [directory / "inode" for directory, _ in list_disks(cluster)]
+    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+    time.sleep(1)  # The followers end their recovery.
+
+    cluster.stop_node(2, 1)
+    force_recovery(cluster)
+    cursor = cluster.poll_query(insert.format(2), site=2, node=2, timeout_s=6)
+    assert cursor is None
+
+    kill_site(cluster, 2)
+    force_recovery(cluster)
+    for node in (2, 3):
+        cluster.start_node(2, node)
+    start_site(cluster, 1)
+    assert not used_ids & set(cluster.poll_query(insert.format(2), site=2, node=2, timeout_s=60))
+
+
+def test_forced_copies_need_no_acceptance_by_every_site(start_cluster):
+    cluster = start_cluster(3, 3, is_manual=True)
+    commit_after_copy(cluster)
+    kill_site(cluster, 3)
+    start_on_old_disks(cluster)
+    marks = [directory / "inode" for directory, _ in list_disks(cluster)]
+    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+
+    kill_site(cluster, 2)
+    force_recovery(cluster)
+    for node in (2, 3):
+        cluster.start_node(2, node)
+    assert wait_until(lambda: not any("diverged" in mark.read_text() for mark in marks), 60)
+    assert cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2, timeout_s=60)
 
 
 def test_forced_current_disk_ignores_a_running_old_one(start_cluster):
