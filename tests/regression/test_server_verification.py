@@ -20,3 +20,12 @@ def test_commands_refuse_a_server_of_another_authority(start_cluster, tmp_path):
                         ("import", "--table", "slots", tmp_path / "slots.csv")]:
             result = run_interlock(*command, *target, check=False)
             assert result.returncode and "certificate verify failed" in result.stderr, command
+
+
+def test_local_cluster_starts_with_another_authority_in_the_environment(start_cluster, monkeypatch):
+    authority_path = start_cluster().directory / "certificates" / "ca.crt"
+    monkeypatch.setenv("PGSSLMODE", "verify-full")
+    monkeypatch.setenv("PGSSLROOTCERT", str(authority_path))
+    cluster = start_cluster(2)
+    monkeypatch.undo()
+    assert cluster.connect(2).execute("SELECT interlock_site_count()").fetchone() == (2,)

@@ -225,13 +225,7 @@ std::vector<std::string> LocalCluster::list_connection_strings() const {
   for (const NodeHealth& node : get_status()) sites[node.address.site - 1].push_back(node.address);
   std::vector<std::string> connection_strings;
   connection_strings.reserve(sites.size());
-  // Any local user can listen on the port of a stopped node, and ask for the password in clear.
-  const std::string authority_path = absl::StrReplaceAll(
-      (config_.certificate_directory / "ca.crt").string(), {{"\\", "\\\\"}, {"'", "\\'"}});
-  for (const auto& nodes : sites) {
-    connection_strings.push_back(fmt::format("{} sslmode=verify-full sslrootcert='{}'",
-                                             get_connection_string(nodes), authority_path));
-  }
+  for (const auto& nodes : sites) connection_strings.push_back(get_connection_string(nodes));
   return connection_strings;
 }
 
@@ -252,10 +246,15 @@ std::string LocalCluster::get_connection_string(const std::vector<NodeAddress>& 
     hosts.push_back(config_.get_node(address).host);
     ports.push_back(config_.get_node(address).sql_port);
   }
+  // Any local user can listen on the port of a stopped node, and ask for the password in clear.
+  const std::string authority_path = absl::StrReplaceAll(
+      (config_.certificate_directory / "ca.crt").string(), {{"\\", "\\\\"}, {"'", "\\'"}});
   // A paused node accepts connections, so only the timeout moves a client on to the next.
-  return fmt::format("host={} port={} user={} password={} dbname={} connect_timeout=10",
-                     fmt::join(hosts, ","), fmt::join(ports, ","), config_.administrator_name,
-                     directory_.read_password(), config_.database);
+  return fmt::format(
+      "host={} port={} user={} password={} dbname={} connect_timeout=10 "
+      "sslmode=verify-full sslrootcert='{}'",
+      fmt::join(hosts, ","), fmt::join(ports, ","), config_.administrator_name,
+      directory_.read_password(), config_.database, authority_path);
 }
 
 void LocalCluster::run_proxy() const {
