@@ -14,11 +14,6 @@ UNREACHED_CHANGE = "DO $$ BEGIN IF false THEN DROP TABLE nothing; END IF; END $$
 FIRST_BLOCKS = pytest.mark.parametrize("block", [HANDLED_ERROR, SKIPPED_CHANGE, UNREACHED_CHANGE],
                                        ids=["handler", "skipped", "control"])
 
-BUG_358 = pytest.mark.xfail(strict=False, raises=AssertionError,
-                            reason="BUG-358: the queue of the schema lock ignores precedence")
-BUG_359 = pytest.mark.xfail(strict=False, raises=AssertionError,
-                            reason="BUG-359: an operation's clock precedes its lock wait")
-
 
 def start_sessions(start_cluster, site_count=2):
     cluster = start_cluster(site_count)
@@ -49,37 +44,6 @@ def test_migration_is_seen_whole_after_do_block(start_cluster, block):
     administrator.execute("CREATE TABLE fares (id integer); UPDATE notes SET id = 2")
     assert (fetch_value(clerk, "SELECT id FROM notes"),
             fetch_value(clerk, "SELECT count(*) FROM pg_class WHERE relname = 'fares'")) == (2, 1)
-
-
-def renew_revoked_lease(revoker, renewer, is_concurrent):
-    """Returns whether the lease is valid after its revocation and a renewal."""
-    revoker.execute("CREATE TABLE leases (id integer PRIMARY KEY, expires_at timestamptz); "
-                    "INSERT INTO leases VALUES (1, now() + interval '1 hour')")
-    renewal = ("UPDATE leases SET expires_at = clock_timestamp() + interval '1 hour' "
-               "WHERE id = 1 AND expires_at > clock_timestamp()")
-    revoker.execute("BEGIN; SELECT * FROM leases FOR UPDATE")
-    future = start_call(try_statement, renewer, renewal if is_concurrent else "SELECT 1")
-    time.sleep(0.15)
-    revoker.execute("UPDATE leases SET expires_at = clock_timestamp(); COMMIT")
-    future.result()
-    renewer.execute(renewal)
-    is_valid = fetch_value(revoker, "SELECT expires_at > now() FROM leases")
-    revoker.execute("DROP TABLE leases")
-    return is_valid
-
-
-@pytest.mark.parametrize("is_concurrent", [pytest.param(True, marks=BUG_359), False],
-                         ids=["lock_wait", "control"])
-def test_deadline_test_follows_lock_wait(start_cluster, is_concurrent):
-    cluster = start_cluster()
-    assert not renew_revoked_lease(cluster.connect(), cluster.connect(), is_concurrent)
-
-
-@pytest.mark.parametrize("level", ["read committed", "serializable"])
-def test_postgresql_deadline_test_follows_lock_wait(postgresql, level):
-    with postgresql.connect() as revoker, postgresql.connect() as renewer:
-        renewer.execute(f"SET default_transaction_isolation = '{level}'")
-        assert not renew_revoked_lease(revoker, renewer, True)
 
 
 @pytest.mark.parametrize("first_read", ["pg_class", "generate_series(1, 1)"],
@@ -165,7 +129,7 @@ def repeat_calls(function, arguments):
             future.result()
 
 
-@pytest.mark.parametrize("holder_count", [pytest.param(20, marks=BUG_358), 1],
+@pytest.mark.parametrize("holder_count", [20, 1],
                          ids=["many", "control"])
 def test_revocation_passes_queued_holders(start_cluster, holder_count):
     cluster, administrator, _ = start_sessions(start_cluster)

@@ -69,12 +69,13 @@ bool is_starving_beside(const Branch& branch, const Branch& locker) {
 
 LockWaits::LockWaits(LeaderContext& context, const BranchMap& branches,
                      const lock::LockTable& lock_table, KeyDescriber describe_key,
-                     AbortHandler abort_round)
+                     AbortHandler abort_round, RequeueHandler requeue_request)
     : context_(context),
       branches_(branches),
       lock_table_(lock_table),
       describe_key_(std::move(describe_key)),
       abort_round_(std::move(abort_round)),
+      requeue_request_(std::move(requeue_request)),
       statistics_(context.site) {}
 
 void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
@@ -282,6 +283,12 @@ bool LockWaits::extend_catalog_wait(Branch& branch) {
   }
   LockWait& wait = *branch.round->wait;
   std::vector<TransactionId> holders = lock_table_.get_blocking_holders(branch.id);
+  // Each earlier waiter could cost a revocation two more timeouts. It overtakes them only now, or a
+  // stream of revocations would make other changes starve. Revocations remain in order of age.
+  if (precedence == proto::PRECEDENCE_REVOCATION && !holders.empty() &&
+      !lock_table_.get_blocking_waiters(branch.id).empty()) {
+    requeue_request_(branch, lock::Priority{get_rank_time(branch.rank)});
+  }
   const std::vector<TransactionId> earlier_holders = std::exchange(wait.earlier_holders, holders);
   std::erase_if(holders,
                 [&](TransactionId id) { return std::ranges::count(earlier_holders, id) == 0; });

@@ -24,9 +24,11 @@ class LockWaits {
   using KeyDescriber = std::function<kv::KeyDescription(std::string_view key)>;
   // Must end the branch.
   using AbortHandler = std::function<void(Branch&, const Error&)>;
+  // Queues the branch's waiting request again with `priority`. A holder must conflict with it.
+  using RequeueHandler = std::function<void(Branch&, lock::Priority)>;
 
   LockWaits(LeaderContext& context, const BranchMap& branches, const lock::LockTable& lock_table,
-            KeyDescriber describe_key, AbortHandler abort_round);
+            KeyDescriber describe_key, AbortHandler abort_round, RequeueHandler requeue_request);
 
   // Call it before each request. Returns true if `branch` has just become a *table locker*, with
   // priority: a schema change, or a write of all of a table's rows at this site.
@@ -85,6 +87,7 @@ class LockWaits {
   const lock::LockTable& lock_table_;
   KeyDescriber describe_key_;
   AbortHandler abort_round_;
+  RequeueHandler requeue_request_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> timers_;  // One for each wait.
   absl::btree_set<TransactionId> table_lockers_;                 // Some may have ended.
   ContentionStatistics statistics_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 
 #include "base/check.h"
@@ -85,7 +86,8 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
           context, branches, lock_table, [this](std::string_view key) { return describe_key(key); },
           [this](Branch& branch, const Error& error) {
             listener_.on_round_aborted(branch, error);
-          }) {}
+          },
+          std::bind_front(&RoundExecutor::requeue_request, this)) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
@@ -413,6 +415,13 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
   }
   if (round.lock_groups) free_in_background(std::move(round.lock_groups));
   return true;
+}
+
+void RoundExecutor::requeue_request(Branch& branch, lock::Priority priority) {
+  add_wakeups(lock_table_.cancel_wait(branch.id));
+  lock_table_.set_priority(branch.id, priority);
+  const LockStatus status = request_lock(branch, branch.round->steps[branch.round->next_step]);
+  CHECK(status == LockStatus::waiting);
 }
 
 LockStatus RoundExecutor::request_lock(const Branch& branch, LockStep& step) {

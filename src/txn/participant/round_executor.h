@@ -114,6 +114,7 @@ class RoundExecutor {
   void count_step_rows(Branch& branch, std::size_t initial_count, std::size_t max_count);
   void decline_round(Branch& branch);
   lock::LockStatus request_lock(const Branch& branch, LockStep& step);
+  void requeue_request(Branch& branch, lock::Priority priority);
   void release_unused_assignments(Branch& branch, OperationRun& run);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   std::optional<Error> find_version_error(const Branch& branch,
