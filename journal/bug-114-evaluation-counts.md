@@ -11,7 +11,7 @@
 A volatile operand is copied for each item that has a column.
 
 A condition that also used a column kept one value for an operation. That equals a scan that takes no time only if the rows are read at that time. After a lock wait they are not,
-and even a deadline test then gives a wrong result: [BUG-359](bug-359-clock-before-lock-wait.md) is open.
+and even a deadline test then gave a wrong result: see [BUG-359](bug-359-clock-before-lock-wait.md).
 `ClockConditions` leaves only a *deadline test* at the site: an order comparison with a column, which reads the clock once, at most shifted, scaled, rounded or converted, and does not use the statement's
 start time. The gateway tests any other condition with the clock, and every one in a query with a volatile call, such as `pg_sleep()`, which can delay the next row.
 

@@ -1,12 +1,24 @@
-# BUG-359: a deadline test uses a clock from before its lock wait (open)
+# BUG-359: a deadline test used a clock from before its lock wait (partly open)
 
 **Found by** an independent tester (a model). Release 0.3.0 has it too.
 
-**How it shows.** A holds a lease's row. B sends `UPDATE ... WHERE id = 1 AND expires_at > clock_timestamp()` to renew it, and waits. A sets `expires_at = clock_timestamp()` and commits.
-B updates the row, and the lease is valid again. Both serial orders leave it expired, and so does PostgreSQL 15.
+**How it showed.** A holds a lease's row. B sends `UPDATE ... WHERE id = 1 AND expires_at > clock_timestamp()` to renew it, and waits. A sets `expires_at = clock_timestamp()` and commits.
+B updated the row, and the lease was valid again. Both serial orders leave it expired, and so does PostgreSQL 15.
 
-**Likely cause.** The operation carries the time at which it was sent, but reads rows that were committed later. `is_deadline_test()` leaves the test at the site. A network delay may do the same without a wait; that was not tested.
+**Cause.** The operation carries the time at which it was built, but reads rows that were committed later.
 
-**State.** No fix was attempted, for lack of time. An operation that reads the clock could be repeated with a new time after a lock wait.
+**Fix.** If a program's filter reads the clock (`must_lock_before_clock()`), a preliminary round takes its locks, and the operation is built afterwards. An UPDATE or DELETE sends its own program with
+`false AND` its filter, which locks the same columns and writes nothing. A read runs its first page twice. An upsert sends its declared locks. No mirror answers either round for a write or a locking clause. No format changes.
 
-**Test.** `test_deadline_test_follows_lock_wait` in `tests/regression/test_catalog_queue_defects.py`, expected to fail. The mark is not strict, because the result depends on timing.
+**Failed attempt.** At first a mirror could answer the second round. It sometimes lacked the commit that the first had waited for, and COMMIT then got 40001, in 4 of 40 runs of the test.
+
+**Rejected without a trial.** Adding the wait to the time at the site misses the network delay, and the site's own clock would differ from the prediction that COMMIT verifies. Reporting 40001 after a wait would fail
+statements that now succeed. Testing at the gateway would send every scanned row there.
+
+**Cost.** One more round, and a second scan. Six clients at two sites that renewed one row for 3 s committed 167 times instead of 336, and 1,452 times instead of 2,070 if they only added to a counter.
+Those are single runs on a shared machine. Such a write no longer speculates. `test_site_tests_deadline` now expects two rounds, and still checks that no row goes to the gateway.
+
+**Open.** An upsert that conflicts on a secondary key finds the row only in its second round. From the code, and not reproduced: an upsert that runs row by row or in batches, the read-ahead of a correlated subquery,
+and later pages of a read through a secondary index take no preliminary round. A read without a locking clause that a mirror has answered is validated with its original time.
+
+**Tests.** `tests/regression/test_deadline_conditions.py`. Its upsert by a secondary key is expected to fail. The mark is not strict, because the result depends on timing.

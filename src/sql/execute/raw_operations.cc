@@ -139,6 +139,13 @@ proto::Operation make_definition_lock_operation(std::uint64_t table_id, bool ref
   return operation;
 }
 
+proto::Operation make_declared_lock_operation(const proto::Operation& operation) {
+  proto::Operation lock_operation = make_operation(Opcode::check_only);
+  *lock_operation.mutable_version_checks() = operation.version_checks();
+  *lock_operation.mutable_locks() = operation.locks();
+  return lock_operation;
+}
+
 proto::Operation make_catalog_read_operation() { return make_scan_operation(get_catalog_range()); }
 
 proto::Operation make_unlocked_catalog_read_operation() {

@@ -32,6 +32,8 @@ proto::Operation make_replication_operation(std::string_view writes);
 proto::Operation make_check_operation(std::string key, std::string expected_row);
 // Keeps the table's definition from changing. A version check alone may be answered without a lock.
 proto::Operation make_definition_lock_operation(std::uint64_t table_id, bool refuses_waits);
+// Has only the version checks and the declared locks of `operation`. No mirror can answer it.
+proto::Operation make_declared_lock_operation(const proto::Operation& operation);
 
 // Reads the whole catalog.
 proto::Operation make_catalog_read_operation();

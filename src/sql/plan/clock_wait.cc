@@ -39,4 +39,9 @@ OperatorPointer add_clock_wait(OperatorPointer write) {
   return std::make_unique<ClockWait>(std::move(write));
 }
 
+bool must_lock_before_clock(const ProgramDefinition& definition) {
+  return definition.lock_wait == LockWait::wait && definition.filter &&
+         reads_clock(*definition.filter);
+}
+
 }  // namespace interlock::sql

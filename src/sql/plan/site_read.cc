@@ -6,8 +6,11 @@
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "sql/execute/operation_format.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/expression/expression_builder.h"
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/row_operators.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 
@@ -90,6 +93,37 @@ class SiteRead : public Operator {
     request_pages(execution, state, state.streams);
   }
 
+  // Runs `program` for the first page of each stream, and discards the results.
+  void lock_rows(Execution& execution, const Program& program, const State& state) const {
+    SiteOperations operations;
+    SiteOperations definition_locks;
+    for (const Stream& stream : state.streams) {
+      proto::Operation operation;
+      program.build_operation(
+          {.parameters = execution.values, .spans = stream.remainder.spans, .limit = stream.limit},
+          execution.get_context().environment, operation);
+      operation.set_returns_value_error(may_defer_error(execution));
+      if (operation.is_bulk()) operation.set_page_bytes(state.page_bytes);
+      if (is_write() || operation.has_locking_clause()) {
+        // No mirror can answer this operation, so the locks of the round are not deferred.
+        proto::Operation lock = make_definition_lock_operation(program.get_table().id, false);
+        lock.clear_has_locking_clause();
+        definition_locks.push_back({stream.remainder.site, std::move(lock), true});
+        operations.push_back(definition_locks.back());
+      }
+      operations.push_back({stream.remainder.site, std::move(operation), true});
+    }
+    std::optional<PlanTrace::Step> step;
+    if (execution.trace) {
+      step = describe_operations(state.streams, operations);
+      step->action = "Lock the rows of " + program.get_table().name;
+      step->can_use_mirrors &= definition_locks.empty();
+    }
+    execution.wait_for(*execution.submit_secondary(std::move(operations), std::move(step)));
+    // A mirror may still lack the commit that this round has waited for.
+    execution.submit_secondary(std::move(definition_locks));
+  }
+
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     Execution& execution = Execution::from(frame);
     // The pages are freed as soon as this run ends.
@@ -166,13 +200,16 @@ class SiteRead : public Operator {
     const std::string memo_key = uses_memo ? make_memo_key(execution, streams) : "";
     RequestPointer request = uses_memo ? execution.find_read(memo_key) : nullptr;
     if (!request) {
+      if (const Program* program = find_locking_program();
+          program != nullptr && is_first_page && !execution.is_probing) {
+        lock_rows(execution, *program, state);
+      }
       SiteOperations operations(streams.size());
       for (std::size_t index = 0; index < streams.size(); ++index) {
         auto& [site, operation, is_secondary] = operations[index];
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
-        operation.set_returns_value_error(execution.is_running_in_advance && !is_write() &&
-                                          execution.cluster_version >= ClusterVersion::v4);
+        operation.set_returns_value_error(may_defer_error(execution));
         if (operation.is_bulk() || is_fragment()) {
           operation.set_page_bytes(state.page_bytes);
         }
@@ -191,6 +228,13 @@ class SiteRead : public Operator {
 
   virtual bool is_fragment() const { return false; }
   virtual bool is_write() const { return false; }
+  // Returns null unless must_lock_before_clock().
+  virtual const Program* find_locking_program() const { return nullptr; }
+
+  bool may_defer_error(const Execution& execution) const {
+    return execution.is_running_in_advance && !is_write() &&
+           execution.cluster_version >= ClusterVersion::v4;
+  }
 
   std::string make_memo_key(const Execution& execution, std::span<const Stream> streams) const {
     std::string key;
@@ -260,7 +304,17 @@ class SiteRead : public Operator {
 class ProgramRead final : public SiteRead, public CountedWrite {
  public:
   ProgramRead(SiteReadPlan plan, Program program)
-      : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {}
+      : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {
+    if (!must_lock_before_clock(program_.get_definition())) return;
+    // A program's locks depend on the columns of its filter, and not on the outcome. A read keeps
+    // its filter, which decides where its limit ends the scan.
+    ProgramDefinition definition = program_.get_definition();
+    if (definition.kind != ProgramKind::select) {
+      definition.filter =
+          make_and({make_constant(Value(false), TypeId::boolean), std::move(*definition.filter)});
+    }
+    locking_program_.emplace(plan_.path.table, std::move(definition));
+  }
 
   void discard_rows(Frame& frame) const override {
     if (!is_write()) Operator::discard_rows(frame);
@@ -286,6 +340,9 @@ class ProgramRead final : public SiteRead, public CountedWrite {
 
  private:
   bool is_write() const override { return program_.get_definition().kind != ProgramKind::select; }
+  const Program* find_locking_program() const override {
+    return locking_program_ ? &*locking_program_ : nullptr;
+  }
 
   Continuation start_inputs(Frame& frame) const override {
     if (is_write()) Execution::from(frame).forget_reads();
@@ -311,6 +368,7 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   bool has_row_in_dry_run() const override { return !program_.get_definition().is_aggregate; }
 
   Program program_;
+  std::optional<Program> locking_program_;
 };
 
 class FragmentRead final : public SiteRead {

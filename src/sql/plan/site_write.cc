@@ -4,10 +4,12 @@
 
 #include "kv/error_conversion.h"
 #include "sql/execute/operation_format.h"
+#include "sql/execute/raw_operations.h"
 #include "sql/execute/row_codec.h"
 #include "sql/operators/key_table.h"
 #include "sql/operators/row_sources.h"
 #include "sql/operators/spool.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/site_read.h"
@@ -353,8 +355,33 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     for (const std::uint32_t column : identity_columns_) assign_identity(execution, column, rows);
   }
 
+  // Takes the locks that the operations for `rows` declare, in a round of its own.
+  void lock_keys(Execution& execution, std::vector<Row> rows) const {
+    std::vector<std::uint32_t> row_operations;
+    SiteOperations operations = distribute_rows(rows, execution.get_context(), execution.home_site,
+                                                execution.site_count, row_operations);
+    std::optional<PlanTrace::Step> step = begin_step(execution);
+    for (auto& [site, operation, is_secondary] : operations) {
+      operation = make_declared_lock_operation(operation);
+      is_secondary = true;
+      if (step) step->sites.insert(site);
+    }
+    if (step) {
+      step->action = "Lock the rows of " + table_.name;
+      step->can_use_mirrors = false;
+    }
+    const auto scope = add_later_work(execution, Continuation::more_rounds);
+    execution.wait_for(*execution.submit_secondary(operations, std::move(step)));
+    // No mirror may answer the next round either: it may lack the commit that this one waited for.
+    execution.submit_secondary(std::move(operations));
+  }
+
   Chunk encode_chunk(Execution& execution, std::vector<Row>& rows) const {
     assign_identities(execution, rows);
+    if (!rows.empty() && program_.get_definition().conflict_action == ConflictAction::do_update &&
+        must_lock_before_clock(program_.get_definition())) {
+      lock_keys(execution, rows);
+    }
     Chunk chunk{.step = begin_step(execution)};
     for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
       const Value& key = rows[index][get_site_column(table_)];

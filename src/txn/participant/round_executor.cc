@@ -84,9 +84,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
                   }),
       waits_(
           context, branches, lock_table, [this](std::string_view key) { return describe_key(key); },
-          [this](Branch& branch, const Error& error) {
-            listener_.on_round_aborted(branch, error);
-          },
+          [this](Branch& branch, const Error& error) { listener_.on_round_aborted(branch, error); },
           std::bind_front(&RoundExecutor::requeue_request, this)) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
