@@ -1,5 +1,7 @@
 #include "sql/session/catalog_check.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <optional>
@@ -12,6 +14,7 @@
 #include "kv/error_conversion.h"
 #include "kv/site_calls.h"
 #include "kv/write_batch.h"
+#include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/parse/nodes.h"
@@ -70,6 +73,24 @@ CatalogChange decode_change(std::string_view writes) {
     }
   });
   return change;
+}
+
+// The grants of an object that `change` creates or drops do not count: its name is marked.
+bool changes_privileges(const Catalog& catalog, const CatalogChange& change) {
+  const auto list_access_keys = [](const Catalog& source) {
+    absl::flat_hash_set<std::string> keys;
+    for (OwnedObject& object : list_owned_objects(source))
+      keys.insert(std::move(object.access_key));
+    return keys;
+  };
+  const auto earlier_keys = list_access_keys(catalog);
+  const auto later_keys = list_access_keys(catalog.apply_change(change));
+  return std::ranges::any_of(change.writes, [&](const auto& write) {
+    const std::optional<CatalogRowKind> kind = get_catalog_row_kind(write.first);
+    return kind == CatalogRowKind::user ||
+           (kind == CatalogRowKind::access &&
+            earlier_keys.contains(write.first) == later_keys.contains(write.first));
+  });
 }
 
 bool may_name_user_object(const ProtobufCMessage& message) {
@@ -145,7 +166,8 @@ Task<CatalogLoad> CatalogChecker::check_version() {
 }
 
 // The committed version is the same before and after the prepared change is read, so the marked
-// catalog lacks nothing else. Otherwise the result is not usable.
+// catalog lacks nothing else. Otherwise the result is not usable. Nor is it for a change of
+// privileges, which may have been acknowledged, and which no mark covers.
 Task<CatalogLoad> CatalogChecker::bypass_prepared_change(Error error) {
   Result<proto::OperationResult> row = co_await read_version_row(transactions_, ReadMode::unlocked);
   if (!row.has_value()) co_return {};
@@ -157,7 +179,9 @@ Task<CatalogLoad> CatalogChecker::bypass_prepared_change(Error error) {
   }
   Task<CatalogLoad> marking = mark_in_doubt_change(std::move(error));
   CatalogLoad check = co_await marking;
-  if (!check.is_usable || check.marked_catalog->get_version() != version) co_return {};
+  if (!check.is_usable || check.marked_catalog->get_version() != version ||
+      has_unmarked_privileges_)
+    co_return {};
   row = co_await read_version_row(transactions_, ReadMode::unlocked);
   if (!row.has_value() || decode_catalog(*row).get_version() != version) co_return {};
   co_return check;
@@ -180,6 +204,7 @@ Task<CatalogLoad> CatalogChecker::mark_in_doubt_change(Error in_doubt_error) {
   if (!marked_catalog_ || marked_catalog_->get_version() != catalog.get_version() ||
       marked_catalog_->get_in_doubt_version() != change.version) {
     marked_catalog_ = std::make_shared<Catalog>(catalog.mark_in_doubt(change));
+    has_unmarked_privileges_ = changes_privileges(catalog, change);
   }
   check.is_usable = true;
   check.marked_catalog = marked_catalog_;

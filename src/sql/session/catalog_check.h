@@ -19,7 +19,8 @@ namespace interlock::sql {
 // names that it did not find, and a description is checked by no site.
 //
 // It reads the catalog's version on a snapshot of the home site, so a schema change delays it only
-// between its prepare and its decision, and for at most a second. Not thread-safe.
+// between its prepare and its decision, and for at most a second unless it changes privileges. Not
+// thread-safe.
 class CatalogChecker {
  public:
   using TimerStarter = std::function<TimerQueue::Timer(Duration, std::function<void()>)>;
@@ -43,6 +44,7 @@ class CatalogChecker {
   const TimerStarter start_timer_;
   std::vector<CatalogCache::LoadCallback> queued_callbacks_;
   std::shared_ptr<const Catalog> marked_catalog_;  // The last one, whose plans are cached.
+  bool has_unmarked_privileges_ = false;           // The change of `marked_catalog_` alters some.
   Task<> task_;
 };
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "simulation/scripted_cluster.h"
 
 namespace interlock::simulation {
@@ -29,6 +31,28 @@ TEST(PreparedSchemaChangeTest, DelaysOtherTablesForAboutOneSecond) {
   EXPECT_TRUE(cluster.run_query(writer, "INSERT INTO probes VALUES (2)").is_success());
   EXPECT_LT(cluster.get_context().get_time() - start_time, 1200ms);
   EXPECT_EQ(cluster.run_query(writer, "TABLE pages").error_code, "40001");
+}
+
+// The site is reachable, so it is not in doubt, but it logs the decision after the acknowledgement.
+TEST(PreparedSchemaChangeTest, PrivilegeChangeAppliesAtASiteWithSlowDisks) {
+  ScriptedCluster cluster{1, make_healthy_scenario(2, 3, 80ms)};
+  for (const char* text : {"CREATE TABLE trains (id integer)", "CREATE ROLE app",
+                           "CREATE ROLE readers", "GRANT SELECT ON trains TO readers"}) {
+    cluster.run_setup(text);
+  }
+  SqlClient& administrator = cluster.add_client(1);
+  SqlClient& user = cluster.add_client(2);
+  ASSERT_TRUE(cluster.run_query(user, "SET ROLE app").is_success());
+  for (Node* node : cluster.get_cluster().get_site_nodes(2))
+    node->machine.slow_down_disk(1300ms, 1400ms, cluster.get_context().get_time() + 300s);
+
+  for (const auto& [change, error_code] : {std::pair{"GRANT SELECT ON trains TO app", ""},
+                                           {"REVOKE SELECT ON trains FROM app", "42501"},
+                                           {"GRANT readers TO app", ""},
+                                           {"REVOKE readers FROM app", "42501"}}) {
+    ASSERT_EQ(cluster.run_query(administrator, change).error_message, "");
+    EXPECT_EQ(cluster.run_query(user, "TABLE trains").error_code, error_code) << change;
+  }
 }
 
 }  // namespace
