@@ -64,36 +64,63 @@ const proto::SequenceOrigin* find_furthest_origin(const Sequence& sequence,
   return furthest;
 }
 
+// Returns the last value that `counter`, which is that of `site`, has passed.
+std::int64_t find_last_site_value(const Sequence& sequence, SiteId site,
+                                  const proto::CounterState& counter) {
+  std::vector<proto::CounterState> counters;
+  for (const SiteId counter_site : sequence.get_counter_sites())
+    counters.emplace_back(counter).set_position(counter_site == site ? counter.position() : 0);
+  return sequence.find_last_value(counters).value();
+}
+
+// An import advances all counters past its ids, and `site` may have lost that. So this returns a
+// position of `counter` that is well beyond the values of `witness`. It skips no share, because the
+// witness may have skipped one itself.
+std::uint64_t find_position_past_witness(const Sequence& sequence, SiteId site,
+                                         proto::CounterState counter, SiteId witness,
+                                         const proto::CounterState& witness_counter) {
+  if (witness == site || witness_counter.position() == 0 ||
+      witness_counter.position() >= suspended_position)
+    return 0;
+  counter.set_position(sequence.find_position_after(
+      site, counter, find_last_site_value(sequence, witness, witness_counter)));
+  if (count_remaining_values(sequence, site, counter) < 2 * min_skipped_position_count)
+    return suspended_position;
+  return counter.position() + min_skipped_position_count;
+}
+
 // Origins have no version, so `origin` may be the older one. The counter therefore stays past its
 // last value.
 void replace_origin(const Sequence& sequence, SiteId site, proto::CounterState& counter,
                     const proto::SequenceOrigin& origin) {
-  std::vector<proto::CounterState> counters;
-  for (const SiteId counter_site : sequence.get_counter_sites())
-    counters.emplace_back(counter).set_position(counter_site == site ? counter.position() : 0);
-  const std::int64_t last_value = sequence.find_last_value(counters).value();
+  const std::int64_t last_value = find_last_site_value(sequence, site, counter);
   *counter.mutable_origin() = origin;
   counter.set_position(sequence.find_position_after(site, counter, last_value));
 }
 
-// Returns the counters at `site`, after repeating any setval() that only `witnesses` have.
-Task<std::vector<proto::CounterState>> update_origins(JobTransaction& transaction,
-                                                      const std::vector<Sequence>& sequences,
-                                                      SiteId site,
-                                                      const std::vector<SiteId>& witnesses) {
+// Returns the counter of each of `sequences` at each of `sites`, ordered by sequence.
+Task<std::vector<proto::CounterState>> read_site_counters(JobTransaction& transaction,
+                                                          const std::vector<Sequence>& sequences,
+                                                          const std::vector<SiteId>& sites) {
   SiteOperations reads;
   for (const Sequence& sequence : sequences) {
     proto::CounterCommand command;
     command.set_key(sequence.counter_key);
-    reads.push_back({site, make_counter_operation(command)});
-    for (const SiteId witness : witnesses)
-      reads.push_back({witness, make_counter_operation(command)});
+    for (const SiteId site : sites) reads.push_back({site, make_counter_operation(command)});
   }
   const OperationResults results =
       co_await transaction.run_operations(std::move(reads), Continuation::more_rounds);
   std::vector<proto::CounterState> states;
   for (const proto::OperationResult& result : results)
     states.push_back(decode_counter_state(result));
+  co_return states;
+}
+
+// Returns the counters at `site`, after repeating any setval() that only `witnesses` have. `states`
+// is read_site_counters() of `site` and then `witnesses`.
+Task<std::vector<proto::CounterState>> update_origins(
+    JobTransaction& transaction, const std::vector<Sequence>& sequences, SiteId site,
+    const std::vector<SiteId>& witnesses, const std::vector<proto::CounterState>& states) {
   std::vector<proto::CounterState> counters;
   SiteOperations writes;
   for (std::size_t index = 0; index < sequences.size(); ++index) {
@@ -122,13 +149,23 @@ Task<std::vector<std::string>> skip_lost_values(JobTransaction& transaction,
                 [&](const Sequence& sequence) { return sequence.get_counter_site(site) != site; });
   std::vector<std::string> suspended_names;
   if (sequences.empty()) co_return suspended_names;
+  std::vector<SiteId> sites = witnesses;
+  sites.insert(sites.begin(), site);
+  Task<std::vector<proto::CounterState>> read = read_site_counters(transaction, sequences, sites);
+  const std::vector<proto::CounterState> states = co_await read;
   Task<std::vector<proto::CounterState>> update =
-      update_origins(transaction, sequences, site, witnesses);
+      update_origins(transaction, sequences, site, witnesses, states);
   const std::vector<proto::CounterState> counters = co_await update;
   SiteOperations writes;
   for (std::size_t index = 0; index < sequences.size(); ++index) {
     proto::CounterCommand command = make_write_command(transaction, sequences[index]);
-    command.set_min_position(find_unused_position(sequences[index], site, counters[index]));
+    std::uint64_t position = find_unused_position(sequences[index], site, counters[index]);
+    for (std::size_t offset = 1; offset < sites.size(); ++offset) {
+      position = std::max(position, find_position_past_witness(
+                                        sequences[index], site, counters[index], sites[offset],
+                                        states[index * sites.size() + offset]));
+    }
+    command.set_min_position(position);
     if (command.min_position() == suspended_position)
       suspended_names.push_back(sequences[index].name);
     writes.push_back({site, make_counter_operation(command)});
