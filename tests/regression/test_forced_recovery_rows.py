@@ -266,7 +266,11 @@ def test_small_sequence_does_not_repeat_lost_values(start_cluster):
     for name, values in lost_values.items():
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="setval"):
             connection.execute(f"SELECT nextval('{name}')")
-        assert fetch_value(connection, f"SELECT last_value FROM {name}") not in values
+        if name == "cycling":
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="setval"):
+                connection.execute(f"SELECT last_value FROM {name}")
+        else:
+            assert fetch_value(connection, f"SELECT last_value FROM {name}") not in values
         assert wait_until(lambda: f'{name}\\" has too few values' in log_path.read_text(), 60)
         connection.execute(f"SELECT setval('{name}', {values[-1]})")
         assert fetch_value(connection, f"SELECT nextval('{name}')") == 2 * values[-1] - values[-2]
