@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/ids.h"
 #include "base/time.h"
 #include "proto/lineage.pb.h"
 
@@ -45,6 +46,17 @@ inline bool lacks_position(const proto::SitePosition& term_start,
              ? term_start.leader_nonce() != known.leader_nonce()
              : term_start.term() > known.term() &&
                    term_start.applied_index() <= known.applied_index();
+}
+
+// Returns the last position of `site` that the owner of `lineage` logged before the forced recovery
+// of `site` in `recovery_term`. Its term is 0 if there is none.
+inline proto::SitePosition get_pre_recovery_position(const proto::SiteLineage& lineage, SiteId site,
+                                                     std::uint64_t recovery_term) {
+  const int index = static_cast<int>(site - 1);
+  if (index < lineage.sites_size() && lineage.sites(index).term() < recovery_term)
+    return lineage.sites(index);
+  return index < lineage.pre_recovery_sites_size() ? lineage.pre_recovery_sites(index)
+                                                   : proto::SitePosition();
 }
 
 }  // namespace interlock::kv

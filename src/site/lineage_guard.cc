@@ -277,6 +277,7 @@ bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& 
       peer.first_stamp = stamp;
     }
     peer.position = position;
+    peer.forced_recovery_term = stamp.forced_recovery_term();
   }
   return true;
 }
@@ -364,6 +365,8 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   for (SiteId site = 1; site <= options_.site_count; ++site) {
     merge_logged_position(site);
     *lineage.add_sites() = peers_[site - 1].position;
+    *lineage.add_pre_recovery_sites() = kv::get_pre_recovery_position(
+        state_.get_lineage(), site, peers_[site - 1].forced_recovery_term.get_value());
   }
   auto& starts = *lineage.mutable_term_starts() = state_.get_lineage().term_starts();
   const auto accepting_count = std::ranges::count_if(peers_, &Peer::has_accepted_leader);

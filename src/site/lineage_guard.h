@@ -87,6 +87,7 @@ class LineageGuard {
     std::optional<proto::LineageStamp> first_stamp;
     proto::SitePosition proposed_position;  // The last that this leader has added to an entry.
     bool has_accepted_leader = false;       // In its last verdict.
+    Term forced_recovery_term;              // In its last admitted message.
     Term heard_term;
     std::uint64_t heard_nonce = 0;
     proto::LineageConflict conflict = proto::CONFLICT_NONE;

@@ -69,69 +69,45 @@ def test_complete_copy_survives_if_all_sites_are_forced(start_cluster):
     assert count_fares(lose_fare_at_site_1(start_cluster, 2), 2) == [1, 1]
 
 
-def lose_commit_decision(start_cluster, forced_sites):
+def lose_commit_decision(start_cluster, forced_sites, late_site):
     """Site 1 loses an INSERT that site 3 has committed. Site 2 is killed when the statement
-    returns, 300 ms before its decision arrives. Returns the cluster."""
+    returns, 300 ms before its decision arrives. Site 1 serves before `late_site` is started.
+    Returns the cluster."""
     cluster = start_cluster(3, 1, rtt_ms="600:600")
-    connection = cluster.connect(3)
-    commit_statement(connection, "CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY) "
-                     "WITH (replicated = true)")
+    connection = cluster.connect(1)  # So its old disk has no transaction in doubt.
+    commit_statement(connection, "CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY, "
+                     "price int UNIQUE) WITH (replicated = true)")
     commit_statement(connection, "SELECT FROM fares FOR UPDATE")
     with replace_with_old_disks(cluster, [1], forced_sites=forced_sites):
         connection = cluster.connect(1)
         commit_statement(connection, "SELECT FROM fares FOR UPDATE")
         time.sleep(1)  # The locks' release reaches the other sites.
         pid = cluster.pids[2, 1]
-        commit_statement(connection, "INSERT INTO fares VALUES (1) ON CONFLICT DO NOTHING")
+        commit_statement(connection, "INSERT INTO fares VALUES (1, 50) ON CONFLICT DO NOTHING")
         cluster.kill_process(pid)
         time.sleep(1.5)  # Site 3 logs the decision.
         assert wait_until(lambda: read_fares(cluster, 3), 60)
-    if 2 not in forced_sites:
+        if late_site == 3:
+            cluster.run_local("kill", "--site", 3)
+    if 2 not in forced_sites and late_site != 2:
         cluster.run_local("restart", "--site", 2)
-    commit_statement(cluster.connect(1), "SELECT FROM fares FOR UPDATE")
+    if late_site:
+        assert wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+        cluster.run_local("restart", "--site", late_site)
     return cluster
 
 
-def read_fares(cluster, site):
+def read_fares(cluster, site, condition="true"):
     """Returns None after an error."""
     with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
-        return connection.execute("TABLE fares ORDER BY id").fetchall()
+        return connection.execute(f"SELECT * FROM fares WHERE {condition} ORDER BY id").fetchall()
 
 
-def read_copies(cluster):
-    """Returns the rows of each site, once it has applied a later write."""
-    def read_current_copy(site):
-        rows = read_fares(cluster, site) or []
-        return rows if (9,) in rows else None
-
-    commit_statement(cluster.connect(1), "INSERT INTO fares VALUES (9) ON CONFLICT DO NOTHING")
-    copies = [wait_until(lambda: read_current_copy(site), 60) for site in (1, 2, 3)]
-    assert all(copies)
-    return copies
-
-
-def find_divergent_cluster(start_cluster, forced_sites):
-    """Returns a cluster whose copies differ, or None. On a loaded machine the decision can reach
-    site 2 before the signal, so this makes several attempts."""
-    for _ in range(5):
-        cluster = lose_commit_decision(start_cluster, forced_sites)
-        copies = read_copies(cluster)
-        if copies != [copies[0]] * 3:
-            return cluster
-    return None
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-352: a site aborts a prepared write whose decision was lost")
-def test_copies_are_equal_after_a_lost_commit_decision(start_cluster):
-    if find_divergent_cluster(start_cluster, forced_sites=[1]):
-        pytest.fail("the copies differ")
-
-
-def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_cluster):
-    cluster = find_divergent_cluster(start_cluster, forced_sites=[1, 2, 3])
-    assert cluster
-    assert wait_until(lambda: any('table \\"fares\\" differ at sites' in cluster.read_log(site)
-                                  for site in (1, 2, 3)), 60)
-    commit_statement(cluster.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
-    assert read_copies(cluster) == [[(7,), (9,)]] * 3
+@pytest.mark.parametrize(
+    "forced_sites, late_site", [([1], None), ([1], 2), ([1], 3), ([1, 2, 3], None)],
+    ids=["one_site", "prepared_site_down", "committed_site_down", "all_sites"])
+def test_copies_are_equal_after_a_lost_commit_decision(start_cluster, forced_sites, late_site):
+    cluster = lose_commit_decision(start_cluster, forced_sites, late_site)
+    for site in (1, 2, 3):
+        for condition in ("true", "price = 50"):
+            assert wait_until(lambda: read_fares(cluster, site, condition) == [(1, 50)], 120)

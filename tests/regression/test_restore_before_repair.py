@@ -3,13 +3,18 @@
 import contextlib
 import shutil
 import subprocess
+import time
+from datetime import datetime, timezone
 
 import psycopg
+import pytest
 
 from local_cluster import REPOSITORY
 from port_reservation import reserve_ports
 from support import BY_SITE, EXECUTABLE, LocalCluster, fetch_value, run_interlock, wait_until
-from test_forced_recovery_repair import create_wagons, force_recovery_after, is_repaired
+from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
+                                         is_repaired, replace_with_old_disks)
+from test_forced_recovery_replicas import count_fares, create_fares, read_fares, wait_until_repaired
 
 
 @contextlib.contextmanager
@@ -34,6 +39,20 @@ def run_archiver(cluster, directory):
             archiver.kill()
 
 
+@contextlib.contextmanager
+def restore_cluster(directory, restore_time):
+    """Yields two sites that are restored from "backup" and "archive" in `directory`."""
+    with reserve_ports(7) as base_port:
+        restored = LocalCluster(directory / "restored", base_port, 2, 1)
+        try:
+            restored.run_local("up", "--restore", directory / "backup", "--archive",
+                               directory / "archive", "--to-time", restore_time, "--sites", 2,
+                               "--nodes-per-site", 1, "--rtt-ms", "1:1", "--base-port", base_port)
+            yield restored
+        finally:
+            restored.close()
+
+
 def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
     cluster, connection = create_wagons(start_cluster)
     connection.execute(f"CREATE TABLE holds (site int NOT NULL, id int) {BY_SITE}")
@@ -48,24 +67,69 @@ def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
     with run_archiver(cluster, archive):
         pass
 
-    with reserve_ports(7) as base_port:
-        restored = LocalCluster(tmp_path / "restored", base_port, 2, 1)
-
+    with restore_cluster(tmp_path, restore_time) as restored:
         def try_insert():
             with contextlib.suppress(psycopg.Error), restored.connect(2) as connection:
                 return connection.execute("INSERT INTO holds VALUES (2, 9)")
 
-        try:
-            restored.run_local("up", "--restore", backup, "--archive", archive, "--to-time",
-                               restore_time, "--sites", 2, "--nodes-per-site", 1, "--rtt-ms", "1:1",
-                               "--base-port", base_port)
-            assert wait_until(try_insert, 120)
-            assert wait_until(lambda: is_repaired(restored), 120)
-            connection = restored.connect(2)
-            assert connection.execute("SELECT DISTINCT id FROM holds").fetchall() == [(9,)]
-            assert connection.execute("TABLE fares").fetchall() == [(1,)]
-        finally:
-            restored.close()
+        assert wait_until(try_insert, 120)
+        assert wait_until(lambda: is_repaired(restored), 120)
+        connection = restored.connect(2)
+        assert connection.execute("SELECT DISTINCT id FROM holds").fetchall() == [(9,)]
+        assert connection.execute("TABLE fares").fetchall() == [(1,)]
+
+
+def is_awaiting_repair(cluster, site):
+    try:
+        with cluster.connect(site) as connection:
+            connection.execute(f"INSERT INTO wagons VALUES ({site})")
+    except psycopg.Error as error:
+        return "after its forced recovery" in str(error)
+    return False
+
+
+@contextlib.contextmanager
+def restore_before_repair_of_all_sites(start_cluster, directory):
+    """Site 2 loses an INSERT into a replicated table, and both sites are forced to recover. Yields
+    a cluster that is restored to a time before their repair, once both of its sites serve."""
+    cluster, connection = create_fares(start_cluster, 2)
+    with run_archiver(cluster, directory / "archive"):
+        run_interlock("backup", "--url", cluster.get_url(), "--output-dir", directory / "backup")
+    with replace_with_old_disks(cluster, [2]):
+        connection = cluster.connect(1)
+        commit_statement(connection, "INSERT INTO fares VALUES (1) ON CONFLICT DO NOTHING")
+        commit_statement(connection, "SELECT FROM fares FOR UPDATE")
+        cluster.run_local("kill", "--site", 2)
+        cluster.run_local("restart", "--site", 1, "--force-recovery")
+        # Site 1 refuses clients once it has awaited its repair for 5 s.
+        assert wait_until(lambda: is_awaiting_repair(cluster, 1), 120)
+        restore_time = datetime.now(timezone.utc).isoformat()
+        time.sleep(1)  # The repair follows restore_time.
+    assert count_fares(cluster, 2) == [1, 1]
+    with run_archiver(cluster, directory / "archive"):
+        pass
+    with restore_cluster(directory, restore_time) as restored:
+        for site in (1, 2):
+            wait_until_repaired(restored, site)
+        yield restored
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-210: a restored site lacks the positions that show a complete copy")
+def test_copies_are_equal_after_a_restore_of_forced_sites(start_cluster, tmp_path):
+    with restore_before_repair_of_all_sites(start_cluster, tmp_path) as restored:
+        if count_fares(restored, 2) != [1, 1]:
+            pytest.fail("the copies differ")
+
+
+def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_cluster, tmp_path):
+    with restore_before_repair_of_all_sites(start_cluster, tmp_path) as restored:
+        assert count_fares(restored, 2) == [1, 0]
+        assert wait_until(lambda: any('table \\"fares\\" differ at sites' in restored.read_log(site)
+                                      for site in (1, 2)), 60)
+        commit_statement(restored.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
+        for site in (1, 2):
+            assert wait_until(lambda: read_fares(restored, site) == [(7,)], 60)
 
 
 def test_site_restored_from_an_earlier_release_repairs_before_it_serves(create_cluster):

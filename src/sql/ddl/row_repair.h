@@ -37,6 +37,11 @@ Task<> commit_pages(RepairContext& context, std::function<Task<bool>(JobTransact
 // As copy_replica_page(), for all of `table` and its indexes, in transactions of bounded size.
 Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination);
 
+// As copy_replica(), for a `destination` that serves. It first finds the pages that differ, so that
+// a few of them change in one transaction. Returns false if none does.
+Task<bool> overwrite_replica(RepairContext& context, const Table& table, SiteId source,
+                             SiteId destination);
+
 Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteId site,
                                SiteId other_site);
 

@@ -4,23 +4,20 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "base/serialization.h"
 #include "kv/forced_recovery.h"
-#include "kv/site_calls.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/entry_repair.h"
+#include "sql/ddl/loss_evidence.h"
 #include "sql/ddl/row_repair.h"
 #include "sql/ddl/sequence_recovery.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
 namespace {
-
-// Its row has the term of the last forced recovery after which the site has compared its rows.
-std::string make_comparison_key() { return make_recovery_key() + 'r'; }
 
 // Its row has SiteRecovery::divergent_tables_.
 std::string make_divergence_key() { return make_recovery_key() + 'd'; }
@@ -46,37 +43,6 @@ Task<std::vector<SiteId>> list_confirming_sites(JobContext& context, const Catal
       co_return std::vector<SiteId>();
     if (result.has_value() && site != context.get_home_site()) sites.push_back(site);
   }
-  co_return sites;
-}
-
-// Returns the sites that have lost nothing which the surviving
-// log of another site had heard of. A site logs a commit no earlier than the positions of the other
-// sites' prepares, so each of these has every surviving write of a replicated table. That needs
-// `has_evidence`: cluster version 4, and that every site awaits a repair. Otherwise returns all.
-Task<std::vector<SiteId>> list_complete_sites(RepairContext& context, bool has_evidence) {
-  std::vector<proto::SiteLineage> lineages(context.get_site_count().get_value());
-  for (SiteId site = 1; has_evidence && site <= context.get_site_count(); ++site) {
-    proto::SiteCall call;
-    call.set_site(site);
-    call.set_name(std::string(kv::site_call::read_lineage));
-    Task<proto::TextTable> answer = context.call_site(std::move(call));
-    const proto::TextTable table = co_await answer;
-    if (!parse_message(table.rows(0).values(0), lineages[site - 1]))
-      throw_error(error_code::protocol_violation, "the lineage of site {} is malformed", site);
-  }
-  std::vector<SiteId> sites;
-  for (int index = 0; std::cmp_less(index, lineages.size()); ++index) {
-    const auto shows_loss = [&](const proto::SiteLineage& other) {
-      if (index >= other.recovered_sites_size()) return false;
-      const proto::SitePosition& known = other.recovered_sites(index);
-      return known.term() != 0 &&
-             std::ranges::any_of(lineages[index].term_starts(), [&](const auto& start) {
-               return kv::lacks_position(start, known);
-             });
-    };
-    if (std::ranges::none_of(lineages, shows_loss)) sites.emplace_back(index + 1);
-  }
-  if (sites.empty()) co_return co_await list_complete_sites(context, /*has_evidence=*/false);
   co_return sites;
 }
 
@@ -119,8 +85,14 @@ Task<> SiteRecovery::advance_recovery() {
         witnesses = sites;
         witnesses.push_back(home_site);
       }
+      LossEvidence evidence;
+      if (has_all_sites && context_.get_cluster_version() >= ClusterVersion::v4)
+        evidence = co_await read_loss_evidence(context_);
+      const bool are_replicas_compared =
+          co_await compare_replicas(catalog, sources, evidence, is_serving);
       if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
       is_compared = co_await compare_global_keys(catalog, sites, has_all_sites);
+      is_compared = is_compared && are_replicas_compared;
     }
   }
   if (is_serving && !is_compared) co_return;
@@ -224,6 +196,76 @@ Task<> SiteRecovery::update_suspensions(JobTransaction& transaction, const Catal
     if (!entries.is_internal()) continue;
     const bool is_suspended = !is_compared && !finished_ids_.contains(entries.id);
     co_await set_entries_suspended(transaction, entries, context_.get_home_site(), is_suspended);
+  }
+}
+
+// If a site has lost a commit, the participants that had not logged its decision abort the write,
+// so the copies of sites that have lost nothing differ too. Decisions are sent in log order, and
+// the site that has logged the furthest position of the lost entries has the most.
+Task<bool> SiteRecovery::compare_replicas(const Catalog& catalog,
+                                          const std::vector<Source>& sources,
+                                          const LossEvidence& evidence, bool is_serving) {
+  if (evidence.truncated_sites.empty()) co_return true;
+  std::vector<SiteId> candidates;
+  std::string divergent_tables = divergent_tables_;
+  for (const Source& source : sources) {
+    candidates.push_back(source.site);
+    divergent_tables += source.divergent_tables;
+  }
+  if (sources.empty()) {
+    if (is_serving) co_return false;  // The other sites will soon have copied from this one.
+    candidates = co_await list_complete_sites(context_, /*has_evidence=*/true);
+  }
+  const std::optional<SiteId> furthest_site = evidence.find_furthest_site(candidates);
+  if (!furthest_site && sources.empty()) co_return true;  // repair_replica() logs any difference.
+  bool is_complete = true;
+  for (const auto& entry : catalog.get_tables()) {
+    const Table& table = *entry.second;
+    if (!table.is_replicated || divergent_tables.find(get_key_prefix(table)) != std::string::npos)
+      continue;
+    // Each site builds an index separately, so its copies differ until it is ready.
+    if (std::ranges::count(table.indexes, IndexState::building, &Index::state) != 0) {
+      is_complete = false;
+      continue;
+    }
+    Task<bool> step = run_step(
+        static_cast<std::uint64_t>(table.get_primary_key().key_space),
+        fmt::format(R"(the other copies of the replicated table "{}")", table.name),
+        [&] {
+          return furthest_site
+                     ? overwrite_replicas(table, *furthest_site, is_serving || sources.empty())
+                     : log_divergence(table, candidates);
+        },
+        /*is_required=*/true);
+    if (co_await step) continue;
+    // Once this site serves, it is a source for the others.
+    if (!is_serving && sources.empty())
+      throw Error(error_code::serialization_failure, "could not compare a replicated table");
+    is_complete = false;
+  }
+  co_return is_complete;
+}
+
+Task<> SiteRecovery::overwrite_replicas(const Table& table, SiteId source, bool includes_home) {
+  for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
+    if (site == source || (site == context_.get_home_site() && !includes_home)) continue;
+    if (!co_await overwrite_replica(context_, table, source, site)) continue;
+    log_event_(fmt::format(
+        R"(made the copy of the replicated table "{}" at site {} equal to that of site {})",
+        table.name, site, source));
+  }
+}
+
+Task<> SiteRecovery::log_divergence(const Table& table, const std::vector<SiteId>& sites) {
+  for (const SiteId site : sites) {
+    if (site == sites.front()) continue;
+    if (co_await have_equal_replicas(context_, table, sites.front(), site)) continue;
+    log_event_(fmt::format(
+        R"(the copies of the replicated table "{}" differ at sites {} and {}, and either may have )"
+        "a write that the other lacks. Save the rows of each site, then truncate the table and "
+        "fill it again",
+        table.name, sites.front(), site));
+    co_return;
   }
 }
 

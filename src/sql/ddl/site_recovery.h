@@ -12,6 +12,8 @@
 
 namespace interlock::sql {
 
+struct LossEvidence;
+
 // Restores what relates the home site's rows to those of other sites, after the forced recovery of
 // `term`: the copies of replicated tables, the entries of global keys, and the positions of
 // sequences. Each step is idempotent, and the site records its progress, so that the next leader
@@ -43,6 +45,10 @@ class SiteRecovery {
   Task<bool> compare_global_keys(const Catalog& catalog, const std::vector<SiteId>& other_sites,
                                  bool has_all_sites);
   Task<> update_suspensions(JobTransaction& transaction, const Catalog& catalog, bool is_compared);
+  Task<bool> compare_replicas(const Catalog& catalog, const std::vector<Source>& sources,
+                              const LossEvidence& evidence, bool is_serving);
+  Task<> overwrite_replicas(const Table& table, SiteId source, bool includes_home);
+  Task<> log_divergence(const Table& table, const std::vector<SiteId>& sites);
   Task<bool> repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
                              bool has_all_sites);
   Task<> repair_replica(const Table& table, const std::vector<SiteId>& complete_sites);

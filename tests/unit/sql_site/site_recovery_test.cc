@@ -31,7 +31,12 @@ class InDoubtContext final : public RepairContext {
   ClusterVersion get_cluster_version() const override { return ClusterVersion::v4; }
   Environment& get_environment() override { return environment_; }
   Task<> sleep_for(Duration) override { co_return; }
-  Task<proto::TextTable> call_site(proto::SiteCall) override { co_return proto::TextTable(); }
+
+  Task<proto::TextTable> call_site(proto::SiteCall) override {
+    proto::TextTable table;
+    table.add_rows()->add_values("");  // An empty lineage.
+    co_return table;
+  }
 
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override {
     RoundResults results;
