@@ -13,6 +13,10 @@ A counter that gets another origin stays past its own last value. That covers a 
 
 **Cost.** A site that lost a backward `setval()` continues after its old last value, or is suspended if that is near the end.
 
-**What remains.** If every site that still has a `setval()` is down during the repair, the repaired sites keep the older origin, and can reach values that were handed out after that call. Call `setval()` again. Waiting for them would keep a forced site from serving while another is down.
+**A site that was down.** If every site with the `setval()` was down during the repair, the repaired sites kept the older origin for good. They now compare the origins again once all sites are reachable, with those of the sites
+that have lost nothing, and skip values in each sequence that gets a new one. A returning site that is forced too no longer takes the older origin from them.
 
-**Tests.** `test_surviving_setval_is_kept*` in `tests/regression/test_forced_recovery_sequences.py`. `test_setval_of_unreachable_site_is_repeated` is expected to fail.
+**What remains.** Until then they can reach values that were handed out after that call. No reachable log shows whether there was one, so the only other choice is to refuse `nextval()` for every sequence after any
+forced recovery while a site is down. That would stop the inserts of most tables, which `test_surviving_setval_is_kept` requires to work.
+
+**Tests.** `test_surviving_setval_is_kept*` and `test_setval_is_repeated_when_its_site_returns` in `tests/regression/test_forced_recovery_sequences.py`. `test_setval_of_unreachable_site_is_repeated` is expected to fail.

@@ -1,5 +1,6 @@
 """A sequence repeats no value after a forced recovery."""
 
+import contextlib
 import subprocess
 
 import psycopg
@@ -74,21 +75,47 @@ def test_surviving_setval_is_kept_in_either_direction(start_cluster):
         assert fetch_value(connection, "SELECT nextval('descending')") < -value
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-350: the repair does not wait for the only site with the setval()")
-def test_setval_of_unreachable_site_is_repeated(start_cluster):
+def lose_setval_while_site_2_is_down(start_cluster, value):
+    """Only site 2 keeps setval(`value`), and sites 1 and 3 serve without it. It also keeps
+    values that each site has handed out after that call. Returns the cluster."""
     cluster = start_cluster(3, 1)
     connection = cluster.connect(2)
     connection.execute(f"CREATE TABLE wagons (site int NOT NULL, id bigserial) {BY_SITE}")
     commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
-    value = 5_000_000_000
     with replace_with_old_disks(cluster, [1, 3]):
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         commit_statement(connection, f"SELECT setval('wagons_id_seq', {value})")
+        for site in (1, 2, 3):
+            commit_statement(cluster.connect(site),
+                             "INSERT INTO wagons (site) SELECT 2 FROM generate_series(1, 200)")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         cluster.run_local("kill", "--site", 2)
-    connection = cluster.connect(1)
-    commit_statement(connection, "SELECT FROM wagons WHERE site = 1 FOR UPDATE")
+    for site in (1, 3):
+        insert_wagons(cluster, site)
+    return cluster
+
+
+@pytest.mark.parametrize("options", [[], ["--force-recovery"]], ids=["restarted", "forced"])
+def test_setval_is_repeated_when_its_site_returns(start_cluster, options):
+    value = 5_000_000_000
+    cluster = lose_setval_while_site_2_is_down(start_cluster, value)
+    cluster.run_local("restart", "--site", 2, *options)
+
+    def is_past_value(site):
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
+            return fetch_value(connection, "SELECT nextval('wagons_id_seq')") > value
+
+    for site in (1, 2, 3):
+        assert wait_until(lambda: is_past_value(site), 60)
+        insert_wagons(cluster, site)
+    assert count_duplicate_ids(cluster) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-350: the repair does not wait for the only site with the setval()")
+def test_setval_of_unreachable_site_is_repeated(start_cluster):
+    value = 5_000_000_000
+    connection = lose_setval_while_site_2_is_down(start_cluster, value).connect(1)
     if fetch_value(connection, "SELECT nextval('wagons_id_seq')") <= value:
         pytest.fail("site 1 continues below the value of setval()")
 

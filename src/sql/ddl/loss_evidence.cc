@@ -72,6 +72,14 @@ std::optional<SiteId> LossEvidence::find_furthest_site(
   return std::nullopt;
 }
 
+std::vector<SiteId> LossEvidence::list_other_sites(SiteId site_count) const {
+  std::vector<SiteId> sites;
+  for (SiteId site = 1; site <= site_count; ++site) {
+    if (std::ranges::count(truncated_sites, site) == 0) sites.push_back(site);
+  }
+  return sites.empty() ? truncated_sites : sites;
+}
+
 Task<LossEvidence> read_loss_evidence(RepairContext& context) {
   LossEvidence evidence;
   evidence.lineages = co_await read_lineages(context);

@@ -24,6 +24,8 @@ struct LossEvidence {
   // Returns the one of `candidates` that has logged the most of what each of `truncated_sites` has
   // lost, and so the most of their commit decisions. Returns nullopt if no single one has.
   std::optional<SiteId> find_furthest_site(const std::vector<SiteId>& candidates) const;
+  // Returns the sites that are not in `truncated_sites`, or all if there is none.
+  std::vector<SiteId> list_other_sites(SiteId site_count) const;
 
   std::vector<proto::SiteLineage> lineages;  // In site order.
   // The sites that have lost entries of which another site has logged a position, and have not yet

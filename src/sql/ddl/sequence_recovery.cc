@@ -116,21 +116,28 @@ Task<std::vector<proto::CounterState>> read_site_counters(JobTransaction& transa
   co_return states;
 }
 
+struct UpdatedCounter {
+  proto::CounterState state;
+  bool has_new_origin = false;
+};
+
 // Returns the counters at `site`, after repeating any setval() that only `witnesses` have. `states`
 // is read_site_counters() of `site` and then `witnesses`.
-Task<std::vector<proto::CounterState>> update_origins(
-    JobTransaction& transaction, const std::vector<Sequence>& sequences, SiteId site,
-    const std::vector<SiteId>& witnesses, const std::vector<proto::CounterState>& states) {
-  std::vector<proto::CounterState> counters;
+Task<std::vector<UpdatedCounter>> update_origins(JobTransaction& transaction,
+                                                 const std::vector<Sequence>& sequences,
+                                                 SiteId site, const std::vector<SiteId>& witnesses,
+                                                 const std::vector<proto::CounterState>& states) {
+  std::vector<UpdatedCounter> counters;
   SiteOperations writes;
   for (std::size_t index = 0; index < sequences.size(); ++index) {
     const std::size_t offset = index * (witnesses.size() + 1);
-    proto::CounterState& counter = counters.emplace_back(states[offset]);
+    proto::CounterState& counter = counters.emplace_back(UpdatedCounter{states[offset]}).state;
     const proto::SequenceOrigin* origin = find_furthest_origin(
         sequences[index], std::span(states).subspan(offset + 1, witnesses.size()));
     if (origin == nullptr || serialize_message(*origin) == serialize_message(counter.origin()))
       continue;
     replace_origin(sequences[index], site, counter, *origin);
+    counters.back().has_new_origin = true;
     proto::CounterCommand command = make_write_command(transaction, sequences[index]);
     *command.mutable_origin() = *origin;
     writes.push_back({site, make_counter_operation(command)});
@@ -144,7 +151,8 @@ Task<std::vector<proto::CounterState>> update_origins(
 
 Task<std::vector<std::string>> skip_lost_values(JobTransaction& transaction,
                                                 std::vector<Sequence> sequences, SiteId site,
-                                                std::vector<SiteId> witnesses) {
+                                                std::vector<SiteId> witnesses,
+                                                SkippedCounters skipped) {
   std::erase_if(sequences,
                 [&](const Sequence& sequence) { return sequence.get_counter_site(site) != site; });
   std::vector<std::string> suspended_names;
@@ -153,24 +161,26 @@ Task<std::vector<std::string>> skip_lost_values(JobTransaction& transaction,
   sites.insert(sites.begin(), site);
   Task<std::vector<proto::CounterState>> read = read_site_counters(transaction, sequences, sites);
   const std::vector<proto::CounterState> states = co_await read;
-  Task<std::vector<proto::CounterState>> update =
+  Task<std::vector<UpdatedCounter>> update =
       update_origins(transaction, sequences, site, witnesses, states);
-  const std::vector<proto::CounterState> counters = co_await update;
+  const std::vector<UpdatedCounter> counters = co_await update;
   SiteOperations writes;
   for (std::size_t index = 0; index < sequences.size(); ++index) {
+    if (skipped == SkippedCounters::with_new_origin && !counters[index].has_new_origin) continue;
     proto::CounterCommand command = make_write_command(transaction, sequences[index]);
-    std::uint64_t position = find_unused_position(sequences[index], site, counters[index]);
+    std::uint64_t position = find_unused_position(sequences[index], site, counters[index].state);
     for (std::size_t offset = 1; offset < sites.size(); ++offset) {
       position = std::max(position, find_position_past_witness(
-                                        sequences[index], site, counters[index], sites[offset],
-                                        states[index * sites.size() + offset]));
+                                        sequences[index], site, counters[index].state,
+                                        sites[offset], states[index * sites.size() + offset]));
     }
     command.set_min_position(position);
     if (command.min_position() == suspended_position)
       suspended_names.push_back(sequences[index].name);
     writes.push_back({site, make_counter_operation(command)});
   }
-  co_await transaction.run_operations(std::move(writes), Continuation::more_rounds);
+  if (!writes.empty())
+    co_await transaction.run_operations(std::move(writes), Continuation::more_rounds);
   co_return suspended_names;
 }
 

@@ -19,6 +19,8 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::uint64_t sequences_step_id = 0;  // No table or key space has it.
+
 // Its row has SiteRecovery::divergent_tables_.
 std::string make_divergence_key() { return make_recovery_key() + 'd'; }
 
@@ -75,24 +77,35 @@ Task<> SiteRecovery::advance_recovery() {
       const bool has_all_sites =
           std::cmp_equal(sites.size() + 1, context_.get_site_count().get_value());
       const std::vector<Source> sources = co_await list_sources(sites);
+      LossEvidence evidence;
+      if (has_all_sites && context_.get_cluster_version() >= ClusterVersion::v4)
+        evidence = co_await read_loss_evidence(context_);
       // The first site to finish becomes the others' source, so it must not keep an older setval().
-      if (!sources.empty()) {
+      // It may, if it has served while the sites with the newer one were unreachable.
+      if (has_all_sites &&
+          (is_serving || (!sources.empty() && !evidence.truncated_sites.empty()))) {
+        witnesses = evidence.list_other_sites(context_.get_site_count());
+      } else if (!sources.empty()) {
         witnesses.push_back(sources.front().site);
-      } else if (has_all_sites && !is_serving && !catalog.get_sequences().get_all().empty()) {
+      } else if (has_all_sites && !catalog.get_sequences().get_all().empty()) {
         witnesses = co_await list_complete_sites(
             context_, context_.get_cluster_version() >= ClusterVersion::v4);
       } else {
         witnesses = sites;
         witnesses.push_back(home_site);
       }
-      LossEvidence evidence;
-      if (has_all_sites && context_.get_cluster_version() >= ClusterVersion::v4)
-        evidence = co_await read_loss_evidence(context_);
+      bool are_origins_compared = true;
+      if (is_serving && has_all_sites) {
+        Task<bool> step = run_step(
+            sequences_step_id, "the setval() calls of the sites that were unreachable",
+            [&] { return repeat_setval_calls(catalog, witnesses); }, /*is_required=*/true);
+        are_origins_compared = co_await step;
+      }
       const bool are_replicas_compared =
           co_await compare_replicas(catalog, sources, evidence, is_serving);
       if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
       is_compared = co_await compare_global_keys(catalog, sites, has_all_sites);
-      is_compared = is_compared && are_replicas_compared;
+      is_compared = is_compared && are_origins_compared && are_replicas_compared;
     }
   }
   if (is_serving && !is_compared) co_return;
@@ -100,8 +113,9 @@ Task<> SiteRecovery::advance_recovery() {
   const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
   std::vector<std::string> suspended_names;
   if (!is_serving && is_forced) {
-    Task<std::vector<std::string>> skip = skip_lost_values(
-        *transaction, list_sequences(catalog, context_.get_site_count()), home_site, witnesses);
+    Task<std::vector<std::string>> skip =
+        skip_lost_values(*transaction, list_sequences(catalog, context_.get_site_count()),
+                         home_site, witnesses, SkippedCounters::all);
     suspended_names = co_await skip;
     const KeyValue divergence{make_divergence_key(), divergent_tables_};
     Task<proto::OperationResult> recording =
@@ -113,11 +127,26 @@ Task<> SiteRecovery::advance_recovery() {
   if (is_compared) co_await record_term(*transaction, make_comparison_key());
   co_await transaction->commit_writes();
   is_finished_ = is_compared;
-  for (const std::string& name : suspended_names) {
+  log_suspended_sequences(suspended_names);
+}
+
+Task<> SiteRecovery::repeat_setval_calls(const Catalog& catalog,
+                                         const std::vector<SiteId>& witnesses) {
+  const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+  Task<std::vector<std::string>> skip =
+      skip_lost_values(*transaction, list_sequences(catalog, context_.get_site_count()),
+                       context_.get_home_site(), witnesses, SkippedCounters::with_new_origin);
+  const std::vector<std::string> suspended_names = co_await skip;
+  co_await transaction->commit_writes();
+  log_suspended_sequences(suspended_names);
+}
+
+void SiteRecovery::log_suspended_sequences(const std::vector<std::string>& names) const {
+  for (const std::string& name : names) {
     log_event_(fmt::format(
         R"(the sequence "{}" has too few values to skip those that site {} may have lost. It )"
         "hands out none there until setval()",
-        name, home_site));
+        name, context_.get_home_site()));
   }
 }
 

@@ -41,6 +41,8 @@ class SiteRecovery {
   Task<std::vector<Source>> list_sources(const std::vector<SiteId>& sites);
   Task<bool> is_recorded(std::string key);
   Task<> record_term(JobTransaction& transaction, std::string key);
+  Task<> repeat_setval_calls(const Catalog& catalog, const std::vector<SiteId>& witnesses);
+  void log_suspended_sequences(const std::vector<std::string>& names) const;
   // Returns false if a step is left for a later call.
   Task<bool> compare_global_keys(const Catalog& catalog, const std::vector<SiteId>& other_sites,
                                  bool has_all_sites);
