@@ -21,12 +21,16 @@ If a third site is down, or the comparison fails, the site serves, and tries aga
 by a suffix on their version rows. Every operation checks that row, so locked reads, writes, snapshots and mirrors all get 40001. A comparison removes the suffix at every site in its own transaction,
 so two recovered sites do not block each other. The entries of the site's rows at the reachable sites are repaired without the missing one. Before it serves, the site also sends nothing to mirrors, and makes other sites' snapshot reads wait, for up to 5 s after its election.
 
+The comparison used to end after 10 conflicts or missed deadlines, or at once if the differences exceeded 64 MiB, and lookups then missed rows. It now continues in ranges of the key's values, one transaction each,
+which resumes the entries only for itself. A range shrinks to a quarter after a failure, and doubles after a success. Conflicts never end it.
+
 Rejected: waiting for all sites would stop tables without a global key too. A check in the leader's memory would not cover mirrors.
 
 ## What remains
 
-- After 10 failures while all sites answer, the site logs the key and ends the suspension. A key that is too large to compare cannot be created again either, so its table would stay unusable.
-- A lost `DELETE` or `UPDATE` brings back a row whose entry may be at the missing site. That site does not know of the loss, and answers as the lost transaction left it, until the comparison. Another row may take the key; both stay.
+- After 10 failures of one range that are no conflicts, the site logs the key and ends the suspension, because its table would stay unusable. That takes locks that outlast 10 deadlines, or a table whose range cannot be read within one. No test shows it.
+- A lost `DELETE` or `UPDATE` brings back a row whose entry may be at the missing site. That site does not know of the loss, and answers as the lost transaction left it, until the comparison. Another row may take the key; both stay, with one entry. Under load, lookups then kept missing a row, probably because deleting the other removes that entry.
+  A site that was only cut off has no sign of the loss, so it could avoid this only by refusing every global key whenever another site is unreachable. Passing the news through third sites would narrow it, and was not attempted.
 - A snapshot from between the forced recovery and the first repair, that reads the site afterwards, sees the unsuspended entries.
 - Before cluster version 4 nothing is suspended, because an earlier release would never end it.
 
@@ -38,5 +42,5 @@ While a site is down, statements that need an entry at the recovered site fail, 
 
 ## Tests
 
-`test_repaired_global_key_has_all_rows` in tests/regression/test_forced_recovery_repair.py, and the tests of global keys in test_forced_recovery_rows.py.
+`test_repaired_global_key_has_all_rows` in tests/regression/test_forced_recovery_repair.py, and the tests of global keys in test_forced_recovery_rows.py, of which `test_global_key_repair_exceeds_the_size_of_a_transaction` needs the ranges.
 `test_returning_site_finds_a_row_whose_deletion_was_lost` there shows the second remainder, and is expected to fail.

@@ -69,6 +69,36 @@ def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
     assert wait_until(lambda: count_found_rows() == 40, 60)
 
 
+def test_global_key_repair_exceeds_the_size_of_a_transaction(start_cluster):
+    """Site 2 loses 70 MB of entries, and the deletion of others."""
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect()
+    connection.execute(f"CREATE TABLE wagons (site int, kind text, code int) {BY_SITE}")
+    key = "kind, code, (repeat('x', 3900) || code)"
+    connection.execute(f"CREATE UNIQUE INDEX ON wagons ({key}) WHERE code > 0")
+
+    def make_insert(site, first_code, last_code):
+        return f"""INSERT INTO wagons SELECT * FROM (
+            SELECT {site}, 'it''s ' || n % 3, n FROM generate_series({first_code}, {last_code}) n
+            ) w (site, kind, code) WHERE interlock_key_site(2, {key}) = 2 ON CONFLICT DO NOTHING"""
+
+    commit_statement(connection, make_insert(1, 40001, 40100))
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    with replace_with_old_disks(cluster, [2]):
+        commit_statement(connection, "DELETE FROM wagons")
+        for first_code in range(1, 36000, 2000):
+            commit_statement(connection, make_insert(1, first_code, first_code + 1999))
+    assert wait_until(
+        lambda: try_statement(connection, make_insert(2, 40001, 40100)) == SUCCESS, 400)
+    for first_code in range(1, 36000, 2000):
+        commit_statement(connection, make_insert(2, first_code, first_code + 1999))
+    commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
+    assert connection.execute(
+        "SELECT DISTINCT site, code > 40000 FROM wagons ORDER BY site").fetchall() == [
+            (1, False), (2, True)]
+    assert "could not repair" not in cluster.read_log(2)
+
+
 def list_found_codes(connection, sql, codes):
     """Returns the codes for which `sql` finds a row, and those for which it finds none."""
     found_codes, missing_codes = [], []

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <string>
 #include <vector>
 
 #include "sql/ddl/job_context.h"
@@ -18,6 +20,13 @@ void remove_suspensions(std::vector<KeyValue>& catalog_rows);
 // site. It writes only the differences.
 Task<> repair_entry_table(JobTransaction& transaction, const Catalog& catalog, const Table& table,
                           const Index& index);
+
+// As repair_entry_table(), for the keys after `previous_key`, of which it takes about `key_count`
+// from each site. Returns the last of them, or "" after the final one. Only then does it end a
+// suspension, and only that of the home site. A key is a list of SQL literals, and "" precedes all.
+Task<std::string> repair_entry_page(JobTransaction& transaction, const Catalog& catalog,
+                                    const Table& table, const Index& index,
+                                    std::string previous_key, std::uint32_t key_count);
 
 // As repair_entry_table(), for the rows of `row_site` and their entries at `entry_sites`. It needs
 // no other site, and omits the sites whose entries are suspended.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kv/forced_recovery.h"
+#include "kv/transaction_service.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/entry_repair.h"
@@ -19,6 +20,7 @@
 namespace interlock::sql {
 namespace {
 
+constexpr std::uint32_t max_unpaged_conflict_count = 3;
 constexpr std::uint64_t sequences_step_id = 0;  // No table or key space has it.
 
 // Its row has SiteRecovery::divergent_tables_.
@@ -198,21 +200,66 @@ Task<bool> SiteRecovery::compare_global_keys(const Catalog& catalog,
     for (const Index& index : table.indexes) {
       if (!index.is_global()) continue;
       const Table& entries = *get_entry_table(catalog, index);
+      if (has_all_sites) {
+        if (!co_await compare_global_key(catalog, table, index)) is_complete = false;
+        continue;
+      }
       const auto repair = [&](JobTransaction& transaction) {
-        return has_all_sites ? repair_entry_table(transaction, catalog, table, index)
-                             : repair_entries_of_site(transaction, catalog, table, index,
-                                                      context_.get_home_site(), other_sites);
+        return repair_entries_of_site(transaction, catalog, table, index, context_.get_home_site(),
+                                      other_sites);
       };
-      Task<bool> step = run_step(
-          has_all_sites ? entries.id
-                        : static_cast<std::uint64_t>(entries.get_primary_key().key_space),
-          fmt::format(R"(the global key "{}"{})", index.name,
-                      has_all_sites ? ". Drop it and create it again" : " without all sites"),
-          [&] { return commit_work(repair); });
-      if (!co_await step) is_complete = false;
+      Task<bool> step =
+          run_step(static_cast<std::uint64_t>(entries.get_primary_key().key_space),
+                   fmt::format(R"(the global key "{}" without all sites)", index.name),
+                   [&] { return commit_work(repair); });
+      co_await step;
     }
   }
   co_return is_complete;
+}
+
+// One transaction needs the fewest rounds. But it may exceed its deadline or its size limit, or
+// conflict with the clients each time, so pages of adaptive size follow.
+Task<bool> SiteRecovery::compare_global_key(const Catalog& catalog, const Table& table,
+                                            const Index& index) {
+  const std::uint64_t id = get_entry_table_id(index);
+  if (finished_ids_.contains(id)) co_return true;
+  KeyComparison& comparison = key_comparisons_[id];
+  try {
+    if (!comparison.is_paged) {
+      Task<> repair = commit_work([&](JobTransaction& transaction) {
+        return repair_entry_table(transaction, catalog, table, index);
+      });
+      co_await repair;
+    } else {
+      do {
+        const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+        Task<std::string> repair = repair_entry_page(*transaction, catalog, table, index,
+                                                     comparison.last_key, comparison.key_count);
+        std::string last_key = co_await repair;
+        co_await transaction->commit_writes();
+        comparison = {
+            .is_paged = true,
+            .last_key = std::move(last_key),
+            .key_count = std::min(2 * comparison.key_count, KeyComparison::max_key_count)};
+      } while (!comparison.last_key.empty());
+    }
+  } catch (const Error& error) {
+    const bool is_conflict =
+        is_transient_failure(error) && error.message != kv::make_deadline_error().message;
+    if (!comparison.is_paged) {
+      if (!is_conflict || ++comparison.failure_count == max_unpaged_conflict_count)
+        comparison = {.is_paged = true};
+      co_return false;
+    }
+    comparison.key_count = std::max(comparison.key_count / 4, std::uint32_t{1});
+    if (is_conflict || ++comparison.failure_count < RepairFailure::max_count) co_return false;
+    log_event_(
+        fmt::format(R"(could not repair the global key "{}". Drop it and create it again ({}))",
+                    index.name, error.message));
+  }
+  finished_ids_.insert(id);
+  co_return true;
 }
 
 // Suspends the entries of the keys that are not compared yet. A comparison resumes them. So does

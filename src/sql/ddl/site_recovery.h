@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -38,6 +39,16 @@ class SiteRecovery {
     std::string divergent_tables;  // As `divergent_tables_`, of its last recovery.
   };
 
+  // The progress of a global key's comparison with all sites. See repair_entry_page().
+  struct KeyComparison {
+    static constexpr std::uint32_t max_key_count = 10'000;
+
+    bool is_paged = false;
+    std::string last_key;
+    std::uint32_t key_count = max_key_count;
+    std::uint32_t failure_count = 0;  // Since the last progress. Conflicts of pages do not count.
+  };
+
   Task<std::vector<Source>> list_sources(const std::vector<SiteId>& sites);
   Task<bool> is_recorded(std::string key);
   Task<> record_term(JobTransaction& transaction, std::string key);
@@ -46,6 +57,7 @@ class SiteRecovery {
   // Returns false if a step is left for a later call.
   Task<bool> compare_global_keys(const Catalog& catalog, const std::vector<SiteId>& other_sites,
                                  bool has_all_sites);
+  Task<bool> compare_global_key(const Catalog& catalog, const Table& table, const Index& index);
   Task<> update_suspensions(JobTransaction& transaction, const Catalog& catalog, bool is_compared);
   Task<bool> compare_replicas(const Catalog& catalog, const std::vector<Source>& sources,
                               const LossEvidence& evidence, bool is_serving);
@@ -65,7 +77,8 @@ class SiteRecovery {
   const std::function<void(std::string_view)> log_event_;
   bool is_finished_;
   RepairFailures failures_;
-  std::set<std::uint64_t> finished_ids_;  // Of run_step().
+  std::set<std::uint64_t> finished_ids_;                    // Of run_step().
+  std::map<std::uint64_t, KeyComparison> key_comparisons_;  // By the id of the entry table.
   // The concatenated key prefixes of the replicated tables whose copies differ, and had no source.
   std::string divergent_tables_;
 };
