@@ -6,7 +6,9 @@
 
 **Cause.** The calls run when their rows are fetched, but only `DECLARE` checked privileges.
 
-**Fix.** A cursor that defers calls confirms the catalog before each page. If the catalog has changed since it was opened, it checks its plan's privileges again.
+**Fix.** A cursor that defers calls confirms the catalog before each page. If the catalog has changed since it was opened, it checks its plan's privileges again, for the role that opened it.
+
+**Failed attempt.** The first version used the current role, and gave 42501 for a renamed view. An independent tester (a model) found both. Such a view now gives 40001.
 
 **Cost.** One check of the catalog for each page of such a cursor. A `REVOKE` on a table that its query reads directly also ends it, where PostgreSQL continues.
 

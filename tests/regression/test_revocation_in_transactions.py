@@ -35,7 +35,8 @@ def open_cursor(cluster, declaration):
     user = connect_user(cluster, administrator, "app")
     administrator.execute("""
         CREATE TABLE secrets (value integer); INSERT INTO secrets VALUES (1);
-        CREATE SEQUENCE ticket_ids; GRANT ALL ON secrets, ticket_ids TO app;
+        CREATE SEQUENCE ticket_ids; CREATE VIEW shown AS TABLE secrets;
+        GRANT ALL ON secrets, shown, ticket_ids TO app;
         CREATE FUNCTION read_secret() RETURNS integer LANGUAGE plpgsql
           AS $$BEGIN RETURN (SELECT value FROM secrets); END$$""")
     user.execute("BEGIN")
@@ -58,3 +59,21 @@ def test_cursor_continues_after_an_unrelated_revocation(start_cluster):
     administrator, user = open_cursor(start_cluster(), "FOR SELECT read_secret()")
     administrator.execute("REVOKE ALL ON ticket_ids FROM app")
     assert fetch_value(user, "FETCH pending") == 1
+
+
+def test_cursor_gets_a_retryable_error_for_a_renamed_view(start_cluster):
+    administrator, user = open_cursor(start_cluster(), "FOR SELECT read_secret() FROM shown")
+    administrator.execute("ALTER VIEW shown RENAME TO renamed")
+    assert try_statement(user, "FETCH pending") == "40001"
+
+
+def test_cursor_keeps_the_role_that_opened_it(start_cluster):
+    cluster = start_cluster()
+    administrator, _ = open_cursor(cluster, "FOR SELECT 1")
+    administrator.execute("REVOKE ALL ON secrets FROM app")
+    connection = cluster.connect()
+    connection.execute("BEGIN")
+    connection.execute("DECLARE pending CURSOR FOR SELECT nextval('ticket_ids') FROM secrets")
+    connection.execute("SET LOCAL ROLE app")
+    administrator.execute("CREATE TABLE notes ()")
+    assert fetch_value(connection, "FETCH pending") == 1

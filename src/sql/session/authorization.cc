@@ -61,6 +61,20 @@ const RequiredPrivilege* find_outdated_privilege(const Catalog& planned, const C
   return has_changed ? find_missing_in(planned, current_role, plan) : nullptr;
 }
 
+// The grants of a dropped object are unknown, so only a new transaction can decide the access.
+Error make_outdated_plan_error(const RequiredPrivilege& missing, const Catalog& planned,
+                               const Catalog& current, const std::string& current_role,
+                               const PlanPrivileges& plan) {
+  if (!find_definition(planned, planned, missing.object) ||
+      find_definition(current, planned, missing.object) ||
+      find_missing_in(planned, current_role, plan) != nullptr) {
+    return make_requirement_error(missing);
+  }
+  return {error_code::serialization_failure,
+          fmt::format("could not serialize access: \"{}\" was dropped concurrently",
+                      missing.object.name)};
+}
+
 // Returns the privilege to read the values that `error` prints, or nullopt for an unknown table.
 std::optional<RequiredPrivilege> find_shown_columns(const Catalog& catalog, const Error& error) {
   const auto require_select = [](const Table& table, const std::vector<std::uint32_t>& columns) {
@@ -175,16 +189,18 @@ void Authorization::check_plan(const StatementDescription& description) {
   if (!description.privileges) return;
   const RequiredPrivilege* missing = find_missing_privilege(*description.privileges);
   if (missing == nullptr) return;
-  // The grants of a dropped object are unknown, so only a new transaction can decide the access.
   const Catalog* pinned = session_.get_transaction().get_pinned_catalog().get();
-  if (pinned != nullptr && find_definition(*pinned, *pinned, missing->object) &&
-      !find_definition(*session_.get_catalog(), *pinned, missing->object) &&
-      find_missing_in(*pinned, get_current_role(), *description.privileges) == nullptr) {
-    throw Error(error_code::serialization_failure,
-                fmt::format("could not serialize access: \"{}\" was dropped concurrently",
-                            missing->object.name));
-  }
-  throw make_requirement_error(*missing);
+  if (pinned == nullptr) throw make_requirement_error(*missing);
+  throw make_outdated_plan_error(*missing, *pinned, *session_.get_catalog(), get_current_role(),
+                                 *description.privileges);
+}
+
+void Authorization::recheck_plan(const PlanPrivileges& plan, const std::string& role,
+                                 const Catalog& planned, const Catalog& current) {
+  if (current.get_version() <= planned.get_version()) return;
+  const RequiredPrivilege* missing = find_missing_in(current, role, plan);
+  if (missing == nullptr) missing = find_outdated_privilege(planned, current, role, plan);
+  if (missing != nullptr) throw make_outdated_plan_error(*missing, planned, current, role, plan);
 }
 
 void Authorization::check_superuser(std::string_view action) {

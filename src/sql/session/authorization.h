@@ -43,6 +43,9 @@ class Authorization {
   const RequiredPrivilege* find_missing_privilege(PlanPrivileges& plan);
   // These throw Error (42501).
   void check_plan(const StatementDescription& description);
+  // For a running plan, which `role` could use with `planned`. Also throws 40001.
+  void recheck_plan(const PlanPrivileges& plan, const std::string& role, const Catalog& planned,
+                    const Catalog& current);
   void check_superuser(std::string_view action);
   // Removes the values that a constraint's or a lock's `error` prints, unless the role may read
   // them.

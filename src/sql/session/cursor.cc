@@ -25,7 +25,7 @@ std::size_t estimate_buffer_bytes(const RowPage& rows) {
 
 Cursor::Cursor(Session& session, CursorOptions options)
     : session_(session),
-      options_(options),
+      options_(std::move(options)),
       session_bytes_(session.get_cursor_bytes()),
       memory_(session.get_engine().environment.get_query_resources().get_cursor_memory(),
               session_bytes_.get()) {}
@@ -86,10 +86,11 @@ Task<> Cursor::fetch_page() {
   deadline_timer_ = {};
   std::unique_ptr<PendingStatement> statement = std::move(statement_);
   // Its calls run now, so a REVOKE since it was opened applies to them.
-  if (statement->get_description().pauses_before_rows) {
+  if (options_.catalog) {
     if (session_.needs_catalog_check()) co_await session_.check_catalog();
-    if (session_.get_catalog()->get_version() != options_.catalog_version)
-      session_.get_authorization().check_plan(statement->get_description());
+    session_.get_authorization().recheck_plan(*statement->get_description().privileges,
+                                              options_.role, *options_.catalog,
+                                              *session_.get_engine().catalog_cache.get_catalog());
   }
   session_.get_scheduler().resume_statement(std::move(statement));
   co_await session_.flush_results();

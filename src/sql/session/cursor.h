@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/memory_budget.h"
@@ -23,8 +24,10 @@ struct CursorOptions {
   // It reads only in VOLATILE routines, which see the writes before its first fetch.
   bool reads_only_in_routines = false;
   bool has_routine_reads = false;
-  std::uint64_t catalog_version = 0;    // With which its privileges were checked.
   std::uint64_t first_fetch_count = 0;  // If not 0, the client fetches these rows at once.
+  // With which it was planned. Null unless another session's REVOKE can precede one of its calls.
+  std::shared_ptr<const Catalog> catalog;
+  std::string role;  // That opened it, if it has `catalog`.
 };
 
 // A result that the client reads at its own pace, between other statements. Its statement stays

@@ -355,9 +355,12 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   options.ignores_writes = description.pauses_before_rows && description.read_table_ids.empty() &&
                            !description.reads_system_tables;
   options.has_routine_reads = description.has_routine_reads;
-  options.catalog_version = get_catalog()->get_version();
+  if (description.pauses_before_rows && description.privileges && !transaction_.get_catalog()) {
+    options.catalog = get_planning_catalog();
+    options.role = authorization_.get_current_role();
+  }
   options.reads_only_in_routines = description.reads_only_in_routines;
-  const auto cursor = std::make_shared<Cursor>(*this, options);
+  const auto cursor = std::make_shared<Cursor>(*this, std::move(options));
   if (is_write) co_await complete_cursors(false);  // It may open other cursors.
   opening_cursor_ = cursor;
   begin_statement();

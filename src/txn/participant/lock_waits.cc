@@ -283,9 +283,13 @@ bool LockWaits::extend_catalog_wait(Branch& branch) {
   }
   LockWait& wait = *branch.round->wait;
   std::vector<TransactionId> holders = lock_table_.get_blocking_holders(branch.id);
-  // Each earlier waiter could cost a revocation two more timeouts. It overtakes them only now, or a
-  // stream of revocations would make other changes starve. Revocations remain in order of age.
-  if (precedence == proto::PRECEDENCE_REVOCATION && !holders.empty() &&
+  // Each earlier waiter could cost a revocation two more timeouts. It overtakes them only behind a
+  // holder that it may abort, or a queue of revocations would make other changes starve.
+  // Revocations remain in order of age.
+  const auto is_preemptible = [&](TransactionId id) {
+    return may_preempt(precedence, find_branch(branches_, id)->precedence);
+  };
+  if (precedence == proto::PRECEDENCE_REVOCATION && std::ranges::any_of(holders, is_preemptible) &&
       !lock_table_.get_blocking_waiters(branch.id).empty()) {
     requeue_request_(branch, lock::Priority{get_rank_time(branch.rank)});
   }

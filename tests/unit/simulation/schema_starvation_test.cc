@@ -152,6 +152,23 @@ TEST_P(SchemaStarvationTest, ChangeCommitsBesideTransactionsThatAlwaysFail) {
   EXPECT_TRUE(run_attempt(connect_client(2), {"CREATE TABLE fares (id integer)"}));
 }
 
+TEST_P(SchemaStarvationTest, WriterWithALongTimeoutCommitsBesideColumnChanges) {
+  for (SqlClient* client : pool) cluster.run_query(*client, "SET transaction_timeout = '1min'");
+  start_changes(
+      2, {"ALTER TABLE counters ADD IF NOT EXISTS note integer", "ALTER TABLE counters DROP note"});
+  expect_commit(make_block({make_update(4), make_update(1), make_update(3), make_update(2)}));
+}
+
+// Their queue is longer than the timeout after which each of them may overtake.
+TEST_P(SchemaStarvationTest, ChangeCommitsBesideAQueueOfRevocations) {
+  for (int index = 0; index < 20; ++index) cluster.run_setup(fmt::format("CREATE ROLE r{}", index));
+  for (int index = 0; index < 20; ++index) {
+    start_changes(1, {fmt::format("ALTER ROLE r{} LOGIN", index),
+                      fmt::format("ALTER ROLE r{} NOLOGIN", index)});
+  }
+  EXPECT_TRUE(run_attempt(*pool.front(), {"CREATE TABLE fares (id integer)"}));
+}
+
 TEST_P(SchemaStarvationTest, LongReadDelaysNoChange) {
   fail_with_new_catalogs(*pool.front());
   ASSERT_TRUE(run_attempt(*pool.front(), {"BEGIN READ ONLY DEFERRABLE", first_statement}));
