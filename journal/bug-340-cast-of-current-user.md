@@ -6,7 +6,7 @@
 
 **Cause.** `current_user`, `session_user` and `current_database()` had the type `text`, so the routine was an exact match.
 
-**Fix.** They have PostgreSQL's type, `name`. A view of an earlier release keeps its `text` column. Treating them as `name` only in a call was rejected, because a subquery or record would hide them.
+**Fix.** They count as `name` where a call is resolved. A subquery or record would hide them, so they also start the rule below. Giving them that type everywhere was tried first, and [cut stored text](bug-400-current-user-truncates-text.md).
 A comparison of all system columns and functions with PostgreSQL found the same mistake in `table_privileges` and `role_table_grants`, which is fixed too.
 
 **Types that Interlock lacks.** `text` stands for `inet`, `pg_lsn` and `pg_node_tree` in system tables, so `text(client_addr)` reached the routine too. Tracing such a column

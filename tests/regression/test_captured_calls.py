@@ -38,9 +38,52 @@ def test_cast_of_name_is_not_captured(start_cluster):
     connection.execute("""CREATE FUNCTION text(text) RETURNS text RETURN 'routine';
                           CREATE FUNCTION "varchar"(text) RETURNS text RETURN 'routine';""")
     for argument in ["session_user", "current_user", "current_role", "user", "current_database()",
-                     "current_catalog", "current_schema", "(SELECT current_user)"]:
+                     "current_catalog", "current_schema", "(SELECT current_user)",
+                     "(SELECT coalesce(u) FROM (SELECT session_user) s (u))"]:
         assert "routine" not in connection.execute(
             f'SELECT text({argument}), "varchar"({argument})').fetchone(), argument
+
+
+def test_cast_of_copied_name_is_not_captured(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE FUNCTION text(text) RETURNS text RETURN 'routine'
+CREATE VIEW logins AS SELECT session_user AS login
+CREATE FUNCTION get_login() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$DECLARE r record;
+  BEGIN SELECT current_user AS login INTO r; RETURN text(r.login); END$$
+SELECT text(login), get_login() FROM logins
+-- expected: admin | admin
+""")
+
+
+def test_current_user_does_not_truncate_other_text(start_cluster):
+    """Release 0.3.0 stored such definitions, in which the type name would keep only 63 bytes."""
+    assert_script_results(start_cluster().connect(), """
+CREATE TABLE notes (author varchar(200), body text, revision integer)
+INSERT INTO notes VALUES (repeat('a', 100), repeat('b', 100), 1)
+CREATE FUNCTION set_author() RETURNS trigger LANGUAGE plpgsql
+  AS $$BEGIN NEW.author := coalesce(NEW.author, current_user); RETURN NEW; END$$
+CREATE TRIGGER set_author BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION set_author()
+UPDATE notes SET revision = 2 RETURNING length(author)
+-- expected: 100
+CREATE VIEW bodies (body) AS SELECT CASE WHEN revision > 0 THEN body ELSE session_user END
+  FROM notes UNION ALL (SELECT current_database() UNION ALL SELECT body FROM notes)
+SELECT count(*) FROM bodies WHERE length(body) = 100
+-- expected: 2
+CREATE FUNCTION list_users() RETURNS TABLE (login text) LANGUAGE plpgsql
+  AS $$BEGIN RETURN QUERY SELECT current_user; END$$
+SELECT * FROM list_users()
+-- expected: admin
+""")
+
+
+def test_varchar_key_is_used_for_current_user(start_cluster):
+    cluster = start_cluster()
+    reader, writer = cluster.connect(), cluster.connect()
+    reader.execute("CREATE TABLE users (login varchar(30) PRIMARY KEY)")
+    reader.execute("INSERT INTO users VALUES ('admin'), ('other')")
+    writer.execute("BEGIN; SELECT FROM users WHERE login = 'other' FOR UPDATE")
+    assert fetch_value(
+        reader, "SELECT login FROM users WHERE login = current_user FOR UPDATE NOWAIT") == "admin"
 
 
 @pytest.mark.parametrize("column, relation", [

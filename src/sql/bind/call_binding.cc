@@ -80,6 +80,22 @@ void require_trusted_owner(const BindContext& context, const Routine& routine) {
   context.shared->privileges.add_privilege(std::move(required));
 }
 
+// True if `value` calls a function that returns name in PostgreSQL and text here. With the type
+// name, a COALESCE, CASE or UNION that release 0.3.0 stored would cut other text to 63 bytes.
+bool is_name_in_postgresql(const BindContext& context, const Expression& value) {
+  if (value.kind != ExpressionKind::subquery) return false;
+  const auto text = context.shared->subquery_texts.find(value.index);
+  return text != context.shared->subquery_texts.end() &&
+         (text->second == "current_user" || text->second == "session_user" ||
+          text->second == "current_database");
+}
+
+// Makes takes_call() allow for a copy of such a value, as for one of a system table's column.
+Expression count_name_source(const BindContext& context, Expression value) {
+  if (is_name_in_postgresql(context, value)) ++context.shared->system_relation_count;
+  return value;
+}
+
 std::vector<const Node*> list_argument_values(const PgQuery__FuncCall& call) {
   std::vector<const Node*> values(call.args, call.args + call.n_args);
   for (const Node*& value : values) {
@@ -112,7 +128,8 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
   }
   check_plain_call(call);
   if (const SessionFunction* function = context_.system_objects.find_function(name, call.n_args)) {
-    return add_session_call(*function, bind_session_arguments(*function, call));
+    return count_name_source(context_,
+                             add_session_call(*function, bind_session_arguments(*function, call)));
   }
   if (std::optional<BoundQuery> source = bind_builtin_row_source(call))
     return use_only_column(std::move(*source));
@@ -202,7 +219,8 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
     argument_types->front() = TypeId::unknown;
   }
   // In system tables, text also stands for inet, pg_lsn and pg_node_tree, whose conversion to a
-  // string PostgreSQL takes for a cast. Any text there may derive from such a column.
+  // string PostgreSQL takes for a cast. Any text there may derive from such a column. The same
+  // holds beside a call of current_user, session_user or current_database().
   if (const std::optional<TypeId> type = find_type_by_name(name);
       type && get_type_info(*type).category == TypeCategory::string &&
       *argument_types == std::vector{TypeId::text} && context_.reads_system_relation()) {
@@ -236,8 +254,8 @@ std::optional<std::vector<TypeId>> ExpressionBinder::find_argument_types(
     }
     const Expression value = binder.bind_expression(*argument);
     context_.budget.count_copy(value);
-    types.push_back(value.type.id);
-    if (known_types != nullptr) known_types->emplace(argument, value.type.id);
+    types.push_back(is_name_in_postgresql(context_, value) ? TypeId::name : value.type.id);
+    if (known_types != nullptr) known_types->emplace(argument, types.back());
   }
   return types;
 }
@@ -519,7 +537,7 @@ Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction
   }
   const SessionFunction* session_function = context_.system_objects.find_function(name, 0);
   refuse_if(session_function == nullptr, name);
-  return add_session_call(*session_function, {});
+  return count_name_source(context_, add_session_call(*session_function, {}));
 }
 
 }  // namespace interlock::sql

@@ -41,7 +41,7 @@ void select_view_columns(const View& view, std::size_t alias_count, BoundQuery& 
       throw std::move(error);
     }
     outputs.push_back(query.outputs[index]);
-    // In release 0.3.0, current_user and current_database() had the type text.
+    // In release 0.3.0, some columns of information_schema had the type text.
     if (column.type.id == TypeId::text && outputs.back().type.id == TypeId::name)
       outputs.back() = make_cast(std::move(outputs.back()), TypeId::text, CastContext::implicit);
     names.push_back(column.name);

@@ -202,11 +202,11 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
   constexpr bool stable = true;
   constexpr bool immediate = true;
   static const std::vector<SessionFunctionDefinition> functions = {
-      {{"current_database", {}, name, stable}, get_database_name, immediate},
+      {{"current_database", {}, text, stable}, get_database_name, immediate},
 
       {{"current_setting", {text}, text, stable}, get_setting, immediate},
       {{"current_setting", {text, boolean}, text, stable}, get_setting, immediate},
-      {{"current_user", {}, name, stable}, get_current_user, immediate},
+      {{"current_user", {}, text, stable}, get_current_user, immediate},
       {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
       {{"interlock_drop_log_reader", {bigint}, integer}, sql::drop_log_reader},
       {{"interlock_home_site", {}, integer, stable}, get_home_site, immediate},
@@ -224,7 +224,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},
       {{"pg_sleep", {double_precision}, text}, sleep_seconds},
       {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
-      {{"session_user", {}, name, stable}, get_session_user, immediate},
+      {{"session_user", {}, text, stable}, get_session_user, immediate},
       {{"set_config", {text, text, boolean}, text}, set_setting},
       {{"txid_current", {}, bigint, stable}, get_transaction_id},
       {{"txid_status", {bigint}, text}, sql::get_transaction_status},
