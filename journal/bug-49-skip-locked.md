@@ -27,6 +27,8 @@ the remaining rows in a further round, as those with a limit did. The gateway's 
 are not refused, so a bulk write after a claim still escalates. Exact locks on any number of alternate rows need as many entries, which the replica thread
 releases in one turn. A range with a set of exceptions would avoid that, but the lock table finds conflicts from counts of modes, not from holders. It was not built.
 
+**Open.** The locks of a refused claim remain after `ROLLBACK TO`, so the transaction's next claim of non-adjacent rows gets 54000 too (`test_small_claim_after_refused_claim`). No fix was tried.
+
 **Cost.** Up to about 2 log2(n) range requests for each skipped row, and one more run of a bulk statement after a claim. One seek for each lock above 100,000. A claim under a gateway's join or filter takes a round for each 4,096 rows. Not timed.
 
 **Tests.** `tests/regression/test_explicit_locks.py` and `test_explicit_lock_conflicts.py`.

@@ -40,5 +40,10 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
 | `test_k12_skipped_write_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. Only a gap in the sequence differs, and `currval()` ignores the call. Waiting would cost a round for each `INSERT` with a serial column, so no such batch would take one round trip |
 | `test_k17_array_of_vectors`, `test_k17_xid_*`, `test_k19_void_*`, `test_k19_untyped_*` | Open: `int2vector[]`, `xid` and `void` would be new types, which the sites of earlier releases do not know. The manual promises `bigint` ids, and `text` for a `void` result and an undetermined parameter |
+| `test_domain_is_checked_before_trigger` | Open, not tried. A value that violates its domain is accepted if a `BEFORE` trigger replaces it. The stored value is checked. The earlier check would fail the programs of 0.3.0 whose trigger fills a `NOT NULL` domain |
+| `test_schema_block_rejects_invalid_step` | Open, not tried. A `DO` block that changes the schema discards the rows of `SELECT` and `RETURNING`, and casts a condition to `boolean` |
+| `test_array_type_name_is_unique` | Open, not tried. `pg_type` has two rows `_f` if the enums `_f` and `f` exist |
+| `test_inferred_parameter_is_exact_match` | Open, not tried. `int4($1)` is a cast although an earlier use has given `$1` its type |
+| `test_row_limit_skips_later_rows` | Open, not tried. With a row limit of 1, a later term of `UNION ALL` can fail. A set-returning SQL function likewise calls `nextval()` for all its rows |
 
 **Tests.** `tests/regression/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `test_evaluation_order.py`, `tests/cluster/statements/scalar_edge.sql`.

@@ -158,6 +158,23 @@ UPDATE jobs SET n = 1
 MOVE ALL IN pending
 -- expected: MOVE 0
 """),
+    "subquery_of_computed_column": ("BUG-193: the function misses a write", """
+BEGIN
+DECLARE pending CURSOR FOR SELECT get_n(k), (SELECT n FROM jobs WHERE id = computed)
+  FROM (SELECT k, k * 1 AS computed FROM generate_series(1, 1) k) keys
+UPDATE jobs SET n = 77
+FETCH pending
+-- expected: 77 | 0
+"""),
+    "argument_of_stable_function": ("BUG-193: the function misses a write", """
+CREATE FUNCTION add_count(n integer) RETURNS bigint STABLE LANGUAGE sql
+  AS 'SELECT $1 + count(*) FROM jobs'
+BEGIN
+DECLARE pending CURSOR FOR SELECT add_count(get_n(k)) FROM generate_series(1, 1) k
+UPDATE jobs SET n = 77
+FETCH pending
+-- expected: 83
+"""),
     "subquery_in_argument": ("BUG-193: the function misses a write before the first fetch", """
 BEGIN
 DECLARE pending CURSOR FOR SELECT get_n((SELECT min(id) FROM jobs))

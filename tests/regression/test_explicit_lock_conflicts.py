@@ -153,6 +153,18 @@ def test_claim_of_too_many_alternate_rows_is_refused(start_cluster):
     first.execute("COMMIT")
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ProgramLimitExceeded,
+                   reason="BUG-49: the locks of a refused claim count after ROLLBACK TO")
+def test_small_claim_after_refused_claim(start_cluster):
+    connection = start_cluster().connect()
+    create_counters(connection, 1, 520_000)
+    claim = "SELECT id FROM counters WHERE site = 1 AND id % 2 = {} FOR UPDATE SKIP LOCKED"
+    connection.execute("BEGIN; SAVEPOINT before_claim")
+    try_statement(connection, claim.format(0))
+    connection.execute("ROLLBACK TO before_claim")
+    assert connection.execute(claim.format("1 AND id > 519000 LIMIT 2")).rowcount == 2
+
+
 @pytest.mark.parametrize("source, condition", [
     ("counters JOIN requests USING (id)", "true"),
     ("requests JOIN counters USING (id)", "true"),

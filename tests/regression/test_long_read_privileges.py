@@ -50,6 +50,24 @@ def test_long_read_needs_privileges_on_its_definitions(start_cluster):
     assert try_statement(analyst, "SELECT dropped()") == "42883"  # The retry of the 40001.
 
 
+def test_long_read_at_other_site_cannot_use_dropped_object(start_cluster):
+    cluster = start_cluster(2)
+    administrator = cluster.connect()
+    administrator.execute("""
+        CREATE TABLE cards (number text); CREATE TABLE routes (id integer);
+        CREATE VIEW shown AS TABLE cards;
+        CREATE FUNCTION get_card() RETURNS text SECURITY DEFINER RETURN (TABLE cards);
+        CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON shown, routes TO analyst""")
+    analyst = cluster.connect(2, user="analyst", password="secret")
+    for query, change in [("TABLE shown", "DROP VIEW shown"), ("TABLE routes", "DROP TABLE routes"),
+                          ("SELECT get_card()", "DROP FUNCTION get_card")]:
+        analyst.execute("BEGIN READ ONLY DEFERRABLE")
+        analyst.execute(query)
+        administrator.execute(change)
+        assert try_statement(analyst, query) == "40001", query
+        analyst.execute("ROLLBACK")
+
+
 def test_long_read_follows_search_path(start_cluster):
     assert_script_results(start_cluster().connect(), """
 CREATE SCHEMA tenant; CREATE TABLE names AS SELECT 1; CREATE TABLE tenant.names AS SELECT 2

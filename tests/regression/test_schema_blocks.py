@@ -121,6 +121,26 @@ def test_advisory_lock_holder_migrates_before_a_block(start_cluster, is_repeated
     assert (sqlstate, block.result()) == (SUCCESS, SUCCESS)
 
 
+@pytest.mark.parametrize("step", [
+    "DROP TABLE IF EXISTS saved;",
+    "BEGIN DROP TABLE saved; EXCEPTION WHEN undefined_table THEN NULL; END;"],
+    ids=["if_exists", "handler"])
+def test_block_that_skips_drop_is_serializable(start_cluster, step):
+    cluster = start_cluster()
+    connection = create_table(cluster)
+    connection.execute("SELECT pg_advisory_lock(1)")
+    block = start_call(try_statement, cluster.connect(), f"""DO $$BEGIN {step}
+        PERFORM pg_advisory_xact_lock(2); PERFORM pg_advisory_xact_lock(1);
+        INSERT INTO t VALUES (1, 3); END$$""")
+    assert wait_until(
+        lambda: not fetch_value(connection, "SELECT pg_try_advisory_xact_lock(2)"), 60)
+    connection.execute("CREATE TABLE saved AS TABLE t")
+    connection.execute("SELECT pg_advisory_unlock(1)")
+    assert block.result() in (SUCCESS, *RETRYABLE_ABORTS)
+    is_dropped = fetch_value(connection, "SELECT to_regclass('saved') IS NULL")
+    assert fetch_value(connection, "SELECT count(*) FROM t") == (3 if is_dropped else 2)
+
+
 def test_parameter_is_undefined(start_cluster):
     connection = create_table(start_cluster())
     for step in ("UPDATE t SET old = $1", "IF $1::integer IS NULL THEN DELETE FROM t; END IF"):

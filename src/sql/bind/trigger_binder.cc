@@ -251,6 +251,13 @@ class TriggerBinder {
     std::optional<InlinedTrigger> inlined = inline_trigger(
         *call.get_if<logical::Call>(), event_ != Trigger::on_delete, allows_let, can_omit_check);
     if (!inlined) return std::nullopt;
+    // fire_before() discards the outputs for recomputed columns, whose errors must not be lost.
+    for (std::uint32_t position = 0, index = 0; position < columns_.size(); ++position) {
+      if (table_.columns[position].is_hidden) continue;
+      if (is_recomputed_column(position) && may_fail(inlined->row[index]))
+        inlined->dropped_values.push_back(inlined->row[index]);
+      ++index;
+    }
     if (inlined->dropped_values.empty()) return std::move(inlined->row);
     // A column that the write computes anyway evaluates the dropped values too. In the site column,
     // they would make the write prepare for a move.

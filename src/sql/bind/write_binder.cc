@@ -119,13 +119,21 @@ class AssignedValueBinder {
   std::string field_domain_;
 };
 
+std::shared_ptr<const Table> get_written_table(const BindContext& context,
+                                               const PgQuery__RangeVar& relation) {
+  refuse_if(
+      context.find_virtual_table(relation) == nullptr && context.find_view(relation) != nullptr,
+      fmt::format("a write to the view \"{}\"", relation.relname));
+  return context.get_table(relation);
+}
+
 // Binds the clauses of one INSERT, UPDATE or DELETE.
 class WriteBinder {
  public:
   WriteBinder(BindContext& context, const PgQuery__RangeVar& relation)
       : context_(context),
         relation_(relation),
-        target_(context.allocate_columns(context.get_table(relation))),
+        target_(context.allocate_columns(get_written_table(context, relation))),
         table_(target_.table),
         scope_(make_scope(make_target_range(target_))) {
     context.shared->is_write = true;

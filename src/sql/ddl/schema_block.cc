@@ -47,11 +47,15 @@ bool is_access_statement(const Node& node) {
   return std::ranges::count(kinds, node.node_case) != 0;
 }
 
-bool has_schema_change(const Step& step) {
-  return (step.kind == StepKind::query && (is_schema_statement(*step.sql[0].value().node) ||
-                                           is_access_statement(*step.sql[0].value().node))) ||
-         std::ranges::any_of(step.body, has_schema_change) ||
-         std::ranges::any_of(step.alternatives, has_schema_change);
+bool is_schema_change(const Node& node) {
+  return is_schema_statement(node) || is_access_statement(node);
+}
+
+bool contains_statement(const Step& step, bool (*matches)(const Node&)) {
+  const auto contains = [&](const Step& nested) { return contains_statement(nested, matches); };
+  return (step.kind == StepKind::query && matches(*step.sql[0].value().node)) ||
+         std::ranges::any_of(step.body, contains) ||
+         std::ranges::any_of(step.alternatives, contains);
 }
 
 void check_supported(const Step& step) {
@@ -175,10 +179,15 @@ Task<> run_steps(SchemaContext& context, const std::vector<Step>& steps) {
 bool is_schema_block(const Node& node) {
   try {
     return node.node_case == PG_QUERY__NODE__NODE_DO_STMT &&
-           has_schema_change(parse_block(*node.do_stmt).block);
+           contains_statement(parse_block(*node.do_stmt).block, is_schema_change);
   } catch (const Error&) {
     return false;  // Planning the block reports it.
   }
+}
+
+bool has_data_statement(const Node& node) {
+  return contains_statement(parse_block(*node.do_stmt).block,
+                            [](const Node& statement) { return !is_schema_change(statement); });
 }
 
 Task<> run_schema_block(SchemaContext& context) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/write_binder.h"
@@ -628,13 +629,20 @@ std::string TableEditor::generate_name(std::span<const std::uint32_t> columns,
                                        std::string_view suffix,
                                        std::span<const StoredExpression> expressions) const {
   std::string column_names;
+  std::set<std::string> used_names;
   for (const std::uint32_t column : columns) {
-    if (!column_names.empty()) column_names += '_';
-    column_names +=
+    std::string base_name =
         column < first_expression_column
             ? edit_.table.columns[column].name
             : get_column_name(
                   *parse_stored_text(expressions[column - first_expression_column].text).node);
+    // As in PostgreSQL, an expression without a name is "expr", and a repeated name gets a number.
+    if (column >= first_expression_column && base_name == "?column?") base_name = "expr";
+    std::string column_name = base_name;
+    for (int number = 1; !used_names.insert(column_name).second; ++number)
+      column_name = fmt::format("{}{}", base_name, number);
+    if (!column_names.empty()) column_names += '_';
+    column_names += column_name;
   }
   const std::string_view table_name = context_.get_catalog().split_name(edit_.table.name).name;
   std::string name = join_name(table_name, column_names, suffix);

@@ -1,9 +1,11 @@
 #include "sql/session/schema_change.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
 #include "sql/ddl/ownership.h"
+#include "sql/ddl/schema_block.h"
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/access_statement.h"
@@ -25,6 +27,21 @@ std::shared_ptr<const Statement> plan_change(const ParsedStatement& parsed, Sess
 
 [[noreturn]] void throw_stale_catalog() {
   throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+}
+
+// True if a table, view or routine of `before` is dropped in `after`, or a view or routine renamed.
+// That ends its grants like a REVOKE, and no site refuses the old definition to a long read.
+bool has_removed_object(const Catalog& before, const Catalog& after) {
+  return std::ranges::any_of(before.get_tables(),
+                             [&](const auto& entry) {
+                               const auto table = after.find_table(entry.first);
+                               return (!table || table->id != entry.second->id) &&
+                                      !after.find_table_by_id(entry.second->id);
+                             }) ||
+         std::ranges::any_of(before.get_views(),
+                             [&](const auto& entry) { return !after.find_view(entry.first); }) ||
+         std::ranges::any_of(before.get_routines(),
+                             [&](const auto& entry) { return !after.find_routine(entry.first); });
 }
 
 class SchemaChange final : public Statement {
@@ -59,9 +76,14 @@ class SchemaChange final : public Statement {
                                                            : proto::PRECEDENCE_UNPRIVILEGED);
         }
         has_started = true;
+        const std::shared_ptr<const Catalog> before = session_.get_catalog();
         Task<StatementResult> execution = plan->execute(context, {});
         StatementResult result = co_await execution;
         if (is_block) co_await validate_catalog_reads(context);
+        if (const std::shared_ptr<const Catalog>& after = session_.get_transaction().get_catalog();
+            after && has_removed_object(*before, *after)) {
+          session_.record_access_change();
+        }
         co_return result;
       } catch (const OutdatedSchemaChange&) {
         if (is_block && has_started) {
@@ -84,12 +106,16 @@ class SchemaChange final : public Statement {
 
  private:
   // A block that has reached no change holds no schema lock, so it reads pg_catalog like a query.
+  // Its queries and writes also depend on each change that it skipped, as for IF EXISTS.
   Task<> validate_catalog_reads(StatementContext& context) const {
     TransactionState& transaction = session_.get_transaction();
-    if (session_.get_scheduler().has_schema_lock() || !transaction.get_catalog_snapshot())
+    if (session_.get_scheduler().has_schema_lock() ||
+        (!transaction.get_catalog_snapshot() && !has_data_statement(*parsed_.node))) {
       co_return;
+    }
     co_await read_transaction_catalog(session_, context);
-    if (transaction.get_read_catalog()->get_version() != first_version_) throw_stale_catalog();
+    const std::shared_ptr<const Catalog>& catalog = transaction.get_read_catalog();
+    if (catalog && catalog->get_version() != first_version_) throw_stale_catalog();
   }
 
   ParsedStatement parsed_;
