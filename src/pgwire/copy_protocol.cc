@@ -11,6 +11,7 @@
 #include "pgwire/copy_format.h"
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/schema_guard.h"
 #include "sql/session/system_catalog.h"
 
 namespace interlock::pgwire {
@@ -111,6 +112,11 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   const CopyOptions options = parse_copy_options(*parsed.node->copy_stmt);
   co_await session_.flush_results();
   session_.begin_statement();
+  // The plan must stay current while the data arrives, so a starving COPY locks before it plans.
+  if (sql::SchemaGuard& guard = session_.get_transaction().get_schema_guard();
+      guard.begin_statement(session_)) {
+    co_await guard.acquire_lock(session_);
+  }
   if (session_.needs_catalog_check()) co_await check_catalog();
   session_.get_transaction().suspend_pin(!session_.get_settings().is_read_only());
   const std::shared_ptr<const sql::Catalog> catalog = session_.get_planning_catalog();

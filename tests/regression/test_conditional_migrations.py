@@ -1,8 +1,10 @@
 """A conditional migration runs once, and commits beside other schema changes."""
 
+import contextlib
 import threading
 import time
 
+import psycopg
 import pytest
 
 from support import fetch_value, start_call, try_transaction, wait_until
@@ -55,3 +57,26 @@ def test_block_with_a_write_commits_beside_repeated_changes(start_cluster):
         is_stopped.set()
         changes.result()
     assert fetch_value(other, "SELECT count(*) FROM log") == 1
+
+
+@pytest.mark.parametrize("change, is_in_block", [
+    ("TRUNCATE log", False), ("ALTER TABLE log DROP IF EXISTS c, ADD c integer", True)])
+def test_slow_copy_commits_beside_repeated_changes(start_cluster, change, is_in_block):
+    cluster = start_cluster()
+    migrator, loader = cluster.connect(), cluster.connect()
+    migrator.execute("CREATE TABLE log (id integer)")
+
+    def try_copy():
+        """Each attempt's data outlasts a whole attempt of `change`."""
+        try:
+            with loader.transaction() if is_in_block else contextlib.nullcontext():
+                with loader.cursor().copy("COPY log (id) FROM STDIN") as copy:
+                    copy.write_row([1])
+                    try_transaction(migrator, change)
+                    copy.write_row([2])
+        except (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected):
+            return False
+        return True
+
+    assert wait_until(try_copy, 90)
+    assert fetch_value(migrator, "SELECT array_agg(id ORDER BY id) FROM log") == [1, 2]
