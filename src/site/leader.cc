@@ -17,6 +17,9 @@ namespace {
 // that the clock jumps in a failover.
 constexpr Duration min_clock_bound_lead = 2500ms;
 constexpr Duration max_clock_bound_lead = 3s;
+// A bound counts only once it is applied, so a slower log than this needs a longer lead.
+constexpr Duration slow_log_latency = 1s;
+constexpr Duration max_extra_clock_bound_lead = 12s;
 constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 
 }  // namespace
@@ -106,11 +109,27 @@ void Leader::update_time() {
 
 void Leader::renew_clock_bound() {
   const txn::LogicalTime clock = context_.read_clock();
-  if (clock + min_clock_bound_lead.count() <= proposed_clock_bound_) return;
-  proposed_clock_bound_ = clock + max_clock_bound_lead.count();
+  if (clock <= last_renewal_clock_ + (max_clock_bound_lead - min_clock_bound_lead).count() &&
+      proposed_clock_bound_ != 0) {
+    return;
+  }
+  last_renewal_clock_ = clock;
+  proposed_clock_bound_ = std::max<txn::LogicalTime>(
+      proposed_clock_bound_, clock + (max_clock_bound_lead + extra_clock_bound_lead_).count());
   proto::Record record;
   record.set_clock_bound(proposed_clock_bound_);
-  log_.append_record(std::move(record), nullptr);
+  log_.append_record(std::move(record), [this, proposal_time = context_.now] {
+    adjust_clock_bound_lead(context_.now - proposal_time);
+  });
+}
+
+// A site of one node syncs twice for each write of its log, and has no node with a faster disk to
+// elect. A larger site keeps the fixed lead, from which ChangePublisher detects a deposed leader.
+void Leader::adjust_clock_bound_lead(Duration log_latency) {
+  const bool is_slow =
+      resources_.options.node_counts[context_.site - 1] == 1 && log_latency > slow_log_latency;
+  // The next bound may wait for one write of the log, and then for its own.
+  extra_clock_bound_lead_ = is_slow ? std::min(2 * log_latency, max_extra_clock_bound_lead) : 0us;
 }
 
 void Leader::receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader) {

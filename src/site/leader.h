@@ -80,6 +80,7 @@ class Leader {
  private:
   void update_time();
   void renew_clock_bound();
+  void adjust_clock_bound_lead(Duration log_latency);
   void dispatch_message(SiteId source, proto::SiteMessage& message);
   void receive_decision(const proto::Decision& decision);
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
@@ -111,6 +112,8 @@ class Leader {
   const SiteCallHandler call_handler_;
 
   txn::LogicalTime proposed_clock_bound_ = 0;
+  txn::LogicalTime last_renewal_clock_ = 0;
+  Duration extra_clock_bound_lead_{};
   txn::SiteMask reported_unreachable_sites_ = 0;  // As last logged.
   TimePoint next_sweep_time_;
   TimePoint next_heartbeat_time_;
