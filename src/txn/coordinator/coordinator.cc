@@ -79,7 +79,13 @@ void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   gateway_heard_times_[get_gateway_key(gateway)] = context_.now;
   if (request.has_round())
     return receive_round(gateway, std::move(*request.mutable_round()), request.is_maintenance());
-  if (request.has_status()) return receive_status_request(gateway, request.status());
+  if (request.has_status()) {
+    if (request.status().abort()) {
+      abandon_transaction(TransactionId{request.status().transaction_id()},
+                          request.expects_retry());
+    }
+    return receive_status_request(gateway, request.status());
+  }
   if (request.has_abandoned_id()) {
     return abandon_transaction(TransactionId{request.abandoned_id()}, request.expects_retry());
   }
@@ -143,10 +149,7 @@ void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
     reply.mutable_status()->set_status(status);
     send_to_gateway_(gateway, std::move(reply));
   };
-  if (request.abort()) {
-    abandon_transaction(id, /*expects_retry=*/false);
-    return resolve_status(id, send_status);
-  }
+  if (request.abort()) return resolve_status(id, send_status);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::idle &&
       transaction->request.round_number() == request.round_number()) {
@@ -168,6 +171,9 @@ void Coordinator::abandon_transaction(TransactionId id, bool expects_retry) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::committing) {
+    // Only a shorter transaction_timeout gives a retryable error during a round.
+    if (expects_retry && transaction->phase == Phase::executing)
+      transaction->deadline = context_.now;
     // The gateway enforces the deadline too, and may do so first.
     const bool is_late = context_.now + sweep_interval >= transaction->deadline;
     const AbortCause cause = expects_retry ? AbortCause::failed_validation : AbortCause::rollback;

@@ -279,6 +279,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     request.mutable_status()->set_transaction_id(to_integer(*attempt.id));
     request.mutable_status()->set_round_number(attempt.round_number);
     request.mutable_status()->set_abort(is_resolving);
+    request.set_expects_retry(attempt.expects_retry && cluster_version_ >= ClusterVersion::v4);
     request.mutable_status()->set_interrupt(attempt.is_interrupted);
     environment_.send_request(std::move(request));
   }

@@ -410,8 +410,10 @@ void CurrentRounds::check_reads_can_be_validated() const {
   throw std::move(error);
 }
 
-void CurrentRounds::cancel_round() {
-  if (attempt_) attempt_->cancel();
+void CurrentRounds::cancel_round(bool expects_retry) {
+  if (!attempt_) return;
+  if (expects_retry) attempt_->expect_retry();
+  attempt_->cancel();
 }
 
 void CurrentRounds::interrupt_round() {

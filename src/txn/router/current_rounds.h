@@ -73,7 +73,7 @@ class CurrentRounds {
   // True while the coordinator has a round. Its task then ends by itself, also after
   // cancel_round().
   bool is_round_outstanding() const { return is_round_outstanding_; }
-  void cancel_round();
+  void cancel_round(bool expects_retry);
   // Makes the parts of the client's round fail with 57014, unless they succeed first.
   void interrupt_round();
   bool take_interruption() { return std::exchange(is_interrupted_, false); }

@@ -21,7 +21,7 @@ class LockingAttempt {
   // attempt, whose round must have has_savepoint, and may still succeed.
   virtual void cancel() = 0;
   virtual void interrupt() = 0;
-  // The client gets a retryable error. Destroying the attempt then leaves its age to the retry.
+  // The client gets a retryable error. Ending the attempt then leaves its age to the retry.
   virtual void expect_retry() = 0;
 
   virtual TransactionId get_id() const = 0;

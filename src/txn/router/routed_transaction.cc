@@ -97,7 +97,7 @@ void RoutedTransaction::inherit_deadline(const kv::Transaction& earlier) {
 
 void RoutedTransaction::cancel() {
   if (!on_result_) {
-    if (mode_ == Mode::writing) current_.cancel_round();
+    if (mode_ == Mode::writing) current_.cancel_round(/*expects_retry=*/false);
     return;
   }
   if (activity_ == Activity::delivering) return;
@@ -410,7 +410,7 @@ void RoutedTransaction::end_transaction(Error error) {
 void RoutedTransaction::abort_transaction(Error error) {
   if (current_.is_round_outstanding()) {
     error_ = std::move(error);
-    return current_.cancel_round();  // Its commit may be on the way.
+    return current_.cancel_round(error_->is_retryable());  // Its commit may be on the way.
   }
   switch_task_ = {};
   round_task_ = {};

@@ -236,6 +236,16 @@ TEST_P(StarvationTest, TransferBesideManySlowWritersCommits) {
   expect_commit({.make_statements = [] { return make_updates(16); }, .backoff = 3s}, 300s);
 }
 
+TEST_P(StarvationTest, TransferWithAShorterDeadlineCommits) {
+  start_slow_writers(16);
+  const auto make_statements = [] {
+    Statements statements = make_updates(16);
+    statements.insert(statements.begin(), "SET LOCAL transaction_timeout = '15s'");
+    return statements;
+  };
+  expect_commit({.make_statements = make_statements, .reconnects = false}, 200s);
+}
+
 // It ages for the whole outage, but no abort of a holder would let it commit.
 TEST_P(StarvationTest, RetryThatNeedsAnUnreachableSiteAbortsNoHolder) {
   cluster.isolate_site(1, 200s);

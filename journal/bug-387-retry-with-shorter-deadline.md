@@ -1,0 +1,15 @@
+# BUG-387: a retry with a shorter transaction_timeout lost its age
+
+**Found by** an independent tester (a model). It is a remainder of [BUG-330](bug-330-retries-beside-slow-writers.md).
+
+**How it showed.** Beside 16 slow writers, a transaction that updated all their rows had no commit in 170 s with a `transaction_timeout` of 10 to 20 s. With the default it committed in 58 s.
+
+**Cause.** The gateway enforces a shorter deadline by canceling the round, and the coordinator took that for a rollback, which ends a transaction's age.
+
+**Fix.** The cancel says that the client gets a retryable error. The coordinator then treats it as a missed deadline.
+
+**Rejected on paper.** Sending the shorter deadline with the first round would keep a later `SET LOCAL` from extending it.
+
+**Cost.** None.
+
+**Test.** `TransferWithAShorterDeadlineCommits` in `tests/unit/simulation/starvation_test.cc`.
