@@ -44,7 +44,11 @@ the table `recovered_*`, a path that is computed after a write, and the reserved
 `DoesNotDelayOneStreamBehindAnother` and `DeliversABacklogInOrder` failed once, at a load of about 200. Both fail with the same log lines on a core that they share with 30 busy loops.
 One thread runs both nodes and their proxy. While it copied 70 to 160 MB, the timeouts of 3 s for a connection and 5 s for a handshake expired, although neither node had run. The connection was dropped with its messages,
 as it should be, and these tests send each message once. So the tests were wrong: the nodes' timers now advance by at most 100 ms in a turn of the loop.
-Sizes, assertions and the limit of 30 s are unchanged, and all 12 tests pass beside the same busy loops. The change was made by the second reviewer, and nobody else has checked it.
+Sizes, assertions and the limit of 30 s are unchanged, and all 12 tests pass beside the same busy loops. The change was made by the second reviewer.
+
+A third reviewer (a model), who did not write it, found one test less strict. `KeepsAnAcknowledgedConnection` waited 2.5 s of wall time, in which the timers of a loaded machine
+could advance by less than the acknowledgement timeout of 1.5 s, so it could pass without an acknowledgement. It now waits 2.5 s of the timers' time. The other 11 tests wait for events, and are as strict
+about what is delivered. None can now fail because a node blocks its thread for several seconds, which they could not tell from load before.
 
 ## A round trip of 1 s
 

@@ -119,7 +119,8 @@ TEST_F(PeerNetworkTest, DeliversInOrderFromTheFirstMessage) {
 TEST_F(PeerNetworkTest, KeepsAnAcknowledgedConnection) {
   ASSERT_TRUE(send_until_received("a"));
   const std::size_t connection_count = proxied.size();
-  run_for(2500ms);
+  const TimePoint end_time = timer_time + 2500ms;  // The acknowledgement timeout must pass.
+  ASSERT_TRUE(run_until([&] { return timer_time >= end_time; }));
   ASSERT_TRUE(send_until_received("b"));
   EXPECT_EQ(proxied.size(), connection_count);
 }
