@@ -12,7 +12,7 @@ If none covers the others, the program lists them all, and the first with a conf
 
 **Cost.** With several arbiters on global keys, `DO UPDATE` starts a new batch of rounds at each repeated key, or at each row if it may assign the key. It also does at each row if a trigger moves rows.
 
-**Still open.** The gateway checks for a row that is written twice if the statement writes row by row, and knows which arbiter has the first conflict only for global keys. If the statement has written a row with the proposed key in a later arbiter,
-it otherwise gives 21000 where PostgreSQL updates another row through an earlier one.
+**A regression of that fix.** The gateway checks for a row that is written twice if the statement writes row by row, or has another write of the table. It knew which arbiter has the first conflict only for global keys. If the statement had written a row with the proposed key in a later arbiter,
+it gave 21000 where PostgreSQL updates another row through an earlier one. It now reads the keys of the earlier arbiters before it fails. Only such a row costs that round, and starts a new batch.
 
-**Tests.** `test_arbiter_covers_the_rows_of_other_inferred_indexes` in `test_minor_sql_differences.py`, and `test_several_arbiters.py`. `row_by_row_arbiters` in `test_open_sql_differences.py` is expected to fail.
+**Tests.** `test_arbiter_covers_the_rows_of_other_inferred_indexes` in `test_minor_sql_differences.py`, and `test_several_arbiters.py`. `test_first_local_arbiter_decides_beside_a_written_row` there shows the regression.

@@ -6,18 +6,6 @@ from support import assert_script_results
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
-    "row_by_row_arbiters": ("BUG-325: the row that was written in the second index counts", """
-CREATE TABLE seats (code integer, price integer, weight integer)
-CREATE UNIQUE INDEX ON seats (code) WHERE price > 0
-CREATE UNIQUE INDEX ON seats (code) WHERE weight > 0
-INSERT INTO seats VALUES (1, 1, 0)
-CREATE FUNCTION read_seats() RETURNS trigger LANGUAGE plpgsql
-  AS 'BEGIN PERFORM FROM seats; RETURN NEW; END'
-CREATE TRIGGER read_seats BEFORE INSERT ON seats FOR EACH ROW EXECUTE FUNCTION read_seats()
-INSERT INTO seats VALUES (1, 0, 1), (1, 1, 1) ON CONFLICT (code) WHERE price > 0 AND weight > 0
-  DO UPDATE SET price = 5
--- expected: INSERT 0 2
-"""),
     "sequelize_find_or_create": ("BUG-328: no routine in pg_temp, and no row parameter", """
 CREATE TABLE users (id integer PRIMARY KEY)
 CREATE FUNCTION pg_temp.testfunc(OUT response users, OUT detail text) RETURNS record AS $$BEGIN

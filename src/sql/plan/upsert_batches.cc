@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "sql/execute/raw_operations.h"
 #include "sql/execute/row_codec.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
@@ -140,18 +141,22 @@ std::vector<SiteId> UpsertBatches::begin_batch(std::span<Row> rows) {
   const ProgramDefinition& definition = plan_.program.get_definition();
   if (definition.assignments.empty()) return sites;
   if (last_request_) add_written_keys(execution_.wait_for(*last_request_));
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    const std::optional<std::uint32_t> position = find_written_arbiter(rows[index]);
+    // A conflict in an earlier arbiter takes precedence, and is with another row.
+    if (!position || conflict_positions[index] < *position) continue;
+    if (index > 0 && *position != definition.conflict_index_positions.front()) {
+      sites.resize(index);  // The earlier rows may change that conflict.
+    } else if (!has_local_conflict(rows[index], sites[index], *position)) {
+      throw_repeated_upsert();
+    }
+  }
   const bool checks_keys =
       sites.size() > 1 && (plan_.global_arbiters.empty() ? definition.moves_conflicting_rows
                                                          : plan_.may_take_other_key);
   proposed_keys_ = {};
-  for (std::size_t index = 0; index < sites.size(); ++index) {
-    for (const std::string& key : list_arbiter_keys(rows[index], conflict_positions[index])) {
-      if (written_keys_.find_key(key) ||
-          (plan_.checks_other_writes && get_written_keys(execution_).has_new_key(key))) {
-        throw_repeated_upsert();
-      }
-      if (checks_keys) proposed_keys_.insert_key(key);
-    }
+  for (std::size_t index = 0; checks_keys && index < sites.size(); ++index) {
+    for (const std::string& key : list_arbiter_keys(rows[index])) proposed_keys_.insert_key(key);
   }
   grant_.grow(written_keys_.get_byte_count() + proposed_keys_.get_byte_count());
   return sites;
@@ -221,15 +226,40 @@ SiteId UpsertBatches::get_own_site(const Row& row) const {
                       execution_.site_count);
 }
 
-std::vector<std::string> UpsertBatches::list_arbiter_keys(const Row& row,
-                                                          std::uint32_t last_position) const {
+std::vector<std::string> UpsertBatches::list_arbiter_keys(const Row& row) const {
   std::vector<std::string> keys;
   for (const std::uint32_t position : plan_.program.get_definition().conflict_index_positions) {
-    if (position > last_position) break;
     if (auto key = encode_unique_key(plan_.program.get_table().indexes[position], row))
       keys.push_back(std::move(*key));
   }
   return keys;
+}
+
+std::optional<std::uint32_t> UpsertBatches::find_written_arbiter(const Row& row) const {
+  for (const std::uint32_t position : plan_.program.get_definition().conflict_index_positions) {
+    const auto key = encode_unique_key(plan_.program.get_table().indexes[position], row);
+    if (key && (written_keys_.find_key(*key) ||
+                (plan_.checks_other_writes && get_written_keys(execution_).has_new_key(*key)))) {
+      return position;
+    }
+  }
+  return std::nullopt;
+}
+
+bool UpsertBatches::has_local_conflict(const Row& row, SiteId site,
+                                       std::uint32_t end_position) const {
+  SiteOperations operations;
+  for (const std::uint32_t position : plan_.program.get_definition().conflict_index_positions) {
+    const Index& index = plan_.program.get_table().indexes[position];
+    if (position >= end_position || index.is_global()) continue;
+    if (const auto key = encode_unique_key(index, row))
+      operations.push_back({site, make_get_operation(*key)});
+  }
+  if (operations.empty()) return false;
+  const RequestPointer request = execution_.submit_secondary(std::move(operations));
+  return std::ranges::any_of(execution_.wait_for(*request), [](const auto& result) {
+    return !decode_scanned_rows(result).empty();
+  });
 }
 
 std::vector<std::vector<std::string>> UpsertBatches::list_written_keys(

@@ -66,9 +66,12 @@ class UpsertBatches {
   void find_conflicts(const GlobalKeyPlan& key, std::span<const Row> rows,
                       std::vector<SiteId>& sites, std::vector<std::uint32_t>& conflict_positions);
   SiteId get_own_site(const Row& row) const;
-  // Returns the key of `row` in each arbiter up to `last_position` in which it can conflict.
-  std::vector<std::string> list_arbiter_keys(const Row& row,
-                                             std::uint32_t last_position = UINT32_MAX) const;
+  // Returns the key of `row` in each arbiter in which it can conflict.
+  std::vector<std::string> list_arbiter_keys(const Row& row) const;
+  // Returns the position of the first arbiter in which the statement has written the key of `row`.
+  std::optional<std::uint32_t> find_written_arbiter(const Row& row) const;
+  // True if `row` conflicts at `site` in an arbiter before `end_position` that is no global key.
+  bool has_local_conflict(const Row& row, SiteId site, std::uint32_t end_position) const;
   // Returns the arbiter keys of each row that `result` has written.
   std::vector<std::vector<std::string>> list_written_keys(
       const proto::OperationResult& result) const;

@@ -309,9 +309,11 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   });
   definition.outputs = std::move(returning.outputs);
   const Table& table = *insert.table;
+  const bool has_other_write = scope_ && !scope_->list_other_writes(node).empty();
   if (insert.conflict_action == ConflictAction::do_update &&
       (!node.inputs.empty() || insert.templates.size() > 1) &&
       (!is_batch || definition.moves_conflicting_rows ||
+       (has_other_write && definition.conflict_index_positions.size() > 1) ||
        std::ranges::any_of(definition.conflict_index_positions, [&](std::uint32_t position) {
          return table.indexes[position].is_global();
        }))) {
@@ -340,8 +342,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
   }
   return make_row_insert(std::move(input), std::move(templates),
                          Program(insert.table, std::move(definition)), std::move(returning.columns),
-                         completion, insert.mode, std::move(row_parameters),
-                         scope_ && !scope_->list_other_writes(node).empty());
+                         completion, insert.mode, std::move(row_parameters), has_other_write);
 }
 
 // For rows that depend only on a series of integers, and all go to one site.
