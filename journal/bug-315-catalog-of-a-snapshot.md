@@ -12,9 +12,16 @@
 
 **Failed attempt.** The first version confirmed the catalog with the leader before that read, which `FollowerAnswersLaterReadsWithoutItsLeader` caught. A `READ ONLY` long read now skips that, unless a change was in doubt at its last check.
 
-**Limit.** In a block, `to_regclass()` takes no lock, as in PostgreSQL. It can miss a table whose creation commits during its own statement, unless the catalog is pinned by then.
-A reviewer (a model) reproduced it: a block that has written waits for a migration's row, returns that row beside a NULL from `to_regclass()`, and commits. So does a block that calls it before the migration and reads afterwards, for which PostgreSQL returns the earlier row. This is open, and no fix was attempted.
+**Blocks.** In a block, `to_regclass()` takes no lock, as in PostgreSQL. A reviewer (a model) showed a query that waited for a migration's row, returned it beside a NULL from `to_regclass()`, and committed.
+`NameLookups` now records the results of one statement. If the statement has run a round, it confirms the catalog at its end and repeats them, before any COMMIT of its batch. If a name has appeared or vanished,
+the statement is repeated or gets 40001. Other schema changes do not affect it. A statement that follows a round of its own or of its batch confirms the catalog before its first lookup, and so needs no error.
+Such statements cost one or two more catalog checks, and do not share their last round with later statements.
+
+**Still open.** A block that calls it before the migration, and reads in a later statement, sees the migration's rows. PostgreSQL returns the earlier rows. A cursor's lookups are not validated either.
+Validating at each later statement or at COMMIT was rejected without a trial: a migration that looks a table up, waits for an advisory lock and then checks again would get 40001, although it works today and in PostgreSQL.
+
+**Wrong guess.** Two new tests failed with the fix, which suggested that the check misses a commit that has just released its locks. Their blind `UPDATE` had not waited at all: the wait that they saw was a reload of the catalog. They now wait for the row's lock.
 
 **Cost.** A long read takes one more read of the home site, once. One that is not `READ ONLY` confirms the catalog for each batch, and waits up to 4 s for that while its site has no leader. A single query with `to_regclass()` takes one more round at the home site.
 
-**Test.** `tests/regression/test_snapshot_catalog.py`. The case `writer` of `test_block_sees_all_of_a_migration_that_it_waits_for` is expected to fail.
+**Test.** `tests/regression/test_snapshot_catalog.py`. `test_block_sees_no_rows_of_a_migration_that_it_has_missed` is expected to fail.

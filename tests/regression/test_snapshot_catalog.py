@@ -77,26 +77,77 @@ def test_read_sees_all_of_a_migration_or_none(start_cluster, read, migration_cou
             (version - 1, False), (version, True)}
 
 
-@pytest.mark.parametrize("has_written", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="BUG-315: to_regclass() in a block is not checked against the rows"))],
-    ids=["control", "writer"])
-def test_block_sees_all_of_a_migration_that_it_waits_for(start_cluster, has_written):
-    cluster = start_cluster()
+def start_waiting_query(cluster, has_written, query):
+    """Returns a block, and its `query`, which has waited for a migration that is now committed."""
     migrator, connection, observer = create_tables(cluster), cluster.connect(), cluster.connect()
     migrator.execute(f"BEGIN; {MIGRATION}")
     connection.execute("BEGIN; SET LOCAL lock_timeout = '20s'")
     if has_written:
         connection.execute("INSERT INTO trains VALUES (2)")
-    query = start_call(connection.execute, "SELECT version, to_regclass('fares') IS NOT NULL "
-                       "FROM versions FOR UPDATE")
-    if not wait_until(lambda: observer.execute("TABLE interlock_lock_waits").rowcount, 15):
-        pytest.fail("the query does not wait")
+    future = start_call(connection.execute, query)
+    # A reload of the catalog may wait for the migration too.
+    assert wait_until(lambda: any(
+        "versions" in row for row in observer.execute("TABLE interlock_lock_waits")), 15)
     migrator.execute("COMMIT")
+    return connection, future
+
+
+@pytest.mark.parametrize("has_written", [False, True], ids=["control", "writer"])
+@pytest.mark.parametrize("query", [
+    "SELECT version, to_regclass('fares') IS NOT NULL FROM versions FOR UPDATE",
+    "SELECT version, to_regclass('fares' || left('', version)) IS NOT NULL FROM versions FOR SHARE",
+    "UPDATE versions SET version = version RETURNING version, to_regclass('fares') IS NOT NULL"],
+    ids=["constant", "column", "update"])
+def test_block_sees_all_of_a_migration_that_it_waits_for(start_cluster, has_written, query):
+    connection, future = start_waiting_query(start_cluster(), has_written, query)
     with contextlib.suppress(psycopg.errors.SerializationFailure):
-        row = query.result().fetchone()
+        assert future.result().fetchone() == (2, True)
         connection.execute("COMMIT")
-        assert row == (2, True)
+
+
+@pytest.mark.parametrize("prefix", ["", "SAVEPOINT s;"], ids=["plain", "savepoint"])
+def test_outdated_lookup_fails_before_the_commit_of_its_batch(start_cluster, prefix):
+    connection, future = start_waiting_query(
+        start_cluster(), True, f"{prefix} DELETE FROM versions WHERE to_regclass('fares') IS NULL;"
+        "COMMIT")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        future.result()
+    if prefix:
+        assert not try_transaction(connection, "ROLLBACK TO s", "COMMIT")
+    connection.rollback()
+    assert fetch_value(connection, VERSION) == 2
+    assert fetch_value(connection, TRAIN_COUNT) == 1
+
+
+def test_lookup_sees_migration_that_an_earlier_statement_of_its_batch_waits_for(start_cluster):
+    connection, future = start_waiting_query(
+        start_cluster(), True,
+        "DELETE FROM versions; SELECT to_regclass('fares') IS NOT NULL")
+    cursor = future.result()
+    assert cursor.nextset() and cursor.fetchone() == (True,)
+    connection.execute("COMMIT")
+
+
+def test_lookups_of_other_names_succeed_beside_a_migration(start_cluster):
+    connection, future = start_waiting_query(
+        start_cluster(), True, "SELECT version, to_regclass('trains')::text, to_regclass('absent') "
+        "FROM versions FOR UPDATE")
+    assert future.result().fetchone() == (2, "trains", None)
+    connection.execute("COMMIT")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-315: later statements do not validate to_regclass()")
+def test_block_sees_no_rows_of_a_migration_that_it_has_missed(start_cluster):
+    cluster = start_cluster()
+    migrator, connection = create_tables(cluster), cluster.connect()
+    connection.execute("BEGIN; INSERT INTO trains VALUES (2)")
+    is_found = fetch_value(connection, "SELECT to_regclass('fares') IS NOT NULL")
+    migrator.execute(MIGRATION)
+    with contextlib.suppress(psycopg.errors.SerializationFailure):
+        version = fetch_value(connection, VERSION)
+        connection.execute("COMMIT")
+        assert (version, is_found) == (1, False)
 
 
 @pytest.mark.parametrize("begin", ["BEGIN DEFERRABLE",

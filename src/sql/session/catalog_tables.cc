@@ -123,6 +123,13 @@ Task<Value> get_default_grants(Session& session, Row arguments) {
   co_return make_array(std::move(items));
 }
 
+std::shared_ptr<const CatalogSnapshot> make_snapshot(Session& session,
+                                                     std::shared_ptr<const Catalog> catalog) {
+  return std::make_shared<CatalogSnapshot>(std::move(catalog),
+                                           *make_prepare_environment(nullptr).system_objects,
+                                           session.get_engine().database_name);
+}
+
 }  // namespace
 
 std::vector<VirtualTableDefinition> define_catalog_tables() {
@@ -209,27 +216,27 @@ Type find_user_type_by_oid(Session& session, std::uint32_t oid) {
                                                                 : TypeId::unknown;
 }
 
+std::shared_ptr<const CatalogSnapshot> make_catalog_snapshot(Session& session,
+                                                             const Catalog& catalog,
+                                                             const SearchPath& path) {
+  const auto copy = std::make_shared<Catalog>(catalog);
+  copy->set_search_path(path);
+  return make_snapshot(session, copy);
+}
+
 const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   constexpr std::size_t max_variant_count = 8;
-  const auto make_snapshot = [&](std::shared_ptr<const Catalog> catalog) {
-    return std::make_shared<CatalogSnapshot>(std::move(catalog),
-                                             *make_prepare_environment(nullptr).system_objects,
-                                             session.get_engine().database_name);
-  };
   std::shared_ptr<const CatalogSnapshot>& snapshot =
       session.get_transaction().get_catalog_snapshot();
-  if (!snapshot) snapshot = make_snapshot(get_visible_catalog(session));
+  if (!snapshot) snapshot = make_snapshot(session, get_visible_catalog(session));
   const SearchPath& path = session.get_catalog()->get_search_path();
   if (snapshot->get_catalog().get_search_path() == path) return *snapshot;
 
   auto& variants = session.get_statement_memo().catalog_snapshots;
   if (variants.size() == max_variant_count && !variants.contains(path)) variants.clear();
   std::shared_ptr<const CatalogSnapshot>& variant = variants[path];
-  if (!variant || variant->get_catalog().get_version() != snapshot->get_catalog().get_version()) {
-    const auto catalog = std::make_shared<Catalog>(snapshot->get_catalog());
-    catalog->set_search_path(path);
-    variant = make_snapshot(catalog);
-  }
+  if (!variant || variant->get_catalog().get_version() != snapshot->get_catalog().get_version())
+    variant = make_catalog_snapshot(session, snapshot->get_catalog(), path);
   return *variant;
 }
 

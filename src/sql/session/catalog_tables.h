@@ -19,6 +19,10 @@ std::span<const SessionFunctionDefinition> get_catalog_functions();
 const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session);
 // Returns the catalog as the running statement first saw it.
 const CatalogSnapshot& get_catalog_snapshot(Session& session);
+// Returns a snapshot of `catalog` that resolves names with `path`.
+std::shared_ptr<const CatalogSnapshot> make_catalog_snapshot(Session& session,
+                                                             const Catalog& catalog,
+                                                             const SearchPath& path);
 // True if the running statement has seen a catalog that does not have `version`.
 bool has_seen_other_catalog(Session& session, std::uint64_t version);
 

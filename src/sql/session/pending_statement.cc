@@ -1,11 +1,14 @@
 #include "sql/session/pending_statement.h"
 
 #include <algorithm>
+#include <memory>
+#include <string>
 #include <utility>
 
 #include "base/check.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/name_lookups.h"
 #include "sql/session/result_padding.h"
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
@@ -112,6 +115,8 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
   // A round may come from a statement inside a schema change, which cannot tell what follows it.
   if (get_description().effect == StatementEffect::schema_change)
     continuation = Continuation::more_rounds;
+  // validate_lookups() must precede the commit.
+  if (name_lookups_ && !name_lookups_->is_empty()) continuation = Continuation::more_rounds;
   // check_rows() must precede the commit.
   if (continuation == Continuation::cannot_fail && get_description().returns_rows &&
       may_have_large_padding(get_description().columns))
@@ -133,10 +138,24 @@ void PendingStatement::collect_result() {
   try {
     result_ = task_.take_result();
     check_rows(result_.rows);
+    if (name_lookups_ && !name_lookups_->is_empty() && (has_run_round() || follows_unsent_round_) &&
+        !has_committed()) {
+      task_ = validate_lookups(std::move(result_));
+      task_.start();
+      return;
+    }
     state_ = State::succeeded;
   } catch (const Error& error) {
     fail_with(error);
   }
+}
+
+Task<StatementResult> PendingStatement::validate_lookups(StatementResult result) {
+  const std::unique_ptr<NameLookups> lookups = std::move(name_lookups_);
+  Task<> request =
+      request_void_task(lookups->validate_lookups(session_), TaskOrder::after_earlier_statements);
+  co_await request;
+  co_return result;
 }
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
@@ -340,12 +359,22 @@ SessionScope PendingStatement::get_session_scope() {
 Task<Value> PendingStatement::call_session_function(const SessionFunction& function,
                                                     Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
+  // Whether an object exists must agree with the rows of the same statement. A single query reads
+  // the catalog in its transaction, and a schema change checks the catalog's version.
+  const bool is_lookup = function.name.starts_with("to_reg") && !arguments[0].is_null();
+  const bool records_lookup = is_lookup && !session_.is_single_query() && cursor_ == nullptr &&
+                              get_description().effect != StatementEffect::schema_change;
+  std::string name = records_lookup ? std::string(arguments[0].get_string()) : std::string();
   Task<Value> call = definition.call(session_, std::move(arguments));
+  if (records_lookup) {
+    if (!name_lookups_) name_lookups_ = std::make_unique<NameLookups>();
+    call = name_lookups_->record_lookup(
+        session_, function.name, std::move(name), std::move(call),
+        (has_run_round() || follows_unsent_round_) && !has_committed());
+  }
   if (definition.scope) call = session_.run_in_scope(*definition.scope, std::move(call));
   if (definition.is_immediate) return call;
-  // Whether an object exists must agree with the rows of the same query. A block confirms its
-  // catalog for each statement instead, because a lock would delay schema changes until it ends.
-  if (function.name.starts_with("to_reg") && session_.is_single_query() && can_request_round_)
+  if (is_lookup && session_.is_single_query() && can_request_round_)
     return call_after_catalog_read(session_, *this, request_task(std::move(call)));
   // An earlier statement's error must skip the call. A write does not wait for that, because each
   // default of a batch would cost a round.

@@ -15,6 +15,7 @@
 namespace interlock::sql {
 
 class Cursor;
+class NameLookups;
 class Session;
 class SlicedStep;
 
@@ -132,6 +133,7 @@ class PendingStatement final : public StatementContext {
   void run_slice();
   void check_rows(const RowPage& rows) const;
   void collect_result();
+  Task<StatementResult> validate_lookups(StatementResult result);
   void fail_with(Error error);
 
   Session& session_;
@@ -142,12 +144,14 @@ class PendingStatement final : public StatementContext {
   std::size_t round_count_ = 0;
   std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.
   bool can_request_round_ = true;
+  bool follows_unsent_round_ = !next_round_.is_empty();  // Of the earlier statements.
   bool has_autonomous_transactions_ = false;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   // The settings at each open savepoint of this statement, the outermost first.
   std::vector<std::shared_ptr<const Settings::Snapshot>> savepoint_settings_;
   bool had_savepoints_ = false;  // The transaction had one before the first of this statement.
-  std::unique_ptr<Error> round_error_;  // For run_operations() to throw.
+  std::unique_ptr<Error> round_error_;         // For run_operations() to throw.
+  std::unique_ptr<NameLookups> name_lookups_;  // Null unless it has any to validate.
   State state_ = State::failed;
   Continuation continuation_ = Continuation::more_rounds;
   TaskOrder task_order_ = TaskOrder::after_earlier_statements;

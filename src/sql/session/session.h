@@ -95,6 +95,8 @@ class Session {
   Task<> check_catalog();
   // Likewise, but pins nothing, and also fails while a schema change is in doubt.
   Task<> check_catalog_for_change();
+  // The part of check_catalog() that a running statement may call. It pins nothing.
+  Task<> confirm_catalog();
   // Call it for each batch, and for each wait whose end may tell the client of a schema change.
   void expire_catalog_check() {
     is_catalog_checked_ = false;
@@ -220,7 +222,6 @@ class Session {
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
   const std::shared_ptr<const Statement>& plan_with_catalog(
       CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog);
-  Task<> confirm_catalog();
   bool needs_snapshot_catalog();
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
