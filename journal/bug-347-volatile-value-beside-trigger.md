@@ -13,6 +13,7 @@ Before cluster version 4, the planner removes that expression with its checks.
 
 **Rejected.** Checking a second draw of the value: a constraint that uses `VALUE` twice could fail for a valid value, and the stored draw would go unchecked.
 
-**Limit.** The check of a replaced value is still omitted if it needs two volatile values of the statement.
+**Still open.** An upsert omits the check of a replaced value if it needs two volatile values of the statement, or one and a subquery. The stored row is still checked. The two values may belong to different columns, and a `checked_let` binds one value within one column's expression.
+A fix needs values that all assignments of a program share. It was not attempted.
 
-**Tests.** The `volatile_value` tests in `tests/regression/test_domain_copies.py`.
+**Tests.** The `volatile_value` tests in `tests/regression/test_domain_copies.py`. The case `upsert` of `test_trigger_checks_replaced_sum_of_volatile_values` is expected to fail.

@@ -143,3 +143,23 @@ def test_upsert_checks_the_volatile_value_that_it_stores(start_cluster):
         assert try_statement(connection, upsert.format(5)) == SUCCESS
         assert try_statement(connection, upsert.format(8)) in (SUCCESS, "23514")
         assert fetch_value(connection, "SELECT least(a, b) FROM draws") > -5
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE draws",
+    pytest.param("INSERT INTO draws VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE",
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="BUG-347: the check needs two volatile values"))],
+    ids=["update", "upsert"])
+def test_trigger_checks_replaced_sum_of_volatile_values(start_cluster, statement):
+    connection = start_cluster().connect()
+    connection.execute("""
+        CREATE DOMAIN digit AS int CHECK (VALUE < 5);
+        CREATE TABLE draws (id int PRIMARY KEY, a digit, b digit);
+        INSERT INTO draws VALUES (1, 0, 0);
+        CREATE FUNCTION add_draws() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          NEW.a := NEW.a + NEW.b; NEW.a := 0; NEW.b := 0; RETURN NEW; END$$;
+        CREATE TRIGGER add_draws BEFORE UPDATE ON draws
+          FOR EACH ROW EXECUTE FUNCTION add_draws()""")
+    assignments = "SET a = 3 + floor(random() * 2), b = 3 + floor(random() * 2)"
+    assert try_statement(connection, f"{statement} {assignments}") == "23514"
