@@ -46,6 +46,9 @@ VIEW_QUERIES = [
     "SELECT (list_wagons()).weight",
     'SELECT ((list_wagons()))."weight"::text, (list_wagons()) . "id"FROM loads ORDER BY weight, id',
     "SELECT weight, id FROM (SELECT (list_wagons()).weight, (list_wagons()).id + 1 AS id) s",
+    r'SELECT (list_wagons()).U&"w\0065ight"',
+    """SELECT (U&"list_wagons"()).u&"w!0065ight" UESCAPE '!' """,
+    """SELECT U&"w".* FROM U&"wagons" U&"w" UNION ALL TABLE app.U&"w!0061gons" UESCAPE '!'""",
     "SELECT w.weight FROM ROWS FROM (list_wagons(), generate_series(1, 1)) w",
     "SELECT * FROM ROWS FROM (generate_series(1, 3), list_wagons(), upper('a')) WITH ORDINALITY",
     "SELECT b, weight, n FROM ROWS FROM (json_each('{}'), list_wagons()) w (a, x, b), "
@@ -88,6 +91,11 @@ CREATE FUNCTION add_weight(base integer DEFAULT (get_wagon()).weight) RETURNS in
 CREATE OR REPLACE FUNCTION get_wagon() RETURNS wagons LANGUAGE plpgsql
   AS 'DECLARE car cars; BEGIN SELECT * INTO car FROM cars WHERE number = 1; RETURN car; END'""",
                                 "SELECT add_weight()"),
+    "unicode_names_in_write": (r"""
+CREATE FUNCTION add_wagon() RETURNS integer BEGIN ATOMIC
+  INSERT INTO U&"w\0061gons" (U&"\0069d") VALUES (1) ON CONFLICT (U&"id")
+    DO UPDATE SET U&"w!0065ight" UESCAPE '!' = 7 RETURNING U&"w\0065ight";
+  END""", "SELECT add_wagon()"),
     "named_arbiter": ("""
 CREATE FUNCTION add_wagon() RETURNS integer BEGIN ATOMIC
   INSERT INTO wagons VALUES (1) ON CONFLICT ON CONSTRAINT wagons_pkey DO UPDATE SET weight = 7

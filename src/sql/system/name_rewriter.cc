@@ -44,7 +44,19 @@ class TokenCursor {
 
   // The end of the last skipped token.
   std::size_t get_offset() const { return offset_; }
-  Token peek_token() const { return Lexer(text_.substr(offset_)).read_token(); }
+
+  // U&"name", with its UESCAPE clause, is one token here, although Lexer divides it.
+  Token peek_token() const {
+    Lexer lexer(text_.substr(offset_));
+    const Token first = lexer.read_token();
+    if (!first.is_keyword("u") ||
+        !std::string_view(first.text.end(), text_.end()).starts_with("&\""))
+      return first;
+    lexer.read_token();
+    const Token name = lexer.read_token();
+    const Token last = lexer.read_token().is_keyword("uescape") ? lexer.read_token() : name;
+    return {name.kind, {first.text.begin(), last.text.end()}};
+  }
 
   // Skips one token, or a pair of parentheses or brackets with its contents.
   void skip_item() {
