@@ -168,6 +168,22 @@ def test_uncertain_orphaned_import_is_refused(start_cluster, row_count, change):
     assert read_rows(connection, "fees") == expected
 
 
+@pytest.mark.parametrize("chunk_row_count", ["2", "10"])
+def test_changed_file_of_an_orphaned_import_duplicates_no_row(start_cluster, chunk_row_count):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int)")
+    options = ("--chunk-rows", chunk_row_count)
+    cluster.import_text("fees", "code\n1\n2\n3\n", *options).check_returncode()
+    orphan_imports(connection)
+    for codes, message in [("124", "--restart"), ("423", "--restart"), ("56782", "--restart"),
+                           ("12x", '"x"')]:
+        assert message in cluster.import_text("fees", "\n".join(["code", *codes]), *options).stderr
+        assert read_rows(connection, "fees") == [(1,), (2,), (3,)]
+    cluster.import_text("fees", "code\n4\n", *options).check_returncode()
+    assert read_rows(connection, "fees") == [(1,), (2,), (3,), (4,)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="BUG-329: nothing tells such a rewrite from a TRUNCATE and an INSERT")
 def test_orphaned_import_is_recognized_after_its_values_changed(start_cluster):

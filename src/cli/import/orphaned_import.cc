@@ -21,9 +21,11 @@ constexpr std::size_t max_sample_bytes = 1 << 20;
 struct RowSample {
   std::vector<std::string> rows;  // As items of VALUES.
   bool is_complete = true;
+  bool is_file_changed = false;
 };
 
-// Returns the first rows of the `imported` chunks, or none if the file no longer has them all.
+// Returns the first rows of the `imported` chunks. If the file no longer has them all, any of its
+// rows may have been imported, so this returns the first rows of the file.
 RowSample read_sample(const ImportSource& source, const std::vector<Chunk>& imported) {
   const RowConverter& converter = source.converter;
   RowSample sample;
@@ -51,7 +53,9 @@ RowSample read_sample(const ImportSource& source, const std::vector<Chunk>& impo
     plan_chunks(converter.make_reader(source.text, converter.get_layout().first_record), imported,
                 SIZE_MAX, add_rows);
   } catch (const CsvError&) {
-    return {};
+    sample = {.is_complete = false, .is_file_changed = true};
+    byte_count = 0;
+    add_rows({converter.get_layout().first_record, SIZE_MAX});
   }
   return sample;
 }
@@ -80,7 +84,8 @@ std::size_t count_stored_rows(SqlConnection& connection, const ImportSource& sou
         fmt::join(file_values, ","), fmt::join(sample.rows, ","), fmt::join(table_values, ","),
         source.quoted_table_name))[0][0]);
   } catch (const Error& error) {
-    if (!is_value_error(error)) throw;
+    // The invalid value of a changed file says nothing about its other rows.
+    if (!is_value_error(error) || sample.is_file_changed) throw;
     return 0;  // The rows do not fit this table, which the import reports with their line.
   }
 }
@@ -89,6 +94,8 @@ std::size_t count_stored_rows(SqlConnection& connection, const ImportSource& sou
 
 void adopt_orphaned_import(SqlConnection& connection, const ImportSource& source) {
   for (const ImportLog& orphan : source.log.list_orphaned_logs(connection)) {
+    if (connection.execute("SELECT 1 FROM " + source.quoted_table_name + " LIMIT 1").empty())
+      return;
     const RowSample sample = read_sample(source, orphan.read_chunks(connection));
     const std::size_t count =
         sample.rows.empty() ? 0 : count_stored_rows(connection, source, sample);
