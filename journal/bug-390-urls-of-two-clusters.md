@@ -11,7 +11,7 @@
 
 **Rejected on paper.** A restored cluster can keep its `cluster_id`, and two restores of one backup share the fingerprint. Asking one site through every connection would make all sites' archives depend on it.
 
-**Limits.** A node of 0.3.0 lacks the call, so its connection is not checked. `interlock import` does not compare its `--url` options.
+**Limits.** A node of 0.3.0 lacks the call, so its connection is not checked. `interlock import` has a check of its own (BUG-398).
 
 **Cost.** One more call for each connection.
 

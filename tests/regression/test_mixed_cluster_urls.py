@@ -1,10 +1,10 @@
-"""A backup, an archive or a feed never combines the sites of two clusters."""
+"""A backup, an archive, a feed or an import never combines the sites of two clusters."""
 
 import subprocess
 
 import pytest
 
-from support import BY_SITE, EXECUTABLE, run_interlock
+from support import BY_SITE, EXECUTABLE, fetch_value, run_interlock
 
 
 def restore_cluster(start_cluster, backup):
@@ -35,3 +35,39 @@ def test_commands_refuse_urls_of_two_clusters(start_cluster, tmp_path, is_other_
         assert result.stdout == ""
     run_interlock("backup", "--url", cluster.get_url(1), "--url", cluster.get_url(2),
                   "--output-dir", tmp_path / "second")
+
+
+def import_slots(tmp_path, urls):
+    path = tmp_path / "slots.csv"
+    path.write_text("id\n" + "".join(f"{index}\n" for index in range(1, 401)))
+    return run_interlock("import", "--table", "slots", "--chunk-rows", 20, "--jobs", 4, path,
+                         *(f"--url={url}" for url in urls), check=False)
+
+
+@pytest.mark.parametrize("has_progress_table", [False, True])
+def test_import_writes_to_one_cluster(start_cluster, tmp_path, has_progress_table):
+    clusters = [start_cluster(), start_cluster()]
+    for cluster in clusters:
+        cluster.connect().execute("CREATE TABLE slots (id serial); CREATE TABLE fees (id integer)")
+        if has_progress_table:
+            cluster.import_text("fees", "id\n1\n").check_returncode()
+    result = import_slots(tmp_path, [cluster.get_url() for cluster in clusters])
+    assert fetch_value(clusters[1].connect(), "SELECT count(*) FROM slots") == 0
+    # The first cluster's jobs may have taken every chunk before another job started.
+    assert result.returncode == 0 or "different clusters" in result.stderr
+    import_slots(tmp_path, [clusters[0].get_url()]).check_returncode()
+    assert fetch_value(clusters[0].connect(), "SELECT count(*) FROM slots") == 400
+    # With no chunk left, only the advance of the sequence uses the second URL.
+    import_slots(tmp_path, [cluster.get_url() for cluster in clusters])
+    assert fetch_value(clusters[1].connect(), "SELECT nextval('slots_id_seq')") == 1
+
+
+def test_import_accepts_urls_of_one_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE slots (id serial)")
+    for _ in range(2):
+        result = import_slots(tmp_path, [cluster.get_url(1), cluster.get_url(2)])
+        assert result.returncode == 0, result.stderr
+        assert fetch_value(connection, "SELECT count(*) FROM slots") == 400
+    assert fetch_value(connection, "SELECT count(*) FROM import_progress WHERE line = 0") == 0

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from support import BY_SITE, fetch_value, run_interlock, wait_until
+from support import BY_SITE, fetch_value, wait_until
 from test_old_disks import (REFUSAL, copy_disks, count_rows_without_site_1, create_legs, list_disks,
                             roll_back_disks)
 from test_refused_site import (COUNT_BY_SITE, commit_after_copy, force_recovery,
@@ -73,19 +73,6 @@ def test_emptied_node_joins_current_disks(start_cluster):
     cluster.start_node(2, leader)
     cursor = cluster.poll_query(COUNT_BY_SITE, timeout_s=10)
     assert cursor and cursor.fetchone() == (2, 2)
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="BUG-398: import does not compare the clusters of its --url options")
-def test_import_writes_to_one_cluster(start_cluster, tmp_path):
-    clusters = [start_cluster(), start_cluster()]
-    for cluster in clusters:
-        cluster.connect().execute("CREATE TABLE slots (id integer); CREATE TABLE fees (id integer)")
-        cluster.import_text("fees", "id\n1\n").check_returncode()  # Creates the progress table.
-    (tmp_path / "slots.csv").write_text("id\n" + "".join(f"{index}\n" for index in range(2000)))
-    run_interlock("import", "--table", "slots", "--chunk-rows", 20, "--url", clusters[0].get_url(),
-                  "--url", clusters[1].get_url(), tmp_path / "slots.csv", check=False)
-    assert fetch_value(clusters[1].connect(), "SELECT count(*) FROM slots") == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

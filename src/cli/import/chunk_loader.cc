@@ -35,6 +35,13 @@ SqlConnection connect_to_any(std::span<const std::string> connection_strings, st
   }
 }
 
+SqlConnection connect_to_log(const ImportLog& log, std::span<const std::string> connection_strings,
+                             std::size_t& index) {
+  SqlConnection connection = connect_to_any(connection_strings, index);
+  log.check_run(connection);
+  return connection;
+}
+
 ChunkLoader::ChunkLoader(const ImportSource& source,
                          std::span<const std::string> connection_strings,
                          std::size_t connection_index)
@@ -83,7 +90,8 @@ ChunkLoader::CopyData ChunkLoader::convert_chunk(const Chunk& chunk) const {
 }
 
 void ChunkLoader::commit_chunk(const Chunk& chunk, const CopyData& data) {
-  if (!connection_) connection_ = connect_to_any(connection_strings_, connection_index_);
+  if (!connection_)
+    connection_ = connect_to_log(source_.log, connection_strings_, connection_index_);
   connection_->roll_back();
   connection_->execute("BEGIN");
   if (!source_.log.record_chunk(*connection_, chunk)) return connection_->roll_back();

@@ -33,6 +33,10 @@ struct ImportSource {
   ImportLog log;
 };
 
+// Like connect_to_any(), but also throws Error if the node is not in the cluster of `log`.
+SqlConnection connect_to_log(const ImportLog& log, std::span<const std::string> connection_strings,
+                             std::size_t& index);
+
 // Imports chunks through one connection. Not thread-safe.
 class ChunkLoader {
  public:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 #include <span>
 #include <utility>
 
@@ -154,6 +155,46 @@ bool ImportLog::record_chunk(SqlConnection& connection, const Chunk& chunk) cons
                   quoted_log_name_),
       parameters);
   return std::ranges::count(keys, std::vector{table_key_}) != 0;
+}
+
+void ImportLog::record_run(SqlConnection& connection) {
+  std::random_device device;
+  run_key_ = fmt::format("run {:08x}{:08x}{:08x}", device(), device(), device());
+  connection.execute(fmt::format("INSERT INTO {} VALUES ($1, $2, 0, 0, 0, 0)", quoted_log_name_),
+                     std::array{run_key_, file_path_});
+}
+
+void ImportLog::check_run(SqlConnection& connection) const {
+  if (run_key_.empty()) return;
+  bool is_found = false;
+  try {
+    connection.execute("BEGIN");
+    connection.execute("SET LOCAL interlock.max_staleness = 0");
+    is_found =
+        !connection
+             .execute(fmt::format("SELECT 1 FROM {} WHERE table_name = $1", quoted_log_name_),
+                      std::array{run_key_})
+             .empty();
+    connection.execute("COMMIT");
+  } catch (const Error& error) {
+    if (error.code != error_code::undefined_table) throw;
+  }
+  if (!is_found) {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "a connection does not find this run's row in {}: the --url options name different "
+                "clusters, or that row has been deleted",
+                quoted_log_name_);
+  }
+}
+
+void ImportLog::clear_run(SqlConnection& connection) const {
+  if (run_key_.empty()) return;
+  try {
+    connection.execute(fmt::format("DELETE FROM {} WHERE table_name = $1", quoted_log_name_),
+                       std::array{run_key_});
+  } catch (const Error&) {
+    return;
+  }
 }
 
 void ImportLog::clear_file(SqlConnection& connection) const {

@@ -24,6 +24,13 @@ class ImportLog {
   void clear_if_table_is_empty(SqlConnection& connection,
                                const std::string& quoted_table_name) const;
 
+  // Commits a row with a random id, which only connections to the same cluster can find.
+  void record_run(SqlConnection& connection);
+  // Throws Error if record_run() was called, and `connection` does not find that row.
+  void check_run(SqlConnection& connection) const;
+  // Deletes that row. It ignores errors, because no other run reads the row.
+  void clear_run(SqlConnection& connection) const;
+
   // Returns the file's logs that a release before 0.3.1 wrote for a table that no longer has its
   // key.
   std::vector<ImportLog> list_orphaned_logs(SqlConnection& connection) const;
@@ -44,6 +51,7 @@ class ImportLog {
   std::string table_key_;
   std::string conversion_key_;  // Replaces table_key_ in the second rows.
   std::string file_path_;
+  std::string run_key_;  // Replaces table_key_ in the row of record_run(). Empty without that row.
 };
 
 }  // namespace interlock::cli

@@ -130,8 +130,10 @@ void advance_sequences_with_retries(const ImportSource& source, const CsvLayout&
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     try {
       std::size_t connection_index = attempt_count;
-      SqlConnection connection = connect_to_any(options.connection_strings, connection_index);
-      return advance_sequences(connection, source.quoted_table_name, layout);
+      SqlConnection connection =
+          connect_to_log(source.log, options.connection_strings, connection_index);
+      advance_sequences(connection, source.quoted_table_name, layout);
+      return source.log.clear_run(connection);
     } catch (const Error& error) {
       if (attempt_count < max_attempt_count) {
         std::this_thread::sleep_for(std::chrono::milliseconds(300));
@@ -156,10 +158,10 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   const std::string quoted_name = SqlConnection::quote_identifier(table_name);
   const CsvLayout layout = read_header(file.get_text(), describe_columns(connection, quoted_name),
                                        options.skipped_column_names);
-  const ImportSource source{
-      file.get_text(), RowConverter(file.get_text(), layout, options.spelling), quoted_name,
-      retry_aborts(
-          [&] { return ImportLog(connection, table_name, std::filesystem::canonical(path)); })};
+  ImportSource source{file.get_text(), RowConverter(file.get_text(), layout, options.spelling),
+                      quoted_name, retry_aborts([&] {
+                        return ImportLog(connection, table_name, std::filesystem::canonical(path));
+                      })};
 
   const std::vector<Chunk> imported_chunks =
       retry_aborts([&] { return read_imported_chunks(connection, source, options.is_restarted); });
@@ -169,6 +171,8 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   ImportOptions load_options = options;
   // A chunk may then refer to the rows of any earlier one.
   if (references_itself(connection, quoted_name)) load_options.job_count = 1;
+  if (options.connection_strings.size() > 1)
+    retry_aborts([&] { source.log.record_run(connection); });
   load_chunks(source, chunks, load_options);
   advance_sequences_with_retries(source, layout, options);
   return {count_rows(chunks), count_rows(imported_chunks)};
