@@ -10,6 +10,18 @@ B updated the row, and the lease was valid again. Both serial orders leave it ex
 **Fix.** If a program's filter reads the clock (`must_lock_before_clock()`), a preliminary round takes its locks, and the operation is built afterwards. An UPDATE or DELETE sends its own program with
 `false AND` its filter, which locks the same columns and writes nothing. A read runs its first page twice. An upsert sends its declared locks. No mirror answers either round for a write or a locking clause. No format changes.
 
+**Three more forms.** A second independent tester (a model) renewed a revoked lease in three ways that this fix missed.
+
+| Form | Cause | Fix |
+|---|---|---|
+| An index on the deadline column | The condition became a span bound, so no filter read the clock | Such a path takes the preliminary round too, and its spans are computed again afterwards |
+| A test in an assignment, such as `CASE WHEN expires_at > clock_timestamp()` | Only the filter was examined | `compares_clock_with_column()` finds a comparison, `-`, `age`, `greatest` or `least` of the clock and a column. A value that only stores the time keeps its single round |
+| `NOWAIT` and `SKIP LOCKED` | They never wait, but the row can change while the request is in flight | `NOWAIT` takes the preliminary round. With `SKIP LOCKED` the gateway repeats the test on the peeked row, and its claim verifies that the row is unchanged |
+
+A preliminary round was rejected for `SKIP LOCKED`: the second round could read a row that the first had skipped, and leave another one locked. A job queue's `run_at <= clock_timestamp()` cannot become false, and keeps its plan.
+At first `UPDATE ... FROM` relied on the lock of its read. A mirror can answer that read, and the test then showed a renewal. The gateway now computes such an assignment from the row that it has read, so COMMIT
+validates it, and a transaction block can get 40001. Each form costs one more round. Their throughput was not measured.
+
 **Failed attempt.** At first a mirror could answer the second round. It sometimes lacked the commit that the first had waited for, and COMMIT then got 40001, in 4 of 40 runs of the test.
 
 **Rejected without a trial.** Adding the wait to the time at the site misses the network delay, and the site's own clock would differ from the prediction that COMMIT verifies. Reporting 40001 after a wait would fail
@@ -19,6 +31,6 @@ statements that now succeed. Testing at the gateway would send every scanned row
 Those are single runs on a shared machine. Such a write no longer speculates. `test_site_tests_deadline` now expects two rounds, and still checks that no row goes to the gateway.
 
 **Open.** An upsert that conflicts on a secondary key finds the row only in its second round. From the code, and not reproduced: an upsert that runs row by row or in batches, the read-ahead of a correlated subquery,
-and later pages of a read through a secondary index take no preliminary round. A read without a locking clause that a mirror has answered is validated with its original time.
+and later pages of a read through a secondary index take no preliminary round. A locking read with `LIMIT` whose first rows were revoked reaches further rows in its second round, with the time of that round's start. A read without a locking clause that a mirror has answered is validated with its original time.
 
-**Tests.** `tests/regression/test_deadline_conditions.py`. Its upsert by a secondary key is expected to fail. The mark is not strict, because the result depends on timing.
+**Tests.** `tests/regression/test_deadline_conditions.py`. Its upsert by a secondary key and its read with `LIMIT` are expected to fail. The marks are not strict, because the result depends on timing.

@@ -1,11 +1,16 @@
 """A condition on clock_timestamp() uses a time from after its statement's lock wait."""
 
+import time
+from contextlib import suppress
+
+import psycopg
 import pytest
 
 from support import BY_SITE, fetch_value, insert_series, start_call, wait_until
 
 IS_VALID = "expires_at > clock_timestamp()"
-RENEW = "UPDATE leases SET expires_at = clock_timestamp() + interval '1 hour'"
+LATER = "clock_timestamp() + interval '1 hour'"
+RENEW = f"UPDATE leases SET expires_at = {LATER}"
 UPSERT = ("INSERT INTO leases VALUES (2, {}, 'a', now()) ON CONFLICT ({}) "
           "DO UPDATE SET expires_at = now() + interval '1 hour' WHERE leases." + IS_VALID)
 KEY = "site = 2 AND id = 1"
@@ -57,6 +62,97 @@ def test_deadline_test_follows_lock_wait(start_cluster, options):
     assert row_counts == STATEMENTS
 
 
+@pytest.mark.parametrize("options", [BY_SITE, MIRRORED, "WITH (replicated = true)"])
+@pytest.mark.parametrize("columns", ["expires_at", "site, expires_at", "owner, expires_at"])
+def test_index_bound_follows_lock_wait(start_cluster, options, columns):
+    cluster = start_cluster(2)
+    revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
+    create_leases(revoker, options)
+    revoker.execute(f"DROP INDEX leases_site_owner_idx; CREATE INDEX ON leases ({columns})")
+    revoker.execute("SET interlock.speculation = off")
+    condition = f"site = 2 AND owner = 'a' AND {IS_VALID}"
+    for statement in [f"{RENEW} WHERE {condition}",
+                      f"UPDATE leases SET use_count = use_count + 1 WHERE {condition}",
+                      f"DELETE FROM leases WHERE {condition}",
+                      f"SELECT FROM leases WHERE {condition} FOR UPDATE"]:
+        assert run_beside_revocation(revoker, waiter, observer, statement) == 0, statement
+
+
+@pytest.mark.parametrize("options", [BY_SITE, MIRRORED, "WITH (replicated = true)"])
+def test_deadline_test_in_assignment_follows_lock_wait(start_cluster, options):
+    cluster = start_cluster(2)
+    revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
+    create_leases(revoker, options)
+    revoker.execute(f"CREATE TABLE users (site integer PRIMARY KEY) {options}")
+    revoker.execute("SET interlock.speculation = off; INSERT INTO users VALUES (2)")
+    renewal = f"expires_at = CASE WHEN leases.{IS_VALID} THEN {LATER} ELSE leases.expires_at END"
+    for statement in [
+            f"UPDATE leases SET {renewal} WHERE {KEY}",
+            f"UPDATE leases SET {renewal}",
+            f"UPDATE leases SET {renewal} FROM users WHERE users.site = 2 AND leases.site = 2",
+            "UPDATE leases SET use_count = (greatest(expires_at, clock_timestamp()) = "
+            f"expires_at)::integer WHERE {KEY}",
+            "UPDATE leases SET use_count = greatest(0, ceil(extract(epoch FROM "
+            f"expires_at - clock_timestamp()))) WHERE {KEY}",
+            "INSERT INTO leases VALUES (2, 1, 'a', now()) "
+            f"ON CONFLICT (site, id) DO UPDATE SET {renewal}"]:
+        try:
+            assert run_beside_revocation(revoker, waiter, observer, statement) == 1
+        except psycopg.errors.SerializationFailure:
+            # A mirror can answer the read of a join, which COMMIT then validates.
+            assert options == MIRRORED and "FROM users" in statement
+            waiter.rollback()
+        assert fetch_value(
+            revoker, "SELECT expires_at <= now() AND use_count = 0 FROM leases"), statement
+
+
+def test_only_comparison_in_assignment_takes_preliminary_round(start_cluster):
+    connection = start_cluster(2).connect(1)
+    create_leases(connection, MIRRORED)
+    for value, expected in [("clock_timestamp()", False),
+                            ("coalesce(expires_at, clock_timestamp())", False),
+                            ("clock_timestamp() + use_count * interval '1 s'", False),
+                            ("CASE WHEN use_count > 0 THEN clock_timestamp() END", False),
+                            ("greatest(expires_at, clock_timestamp())", True)]:
+        plan = connection.execute(f"EXPLAIN UPDATE leases SET expires_at = {value} WHERE {KEY}")
+        assert ("Lock the rows" in str(plan.fetchall())) == expected, value
+
+
+@pytest.mark.parametrize("clause, query", [
+    ("NOWAIT", "{}"), ("SKIP LOCKED", "{}"), ("SKIP LOCKED LIMIT 1", "{}"),
+    ("SKIP LOCKED", "SELECT max(use_count) FROM ({}) locked")])
+def test_deadline_test_without_lock_wait_follows_network_delay(start_cluster, clause, query):
+    cluster = start_cluster(2, rtt_ms="200:200")
+    revoker, reader = cluster.connect(2), cluster.connect(1)
+    create_leases(revoker, BY_SITE)
+    revoker.execute("SET lock_timeout = '20s'; "
+                    "INSERT INTO leases VALUES (2, 1, 'a', now() + interval '1 hour')")
+    statement = query.format(f"SELECT use_count FROM leases WHERE {IS_VALID} FOR UPDATE {clause}")
+    assert reader.execute(statement).fetchall() == [(0,)]
+    revoker.execute("SELECT FROM leases FOR UPDATE")  # It waits for the reader's locks to end.
+    future = start_call(reader.execute, statement)
+    time.sleep(0.04)  # The request is probably in flight. Every order must pass.
+    revoker.execute(f"UPDATE leases SET expires_at = clock_timestamp(), use_count = 1 WHERE {KEY}")
+    with suppress(psycopg.errors.LockNotAvailable):
+        assert future.result().fetchall() != [(1,)]
+
+
+def test_skip_locked_with_deadline_test_locks_only_its_result(start_cluster):
+    cluster = start_cluster(2)
+    first, second = cluster.connect(1), cluster.connect(2)
+    create_leases(first, BY_SITE)
+    first.execute("CREATE INDEX ON leases (site, expires_at)")
+    insert_series(first, "leases", "2, n, n, now() + (n - 2.5) * interval '1 hour'", 5)
+    # It waits for the locks of the INSERT to end.
+    second.execute("SET lock_timeout = '20s'; SELECT FROM leases FOR UPDATE")
+    first.execute("BEGIN")
+    second.execute("BEGIN")
+    for condition, expected in [(IS_VALID, [3, 4]), ("expires_at <= clock_timestamp()", [1, 2])]:
+        claim = (f"SELECT id FROM leases WHERE site = 2 AND {condition} "
+                 "ORDER BY expires_at LIMIT 1 FOR UPDATE SKIP LOCKED")
+        assert [fetch_value(first, claim), fetch_value(second, claim)] == expected
+
+
 def test_deadline_test_of_plain_read_follows_lock_wait(start_cluster):
     cluster = start_cluster(2)
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
@@ -74,6 +170,27 @@ def test_deadline_test_of_upsert_by_secondary_key_follows_lock_wait(start_cluste
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
     create_leases(revoker, BY_SITE)
     assert run_beside_revocation(revoker, waiter, observer, UPSERT.format(2, "site, owner")) == 0
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="BUG-359: the preliminary round ends at the limit")
+def test_deadline_test_after_limit_follows_lock_wait(start_cluster):
+    cluster = start_cluster(2)
+    waiter, observer = cluster.connect(1), cluster.connect(2)
+    revokers = {1: cluster.connect(2), 2: cluster.connect(2)}
+    create_leases(observer, BY_SITE)
+    insert_series(observer, "leases", "2, n, n, now() + interval '1 hour'", 2)
+    for lease_id, revoker in revokers.items():
+        revoker.execute(f"BEGIN; SELECT FROM leases WHERE site = 2 AND id = {lease_id} FOR UPDATE")
+    waiter.execute("SET lock_timeout = '20s'")
+    future = start_call(waiter.execute, f"SELECT FROM leases WHERE site = 2 AND {IS_VALID} "
+                                        "ORDER BY id LIMIT 1 FOR UPDATE")
+    for lease_id, revoker in revokers.items():
+        assert wait_until(lambda: future.done() or observer.execute(
+            "SELECT FROM interlock_lock_waits").rowcount, 20)
+        revoker.execute("UPDATE leases SET expires_at = clock_timestamp() "
+                        f"WHERE site = 2 AND id = {lease_id}; COMMIT")
+    assert future.result().rowcount == 0
 
 
 def test_postgresql_deadline_test_follows_lock_wait(postgresql):

@@ -79,9 +79,14 @@ class SiteRead : public Operator {
   }
 
   void start_streams(Execution& execution, SpansBySite sites) const {
+    State& state = execution.get_state<State>(this);
+    reset_streams(execution, state, std::move(sites));
+    request_pages(execution, state, state.streams);
+  }
+
+  void reset_streams(Execution& execution, State& state, SpansBySite sites) const {
     // An empty result is right only if the table is unchanged, so its version is still checked.
     if (sites.empty()) sites.push_back({execution.home_site});
-    State& state = execution.get_state<State>(this);
     state.streams.clear();
     const std::uint64_t limit = get_row_bound(execution, plan_.row_bound);
     for (SiteSpans& site : sites) state.streams.push_back({std::move(site), {}, limit});
@@ -90,7 +95,6 @@ class SiteRead : public Operator {
     state.page_bytes = limit_page_bytes(execution, state);
     if (execution.is_probing) state.page_bytes = probe_page_bytes;
     if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
-    request_pages(execution, state, state.streams);
   }
 
   // Runs `program` for the first page of each stream, and discards the results.
@@ -194,7 +198,7 @@ class SiteRead : public Operator {
     request_pages(execution, state, streams, false);
   }
 
-  void request_pages(Execution& execution, const State& state, std::span<Stream> streams,
+  void request_pages(Execution& execution, State& state, std::span<Stream> streams,
                      bool is_first_page = true) const {
     const bool uses_memo = is_first_page && !execution.read_memos.empty();
     const std::string memo_key = uses_memo ? make_memo_key(execution, streams) : "";
@@ -203,6 +207,10 @@ class SiteRead : public Operator {
       if (const Program* program = find_locking_program();
           program != nullptr && is_first_page && !execution.is_probing) {
         lock_rows(execution, *program, state);
+        if (has_clock_in_spans(plan_.path)) {
+          reset_streams(execution, state, compute_spans(execution));
+          streams = state.streams;
+        }
       }
       SiteOperations operations(streams.size());
       for (std::size_t index = 0; index < streams.size(); ++index) {
@@ -305,13 +313,15 @@ class ProgramRead final : public SiteRead, public CountedWrite {
  public:
   ProgramRead(SiteReadPlan plan, Program program)
       : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {
-    if (!must_lock_before_clock(program_.get_definition())) return;
+    if (!must_lock_before_clock(program_.get_definition(), has_clock_in_spans(plan_.path))) return;
     // A program's locks depend on the columns of its filter, and not on the outcome. A read keeps
     // its filter, which decides where its limit ends the scan.
     ProgramDefinition definition = program_.get_definition();
     if (definition.kind != ProgramKind::select) {
-      definition.filter =
-          make_and({make_constant(Value(false), TypeId::boolean), std::move(*definition.filter)});
+      Expression rejection = make_constant(Value(false), TypeId::boolean);
+      definition.filter = definition.filter
+                              ? make_and({std::move(rejection), std::move(*definition.filter)})
+                              : std::move(rejection);
     }
     locking_program_.emplace(plan_.path.table, std::move(definition));
   }

@@ -403,6 +403,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
     });
     localize_columns(expression, modify);
   });
+  if (must_lock_before_clock(definition)) return alternative;  // A fragment has only one round.
   LogicalNode root = node.inputs[0];
   if (!project.columns.empty()) root = make_logical_node(std::move(project), std::move(root));
   TreeSummary summary = summarize(root);
@@ -473,6 +474,8 @@ OperatorPointer GatewayCompiler::compile_keyed_modify(const LogicalNode& node,
   logical::Project project;
   Demand demand{std::move(returning.input_columns)};
   const auto needs_gateway = [&](const Expression& value) {
+    // A mirror may answer the read, so the site could compare the clock with a newer row.
+    if (compares_clock_with_column(value)) return true;
     // An assignment must not fail for a row that the site's conditions reject.
     return has_subquery(value) || (reads_clock(value) && !definition.advances_clock) ||
            (modify.conditions.empty() && std::ranges::any_of(find_columns(value), is_other_input));
