@@ -39,6 +39,22 @@ the table `recovered_*`, a path that is computed after a write, and the reserved
 | `RestartedNodeContinuesABackfill`, `BackfillContinuesAfterTheLeaderDropsItsFirstEntries` | Both fail without the change of 6cca6b62 |
 | `DeliversItsLastBytesAfterAPauseWithinTheWriteTimeout` | It fails with and without TLS if the stream has one timeout of 3 s |
 
+## Changes with the last fixes of forced recovery
+
+A third reviewer (a model), who wrote none of them, checked commits 1b9a40c4, 6c482574 and 5e507a6e. Nobody else has checked the restorations.
+
+| Change | Evidence | Result |
+|---|---|---|
+| `test_divergent_copies_are_logged_and_truncation_makes_them_equal` uses BUG-210's restore, with 2 sites instead of 3 | The fix of BUG-352 removed its earlier way to get copies that differ. It now also asserts their row counts. But it waited up to 60 s for the right rows, and had lost the later write from another site | The move is kept. Restored: the first read that has the later write must be exact |
+| `test_copies_are_equal_after_a_lost_commit_decision` makes one attempt | It passed without a repair if the decision reached site 2 before the signal. It had lost the later write too | Restored: up to 5 attempts, of which one must log the repair of site 2's copy, and the later write |
+| The same test waits up to 120 s for equal copies | The earlier form compared them after the first write, and passed on the fix in its one run. But site 1 may serve before it reaches site 2, and the manual says that the copies differ until then | Kept, and weaker in this respect: no test shows that interval. It has four cases instead of one, exact rows and a read by an index |
+| `test_setval_of_unreachable_site_is_repeated` shares its setup with a new test | The fault, the assertion and the strict mark are unchanged | As strict |
+| `test_restored_site_repairs_before_it_serves` uses `restore_cluster()` | The options, timeouts and assertions are unchanged | As strict |
+| The mock of `site_recovery_test.cc` returns an empty lineage | The repair now reads it. No assertion changed | As strict |
+| 5e507a6e | It only adds a test | As strict |
+
+Without the fix, `committed_site_down` completes its setup and fails at site 1's copy. All three sites then apply a later write, and only site 3 has the row of the lost commit.
+
 ## Two network tests under load
 
 `DoesNotDelayOneStreamBehindAnother` and `DeliversABacklogInOrder` failed once, at a load of about 200. Both fail with the same log lines on a core that they share with 30 busy loops.

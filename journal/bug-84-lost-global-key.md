@@ -29,7 +29,7 @@ Rejected: waiting for all sites would stop tables without a global key too. A ch
 ## What remains
 
 - After 10 failures of one range that are no conflicts, the site logs the key and ends the suspension, because its table would stay unusable. That takes locks that outlast 10 deadlines, or a table whose range cannot be read within one. No test shows it.
-- A lost `DELETE` or `UPDATE` brings back a row whose entry may be at the missing site. That site does not know of the loss, and answers as the lost transaction left it, until the comparison. Another row may take the key; both stay, with one entry. Under load, lookups then kept missing a row, probably because deleting the other removes that entry.
+- A lost `DELETE` or `UPDATE` brings back a row whose entry may be at the missing site. That site does not know of the loss, and answers as the lost transaction left it, until the comparison. Another row may take the key; both stay, with one entry. Deleting either removes that entry, so lookups then miss the other (BUG-425).
   A site that was only cut off has no sign of the loss, so it could avoid this only by refusing every global key whenever another site is unreachable. Passing the news through third sites would narrow it, and was not attempted.
 - A snapshot from between the forced recovery and the first repair, that reads the site afterwards, sees the unsuspended entries.
 - Before cluster version 4 nothing is suspended, because an earlier release would never end it.

@@ -103,11 +103,30 @@ def read_fares(cluster, site, condition="true"):
         return connection.execute(f"SELECT * FROM fares WHERE {condition} ORDER BY id").fetchall()
 
 
+def read_copies(cluster):
+    """Returns the rows of each site, once it has applied a later write."""
+    def read_current_copy(site):
+        rows = read_fares(cluster, site) or []
+        return rows if any(row[0] == 9 for row in rows) else None
+
+    commit_statement(cluster.connect(1), "INSERT INTO fares VALUES (9) ON CONFLICT DO NOTHING")
+    return [wait_until(lambda: read_current_copy(site), 60)
+            for site in range(1, cluster.site_count + 1)]
+
+
 @pytest.mark.parametrize(
     "forced_sites, late_site", [([1], None), ([1], 2), ([1], 3), ([1, 2, 3], None)],
     ids=["one_site", "prepared_site_down", "committed_site_down", "all_sites"])
 def test_copies_are_equal_after_a_lost_commit_decision(start_cluster, forced_sites, late_site):
-    cluster = lose_commit_decision(start_cluster, forced_sites, late_site)
-    for site in (1, 2, 3):
-        for condition in ("true", "price = 50"):
-            assert wait_until(lambda: read_fares(cluster, site, condition) == [(1, 50)], 120)
+    """On a loaded machine the decision can reach site 2 before the signal. Its copy then needs no
+    repair, so this makes several attempts."""
+    for _ in range(5):
+        cluster = lose_commit_decision(start_cluster, forced_sites, late_site)
+        for site in (1, 2, 3):
+            for condition in ("true", "price = 50"):
+                assert wait_until(lambda: read_fares(cluster, site, condition) == [(1, 50)], 120)
+        assert read_copies(cluster) == [[(1, 50), (9, None)]] * 3
+        if wait_until(lambda: any('"fares\\" at site 2 equal to' in cluster.read_log(site)
+                                  for site in (1, 2, 3)), 10):
+            return
+    pytest.fail("site 2 had the decision in each of 5 attempts")
