@@ -13,6 +13,6 @@ system tables, so that `text(x)` of a copy is a cast too.
 **Rejected without a trial.** Using `text` only in definitions of 0.3.0 would still cut values after a dump and restore, and in the statements of existing programs.
 
 **Cost.** `pg_typeof(current_user)` differs from PostgreSQL's. Beside these functions, a routine `text(text)` needs its schema. For a copy of their value, only the names of string types
-are casts, so a routine `int4(text)` takes `int4((SELECT current_user))`.
+are casts. [BUG-436](bug-436-copy-of-current-user.md) covers the other calls.
 
 **Tests.** `test_current_user_does_not_truncate_other_text`, `test_varchar_key_is_used_for_current_user` and `test_cast_of_copied_name_is_not_captured` in `tests/regression/test_captured_calls.py`.

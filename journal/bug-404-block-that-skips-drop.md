@@ -6,7 +6,7 @@
 
 **Cause.** The check of [BUG-312](bug-312-schema-block-without-change.md) ran only if the block had read `pg_catalog`. A skipped or handled change reads the catalog too.
 
-**Fix.** A block that holds no schema lock also makes that check if it contains a query or a write.
+**Fix.** A block that holds no schema lock also makes that check if it contains a query or a write, and [is the whole transaction](bug-435-skipping-block-deadlock.md).
 
 **Cost.** One round at the home site for such a block, and its transaction reads the catalog's version.
 

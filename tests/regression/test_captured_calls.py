@@ -55,6 +55,51 @@ SELECT text(login), get_login() FROM logins
 """)
 
 
+def test_untrusted_routine_does_not_take_possible_name(start_cluster):
+    assert_script_results(start_cluster().connect(), """
+CREATE USER other; CREATE USER reader; GRANT CREATE ON SCHEMA public TO other
+CREATE VIEW logins AS SELECT current_user AS login
+CREATE TABLE saved AS SELECT current_user AS login; GRANT SELECT ON saved TO PUBLIC
+CREATE FUNCTION format_login(login logins.login%TYPE) RETURNS text LANGUAGE plpgsql
+  SECURITY DEFINER AS $$BEGIN RETURN text(login); END$$
+SET ROLE other
+CREATE FUNCTION text(text) RETURNS text RETURN 'routine'
+CREATE FUNCTION int4(text) RETURNS text RETURN 'routine'
+CREATE FUNCTION strip(text) RETURNS text RETURN 'routine'
+CREATE FUNCTION has_language_privilege(text, text, text) RETURNS text RETURN 'routine'
+CREATE VIEW calls AS SELECT text(login) FROM saved; GRANT SELECT ON calls TO PUBLIC
+SELECT text(login), int4(login) FROM saved
+-- expected: routine | routine
+SELECT format_login('a')
+-- expected: ERROR 42725
+RESET ROLE
+SELECT text(login), int4(login) FROM saved
+-- expected: ERROR 42725
+SELECT int4((SELECT current_user))
+-- expected: ERROR 42725
+SELECT has_language_privilege(login, 'sql', 'usage') FROM logins
+-- expected: ERROR 42725
+CREATE VIEW casts AS SELECT text(login) FROM saved
+-- expected: ERROR 42725
+SELECT public.text(login), text(login::text), strip(login), calls.* FROM saved, calls
+-- expected: routine | routine | routine | routine
+ALTER FUNCTION text OWNER TO admin; SET ROLE reader
+SELECT text(login) FROM saved
+-- expected: routine
+""")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-436: a copy of current_user cannot be told from other text")
+def test_other_user_calls_routine_with_type_name(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("""
+        CREATE USER other; GRANT CREATE ON SCHEMA public TO other;
+        CREATE TABLE notes (body text); SET ROLE other;
+        CREATE FUNCTION path(text) RETURNS text RETURN 'routine'; RESET ROLE""")
+    assert try_statement(connection, "SELECT path(body) FROM notes") == SUCCESS
+
+
 def test_current_user_does_not_truncate_other_text(start_cluster):
     """Release 0.3.0 stored such definitions, in which the type name would keep only 63 bytes."""
     assert_script_results(start_cluster().connect(), """

@@ -1,5 +1,7 @@
 """Privileges apply to the definitions that a statement runs, which a long read keeps."""
 
+import pytest
+
 from support import SUCCESS, assert_script_results, try_statement
 
 # Each has what precedes the read, what is committed during it, its query, and the SQLSTATE.
@@ -66,6 +68,30 @@ def test_long_read_at_other_site_cannot_use_dropped_object(start_cluster):
         administrator.execute(change)
         assert try_statement(analyst, query) == "40001", query
         analyst.execute("ROLLBACK")
+
+
+def test_long_read_at_other_site_cannot_use_recreated_view(start_cluster):
+    cluster = start_cluster(2)
+    administrator = cluster.connect()
+    administrator.execute("""
+        CREATE TABLE cards (number text); CREATE TABLE routes (id integer);
+        CREATE VIEW shown AS TABLE cards;
+        CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON shown, routes TO analyst""")
+    analyst = cluster.connect(2, user="analyst", password="secret")
+    analyst.execute("BEGIN READ ONLY DEFERRABLE")
+    analyst.execute("TABLE routes")
+    administrator.execute("DO $$BEGIN DROP VIEW shown; CREATE VIEW shown AS TABLE cards; END$$")
+    assert try_statement(analyst, "TABLE shown") == "42501"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-437: a long read keeps the definitions of its snapshot")
+def test_long_read_cannot_read_masked_column(start_cluster):
+    administrator, analyst = connect_users(start_cluster)
+    administrator.execute("CREATE VIEW shown AS TABLE cards; GRANT SELECT ON shown TO analyst")
+    analyst.execute("BEGIN READ ONLY DEFERRABLE; TABLE routes")
+    administrator.execute("CREATE OR REPLACE VIEW shown AS SELECT 'masked' AS number FROM cards")
+    assert try_statement(analyst, "SELECT 1 / (number <> '4111')::integer FROM shown") != "22012"
 
 
 def test_long_read_follows_search_path(start_cluster):

@@ -141,6 +141,18 @@ def test_block_that_skips_drop_is_serializable(start_cluster, step):
     assert fetch_value(connection, "SELECT count(*) FROM t") == (3 if is_dropped else 2)
 
 
+def test_skipping_block_does_not_block_other_migration(start_cluster):
+    cluster = start_cluster()
+    first, second = create_table(cluster), cluster.connect()
+    for index, connection in enumerate([first, second]):
+        connection.execute("BEGIN")
+        connection.execute("DO $$BEGIN CREATE TABLE IF NOT EXISTS t (); "
+                           f"INSERT INTO t VALUES (1, {10 + index}); END$$")
+    for index, connection in enumerate([first, second]):
+        assert try_statement(connection, f"CREATE TABLE added{index} (); COMMIT") == SUCCESS
+    assert fetch_value(first, "SELECT count(*) FROM t") == 4
+
+
 def test_parameter_is_undefined(start_cluster):
     connection = create_table(start_cluster())
     for step in ("UPDATE t SET old = $1", "IF $1::integer IS NULL THEN DELETE FROM t; END IF"):

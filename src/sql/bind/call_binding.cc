@@ -65,8 +65,8 @@ bool is_older_than_builtin(const BindContext& context, const Routine& routine) {
                          routine.parameters.size());
 }
 
-// An earlier release gave `routine` the calls that PostgreSQL gives to pg_catalog. Such a call may
-// be meant for either, so it fails unless the owner of `routine` can act as the author of the text.
+// For a call that may be meant for either `routine` or pg_catalog. It fails unless the owner of
+// `routine` can act as the author of the text.
 void require_trusted_owner(const BindContext& context, const Routine& routine) {
   RequiredPrivilege required{.object = identify_object(routine),
                              .privileges = privilege::execute,
@@ -94,6 +94,17 @@ bool is_name_in_postgresql(const BindContext& context, const Expression& value) 
 Expression count_name_source(const BindContext& context, Expression value) {
   if (is_name_in_postgresql(context, value)) ++context.shared->system_relation_count;
   return value;
+}
+
+// Returns `types` with name for each text argument in `values` that is not an explicit cast. Any of
+// them may be a copy of such a value, as through %TYPE or a column of CREATE TABLE AS.
+std::vector<TypeId> substitute_name_types(std::span<const Node* const> values,
+                                          std::vector<TypeId> types) {
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (types[index] == TypeId::text && values[index]->node_case != PG_QUERY__NODE__NODE_TYPE_CAST)
+      types[index] = TypeId::name;
+  }
+  return types;
 }
 
 std::vector<const Node*> list_argument_values(const PgQuery__FuncCall& call) {
@@ -226,8 +237,16 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
       *argument_types == std::vector{TypeId::text} && context_.reads_system_relation()) {
     argument_types->front() = TypeId::unknown;
   }
-  if (!is_catalog_call(name, call, *argument_types, parameter_types)) return true;
+  if (!is_catalog_call(name, call, *argument_types, parameter_types)) {
+    // An untrusted routine never wins a call merely because its arguments are text and not name.
+    if (!is_recorded && is_catalog_call(name, call, substitute_name_types(values, *argument_types),
+                                        parameter_types)) {
+      require_trusted_owner(context_, routine);
+    }
+    return true;
+  }
   if (is_overload || !is_candidate) return false;
+  // An earlier release gave `routine` the calls that PostgreSQL gives to pg_catalog.
   require_trusted_owner(context_, routine);
   return true;
 }

@@ -66,7 +66,7 @@ Error make_permission_error(const OwnedObject& object) {
 Error make_requirement_error(const RequiredPrivilege& required) {
   if (!required.needs_trusted_owner) return make_permission_error(required.object);
   return {error_code::ambiguous_function,
-          fmt::format("a call matches both pg_catalog and the {} {} of an earlier release, whose "
+          fmt::format("a call matches both pg_catalog and the {} {}, whose "
                       "owner cannot act as the caller: qualify the call with a schema",
                       get_kind_name(required.object.kind), required.object.name)};
 }

@@ -31,7 +31,12 @@ std::shared_ptr<const Statement> plan_change(const ParsedStatement& parsed, Sess
 
 // True if a table, view or routine of `before` is dropped in `after`, or a view or routine renamed.
 // That ends its grants like a REVOKE, and no site refuses the old definition to a long read.
+// A block can also drop and create one name, which shows as other grants.
 bool has_removed_object(const Catalog& before, const Catalog& after) {
+  const auto has_other_access = [&](const auto& object) {
+    const OwnedObject identity = identify_object(*object);
+    return get_access(before, identity) != get_access(after, identity);
+  };
   return std::ranges::any_of(before.get_tables(),
                              [&](const auto& entry) {
                                const auto table = after.find_table(entry.first);
@@ -39,9 +44,13 @@ bool has_removed_object(const Catalog& before, const Catalog& after) {
                                       !after.find_table_by_id(entry.second->id);
                              }) ||
          std::ranges::any_of(before.get_views(),
-                             [&](const auto& entry) { return !after.find_view(entry.first); }) ||
-         std::ranges::any_of(before.get_routines(),
-                             [&](const auto& entry) { return !after.find_routine(entry.first); });
+                             [&](const auto& entry) {
+                               return !after.find_view(entry.first) ||
+                                      has_other_access(entry.second);
+                             }) ||
+         std::ranges::any_of(before.get_routines(), [&](const auto& entry) {
+           return !after.find_routine(entry.first) || has_other_access(entry.second);
+         });
 }
 
 class SchemaChange final : public Statement {
@@ -50,6 +59,7 @@ class SchemaChange final : public Statement {
       : parsed_(std::move(parsed)),
         session_(session),
         may_repeat_batch_(may_repeat_batch),
+        is_whole_transaction_(session.is_whole_transaction()),
         first_plan_(plan_change(parsed_, session)),
         first_version_(session.get_catalog()->get_version()) {
     description_ = first_plan_->get_description();
@@ -106,11 +116,14 @@ class SchemaChange final : public Statement {
 
  private:
   // A block that has reached no change holds no schema lock, so it reads pg_catalog like a query.
-  // Its queries and writes also depend on each change that it skipped, as for IF EXISTS.
+  // Its queries and writes also depend on each change that it skipped, as for IF EXISTS. That is
+  // checked only if it is the whole transaction: otherwise the shared lock of the check would block
+  // other schema changes until the commit, and deadlock with them at a later change of its own.
   Task<> validate_catalog_reads(StatementContext& context) const {
     TransactionState& transaction = session_.get_transaction();
     if (session_.get_scheduler().has_schema_lock() ||
-        (!transaction.get_catalog_snapshot() && !has_data_statement(*parsed_.node))) {
+        (!transaction.get_catalog_snapshot() &&
+         !(is_whole_transaction_ && has_data_statement(*parsed_.node)))) {
       co_return;
     }
     co_await read_transaction_catalog(session_, context);
@@ -121,6 +134,7 @@ class SchemaChange final : public Statement {
   ParsedStatement parsed_;
   Session& session_;
   bool may_repeat_batch_;
+  bool is_whole_transaction_;
   std::shared_ptr<const Statement> first_plan_;
   std::uint64_t first_version_;
 };
