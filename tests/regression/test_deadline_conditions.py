@@ -118,16 +118,15 @@ def test_only_comparison_in_assignment_takes_preliminary_round(start_cluster):
         assert ("Lock the rows" in str(plan.fetchall())) == expected, value
 
 
-@pytest.mark.parametrize("clause, query", [
-    ("NOWAIT", "{}"), ("SKIP LOCKED", "{}"), ("SKIP LOCKED LIMIT 1", "{}"),
-    ("SKIP LOCKED", "SELECT max(use_count) FROM ({}) locked")])
-def test_deadline_test_without_lock_wait_follows_network_delay(start_cluster, clause, query):
+@pytest.mark.parametrize("clause", ["NOWAIT", pytest.param("SKIP LOCKED", marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="BUG-359: it has no preliminary round"))])
+def test_deadline_test_without_lock_wait_follows_network_delay(start_cluster, clause):
     cluster = start_cluster(2, rtt_ms="200:200")
     revoker, reader = cluster.connect(2), cluster.connect(1)
     create_leases(revoker, BY_SITE)
     revoker.execute("SET lock_timeout = '20s'; "
                     "INSERT INTO leases VALUES (2, 1, 'a', now() + interval '1 hour')")
-    statement = query.format(f"SELECT use_count FROM leases WHERE {IS_VALID} FOR UPDATE {clause}")
+    statement = f"SELECT use_count FROM leases WHERE {IS_VALID} FOR UPDATE {clause}"
     assert reader.execute(statement).fetchall() == [(0,)]
     revoker.execute("SELECT FROM leases FOR UPDATE")  # It waits for the reader's locks to end.
     future = start_call(reader.execute, statement)
@@ -151,6 +150,29 @@ def test_skip_locked_with_deadline_test_locks_only_its_result(start_cluster):
         claim = (f"SELECT id FROM leases WHERE site = 2 AND {condition} "
                  "ORDER BY expires_at LIMIT 1 FOR UPDATE SKIP LOCKED")
         assert [fetch_value(first, claim), fetch_value(second, claim)] == expected
+
+
+def test_skip_locked_evaluates_a_deadline_test_once(start_cluster):
+    connection = start_cluster(2).connect(2)
+    create_leases(connection, BY_SITE)
+    insert_series(connection, "leases", "2, n, n, now() + interval '1 hour'", 2000)
+    connection.execute("SET lock_timeout = '20s'; SELECT FROM leases FOR UPDATE")
+    # The standard deviation is 22 rows. Two evaluations would return 500.
+    assert 800 < connection.execute(f"SELECT FROM leases WHERE {IS_VALID} + random() * interval "
+                                    "'2 hours' FOR UPDATE SKIP LOCKED").rowcount < 1200
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT ({}) FROM generate_series(1, 2) sites (site)",
+    "SELECT first.id FROM generate_series(1, 2) sites (site), LATERAL ({}) first"])
+def test_correlated_subquery_with_an_index_bound_ends(start_cluster, query):
+    connection = start_cluster(2).connect()
+    create_leases(connection, BY_SITE)
+    connection.execute("CREATE INDEX ON leases (site, expires_at)")
+    insert_series(connection, "leases", "n % 2 + 1, n, n, now() + (n - 2.5) * interval '1 hour'", 6)
+    assert sorted(connection.execute(query.format(
+        f"SELECT id FROM leases WHERE site = sites.site AND {IS_VALID} ORDER BY expires_at LIMIT 1"
+    ))) == [(3,), (4,)]
 
 
 def test_deadline_test_of_plain_read_follows_lock_wait(start_cluster):

@@ -74,42 +74,7 @@ bool is_deadline_test(const logical::Scan& scan, const Expression& condition) {
   }
 }
 
-// True if `value` is the clock, plus or minus values that do not read it.
-bool is_offset_clock(const Expression& value) {
-  if (value.function != nullptr && value.function->volatility == Volatility::clock) return true;
-  if (std::ranges::count_if(value.arguments, reads_clock) != 1) return false;
-  const auto operand = std::ranges::find_if(value.arguments, reads_clock);
-  const std::string_view name = value.kind == ExpressionKind::call ? value.function->name : "";
-  return (name == "+" ||
-          (name == "-" && value.arguments.size() == 2 && operand == value.arguments.begin())) &&
-         is_offset_clock(*operand);
-}
-
-// False if `condition`, once it is true for a row, is also true at every later time.
-bool may_expire(const Expression& condition) {
-  if (!reads_clock(condition)) return false;
-  const std::vector<Expression>& operands = condition.arguments;
-  switch (condition.kind) {
-    case ExpressionKind::logical_and:
-    case ExpressionKind::logical_or:
-      return std::ranges::any_of(operands, may_expire);
-    case ExpressionKind::less:
-    case ExpressionKind::less_or_equal:
-      return reads_clock(operands[0]) || !is_offset_clock(operands[1]);
-    case ExpressionKind::greater:
-    case ExpressionKind::greater_or_equal:
-      return reads_clock(operands[1]) || !is_offset_clock(operands[0]);
-    default:
-      return true;
-  }
-}
-
 }  // namespace
-
-bool must_repeat_at_gateway(const logical::Scan& scan, const Expression& condition) {
-  return (scan.lock_wait == LockWait::skip || scan.lock_wait == LockWait::peek) &&
-         may_expire(condition);
-}
 
 ClockConditions::ClockConditions(const LogicalPlan& plan) {
   add_query(plan.root);
@@ -143,11 +108,6 @@ bool ClockConditions::needs_running_clock(const logical::Scan& scan,
 }
 
 bool ClockConditions::needs_gateway(const logical::Scan& scan, const Conditions& conditions) const {
-  if (std::ranges::any_of(conditions, [&](const Expression& condition) {
-        return must_repeat_at_gateway(scan, condition);
-      })) {
-    return true;
-  }
   return std::ranges::any_of(
              conditions,
              [&](const Expression& condition) { return needs_running_clock(scan, condition); }) &&

@@ -24,8 +24,4 @@ class ClockConditions {
   ColumnSet delayed_scans_;  // The first column of each Scan whose query has a volatile call.
 };
 
-// True if the gateway must test `condition` again after the site. SKIP LOCKED has no preliminary
-// round (clock_wait.h), so the site can accept a row that was committed after the operation's time.
-bool must_repeat_at_gateway(const logical::Scan& scan, const Expression& condition);
-
 }  // namespace interlock::sql

@@ -60,7 +60,7 @@ OperatorPointer add_clock_wait(OperatorPointer write) {
 }
 
 bool must_lock_before_clock(const ProgramDefinition& definition, bool spans_read_clock) {
-  // The next round could read a row that this one has skipped. See must_repeat_at_gateway().
+  // The next round could read a row that this one has skipped.
   if (definition.lock_wait == LockWait::skip || definition.lock_wait == LockWait::peek) {
     return false;
   }

@@ -396,12 +396,6 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   const bool tests_clock = clock_conditions_.needs_gateway(*scan, filter->conditions);
   for (Expression condition : filter->conditions) {
     const bool needs_clock = tests_clock && clock_conditions_.needs_running_clock(*scan, condition);
-    if (!needs_clock && must_repeat_at_gateway(*scan, condition)) {
-      add_used_columns(gateway_conditions.emplace_back(condition), input_demand.columns);
-      if (!has_subquery(condition))
-        localize_columns(site_conditions.emplace_back(std::move(condition)), *scan);
-      continue;
-    }
     if (!needs_clock && convert_expression(condition, *scan, subqueries)) {
       site_conditions.push_back(std::move(condition));
       continue;

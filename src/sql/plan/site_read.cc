@@ -200,6 +200,8 @@ class SiteRead : public Operator {
 
   void request_pages(Execution& execution, State& state, std::span<Stream> streams,
                      bool is_first_page = true) const {
+    // Such spans differ in each run, so no later run would find the probe's read.
+    if (execution.is_probing && has_clock_in_spans(plan_.path)) throw ProbeInterruption();
     const bool uses_memo = is_first_page && !execution.read_memos.empty();
     const std::string memo_key = uses_memo ? make_memo_key(execution, streams) : "";
     RequestPointer request = uses_memo ? execution.find_read(memo_key) : nullptr;

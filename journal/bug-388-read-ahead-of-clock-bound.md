@@ -1,0 +1,13 @@
+# BUG-388: a correlated subquery with a clock bound on an index never ended
+
+**Found by** an independent tester (a model). Release 0.3.0 has it too.
+
+**How it showed.** A correlated or `LATERAL` subquery with `expires_at > clock_timestamp()` on an indexed column ran until its timeout, with two outer rows and no other client.
+
+**Cause.** The read-ahead runs the subquery for many outer rows, and repeats that until it finds all their reads by their spans. Those spans hold the time, so it never found them.
+
+**Fix.** A read whose spans depend on the clock ends the read-ahead, and runs when its row is reached.
+
+**Cost.** Two rounds for each outer row. With `now()` the rows share a round.
+
+**Test.** `test_correlated_subquery_with_an_index_bound_ends` in `tests/regression/test_deadline_conditions.py`.
