@@ -15,3 +15,6 @@
 **Cost.** One scan of the table, if the file has such chunks and has not changed. A table that got equal rows in another way counts as imported, or needs `--restart`.
 
 **Test.** `test_import_progress.py`, from `test_import_refuses_a_title_that_names_a_column` on. That of the open case is expected to fail.
+
+**Also open.** An independent tester (a model) loaded a file into nodes of 0.3.0 with this release's `import`. After a rewrite there, a repeated import duplicated the rows. `list_orphaned_logs()` skips
+the logs of this release, which show the importer's release and not the nodes'. No fix was built. `test_import_is_recognized_after_a_rewrite_by_earlier_nodes` is expected to fail.

@@ -1,4 +1,4 @@
-# BUG-387: a retry with a shorter transaction_timeout lost its age
+# BUG-387: a retry with a shorter transaction_timeout lost its age (partly open)
 
 **Found by** an independent tester (a model). It is a remainder of [BUG-330](bug-330-retries-beside-slow-writers.md).
 
@@ -10,6 +10,9 @@
 
 **Rejected on paper.** Sending the shorter deadline with the first round would keep a later `SET LOCAL` from extending it.
 
-**Cost.** None.
+**Failed attempt.** The first version did so during an outage too. An independent tester (a model) showed that a timeout of 2 s then brought [BUG-380](bug-380-retry-during-outage-aborts-holders.md) back:
+one holder outlasts it, and the retry's next attempt aborts that holder, and fails at the unreachable site.
 
-**Test.** `TransferWithAShorterDeadlineCommits` in `tests/unit/simulation/starvation_test.cc`.
+**Open.** While a site is unreachable, such a retry keeps its age but aborts nobody, so it starves if its waits exceed its timeout. The coordinator does not know which sites a retry will need.
+
+**Test.** `TransferWithAShorterDeadlineCommits` in `tests/unit/simulation/starvation_test.cc`. Its variant `DuringAnOutage` is expected to fail.

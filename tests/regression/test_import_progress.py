@@ -184,6 +184,30 @@ def test_changed_file_of_an_orphaned_import_duplicates_no_row(start_cluster, chu
     assert read_rows(connection, "fees") == [(1,), (2,), (3,), (4,)]
 
 
+def test_large_changed_file_of_an_orphaned_import_is_refused(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int)")
+    cluster.import_text("fees", "code\n1\n2\n").check_returncode()
+    orphan_imports(connection)
+    added_rows = "".join(f"{code}\n" for code in range(10, 21_000))
+    assert "--restart" in cluster.import_text("fees", f"code\n{added_rows}1\n3\n").stderr
+    assert read_rows(connection, "fees") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-329: the log names the importer's release, and not the nodes'")
+def test_import_is_recognized_after_a_rewrite_by_earlier_nodes(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE fees (code int)")
+    cluster.import_text("fees", "code\n1\n").check_returncode()
+    connection.execute(  # A rewrite by 0.3.0 gives the table another relfilenode.
+        "UPDATE import_progress SET table_name = regexp_replace(table_name, '[0-9]+$', '1')")
+    cluster.import_text("fees", "code\n1\n")
+    assert read_rows(connection, "fees") == [(1,)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="BUG-329: nothing tells such a rewrite from a TRUNCATE and an INSERT")
 def test_orphaned_import_is_recognized_after_its_values_changed(start_cluster):

@@ -53,7 +53,7 @@ RowSample read_sample(const ImportSource& source, const std::vector<Chunk>& impo
     plan_chunks(converter.make_reader(source.text, converter.get_layout().first_record), imported,
                 SIZE_MAX, add_rows);
   } catch (const CsvError&) {
-    sample = {.is_complete = false, .is_file_changed = true};
+    sample = {.is_file_changed = true};
     byte_count = 0;
     add_rows({converter.get_layout().first_record, SIZE_MAX});
   }
@@ -99,10 +99,11 @@ void adopt_orphaned_import(SqlConnection& connection, const ImportSource& source
     const RowSample sample = read_sample(source, orphan.read_chunks(connection));
     const std::size_t count =
         sample.rows.empty() ? 0 : count_stored_rows(connection, source, sample);
-    if (count == 0) continue;
+    // The imported rows of a changed file may be beyond its sample.
+    if (count == 0 && (sample.is_complete || !sample.is_file_changed)) continue;
     if (!source.log.read_chunks(connection).empty()) return;  // A concurrent import has begun.
     const std::string statement = source.log.format_adoption(orphan);
-    if (count < sample.rows.size() || !sample.is_complete ||
+    if (count < sample.rows.size() || !sample.is_complete || sample.is_file_changed ||
         source.log.has_other_files(connection)) {
       throw std::runtime_error(fmt::format(
           "an earlier release imported this file into a table that has since been rewritten, "

@@ -171,8 +171,10 @@ void Coordinator::abandon_transaction(TransactionId id, bool expects_retry) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && transaction->phase != Phase::committing) {
-    // Only a shorter transaction_timeout gives a retryable error during a round.
-    if (expects_retry && transaction->phase == Phase::executing)
+    // Only a shorter transaction_timeout gives a retryable error during a round. One holder can
+    // outlast it, so during an outage it does not show that aborting holders would help.
+    if (expects_retry && transaction->phase == Phase::executing &&
+        !context_.has_site(SiteHealth::unreachable))
       transaction->deadline = context_.now;
     // The gateway enforces the deadline too, and may do so first.
     const bool is_late = context_.now + sweep_interval >= transaction->deadline;

@@ -1,5 +1,6 @@
 // Retries on new connections and random nodes, which no key identifies, in virtual time.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdint>
@@ -36,6 +37,12 @@ std::string make_update(int id = 0) {
 Statements make_updates(int row_count) {
   Statements statements;
   for (int id = 0; id < row_count; ++id) statements.push_back(make_update(id));
+  return statements;
+}
+
+Statements make_short_transfer() {
+  Statements statements = make_updates(16);
+  statements.insert(statements.begin(), "SET LOCAL transaction_timeout = '15s'");
   return statements;
 }
 
@@ -121,9 +128,10 @@ class StarvationTest : public testing::TestWithParam<bool> {
   }
 
   // Each holds a row of its own for about 6 s at a time.
-  void start_slow_writers(int count) {
+  void start_slow_writers(int count, SiteId site = 1) {
     for (int id = 0; id < count; ++id) {
-      start_competitors(1, {.make_statements = [id] { return Statements{make_update(id), think}; },
+      start_competitors(1, {.site = site,
+                            .make_statements = [id] { return Statements{make_update(id), think}; },
                             .think_time = 6s,
                             .reconnects = false});
       context.loop.run_for(2500ms);
@@ -238,31 +246,39 @@ TEST_P(StarvationTest, TransferBesideManySlowWritersCommits) {
 
 TEST_P(StarvationTest, TransferWithAShorterDeadlineCommits) {
   start_slow_writers(16);
-  const auto make_statements = [] {
-    Statements statements = make_updates(16);
-    statements.insert(statements.begin(), "SET LOCAL transaction_timeout = '15s'");
-    return statements;
-  };
-  expect_commit({.make_statements = make_statements, .reconnects = false}, 200s);
+  expect_commit({.make_statements = make_short_transfer, .reconnects = false}, 200s);
 }
 
-// It ages for the whole outage, but no abort of a holder would let it commit.
+// Expected to fail, as the remainder of BUG-387.
+TEST_P(StarvationTest, TransferWithAShorterDeadlineCommitsDuringAnOutage) {
+  cluster.isolate_site(1, 400s);
+  start_slow_writers(16, 2);
+  EXPECT_NONFATAL_FAILURE(
+      expect_commit({.site = 2, .make_statements = make_short_transfer, .reconnects = false}, 200s),
+      "has_committed");
+}
+
+// They age for the whole outage, but no abort of a holder would let them commit. The second one
+// also reaches its deadline behind each holder.
 TEST_P(StarvationTest, RetryThatNeedsAnUnreachableSiteAbortsNoHolder) {
-  cluster.isolate_site(1, 200s);
-  start_competitors(
-      1, {.site = 2,
-          .make_statements =
-              [] { return Statements{make_update(), "INSERT INTO events VALUES (1, 'key')"}; },
-          .backoff = 100ms,
-          .reconnects = false});
-  context.loop.run_for(90s);
-  for (int index = 0; index < 10; ++index) {
-    expect_commit({.site = 2,
-                   .make_statements = [] { return Statements{make_update(), think}; },
-                   .think_time = 3s},
-                  5s);
+  cluster.isolate_site(1, 400s);
+  int id = 0;
+  for (const char* setting :
+       {"SET LOCAL transaction_timeout = 0", "SET LOCAL transaction_timeout = '2s'"}) {
+    const Statements statements{setting, make_update(++id), "INSERT INTO events VALUES (1, 'key')"};
+    start_competitors(1, {.site = 2,
+                          .make_statements = [statements] { return statements; },
+                          .backoff = 100ms,
+                          .reconnects = false});
+    context.loop.run_for(90s);
+    for (int index = 0; index < 10; ++index) {
+      expect_commit({.site = 2,
+                     .make_statements = [id] { return Statements{make_update(id), think}; },
+                     .think_time = 6s},
+                    8s);
+    }
+    EXPECT_EQ(preemption_count, 0) << setting;
   }
-  EXPECT_EQ(preemption_count, 0);
 }
 
 TEST_P(StarvationTest, TableLockersBesideSlowWritersCommit) {
