@@ -175,6 +175,23 @@ def test_correlated_subquery_with_an_index_bound_ends(start_cluster, query):
     ))) == [(3,), (4,)]
 
 
+def test_correlated_claim_with_gateway_condition_ends(start_cluster):
+    cluster = start_cluster()
+    connection, other = cluster.connect(), cluster.connect()
+    connection.execute("""
+        CREATE TABLE queues AS SELECT generate_series(1, 2) AS id;
+        CREATE TABLE jobs (id integer PRIMARY KEY, queue_id integer);
+        INSERT INTO jobs SELECT n, 1 + n % 2 FROM generate_series(1, 8) n""")
+    other.execute("SET lock_timeout = '20s'; SELECT FROM jobs FOR UPDATE")
+    claim = ("SELECT id FROM jobs WHERE queue_id = queues.id AND "
+             "clock_timestamp()::text <> id::text ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
+    for client, query, expected in [
+            (connection, f"SELECT job.id FROM queues, LATERAL ({claim}) job", [(1,), (2,)]),
+            (other, f"SELECT ({claim}) FROM queues", [(3,), (4,)])]:
+        client.execute("BEGIN; SET statement_timeout = '20s'")
+        assert sorted(client.execute(query).fetchall()) == expected
+
+
 def test_deadline_test_of_plain_read_follows_lock_wait(start_cluster):
     cluster = start_cluster(2)
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)

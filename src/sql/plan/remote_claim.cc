@@ -46,6 +46,8 @@ class RemoteClaim final : public UnaryOperator {
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     Execution& execution = Execution::from(frame);
+    // A claim takes a lock and has no ReadMemo entry, so each probe would submit it again.
+    if (execution.is_probing) throw ProbeInterruption();
     std::int64_t missing_count = is_limited_ ? 1 : INT64_MAX;
     if (row_bound_) {
       const Value& bound = frame.values[*row_bound_];
