@@ -11,6 +11,6 @@ It skips no eighth from there: that site may have skipped one itself, and a few 
 
 **Cost.** If such a site has nearly exhausted its values, the sequence is suspended at the forced site too.
 
-**Limit.** As with `setval()`, the advance is missed if every site that has it is down during the repair.
+**Limit.** As with `setval()`, the advance is missed if every site that has it is down during the repair, or if no other site has a counter (BUG-431).
 
 **Test.** `test_forced_site_continues_beyond_imported_ids` in `tests/regression/test_forced_recovery_sequences.py`.

@@ -42,6 +42,7 @@ the table `recovered_*`, a path that is computed after a write, and the reserved
 ## Changes with the last fixes of forced recovery
 
 A third reviewer (a model), who wrote none of them, checked commits 1b9a40c4, 6c482574 and 5e507a6e. Nobody else has checked the restorations.
+The fix of [BUG-352](bug-352-replica-lost-decision.md) was undone afterwards, so its test has one case again, and is expected to fail.
 
 | Change | Evidence | Result |
 |---|---|---|

@@ -1,6 +1,7 @@
 """The repair of a replicated table copies only from a site that has lost nothing."""
 
 import contextlib
+import shutil
 import time
 
 import psycopg
@@ -69,64 +70,104 @@ def test_complete_copy_survives_if_all_sites_are_forced(start_cluster):
     assert count_fares(lose_fare_at_site_1(start_cluster, 2), 2) == [1, 1]
 
 
-def lose_commit_decision(start_cluster, forced_sites, late_site):
+def test_complete_copy_survives_if_a_source_is_forced_during_the_repair(start_cluster):
+    """Sites 1 and 2 lose rows, and site 2 is forced while site 1 copies from it. Site 3 never
+    stops."""
+    tables = [f"fares{index}" for index in range(30)]
+    cluster = start_cluster(3, 1, rtt_ms="100:100")
+    connection = cluster.connect(3)
+    commit_statement(connection, ";".join(
+        f"CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY) WITH (replicated = true)"
+        for table in tables))
+    commit_statement(connection, "SELECT FROM fares0 FOR UPDATE")
+    time.sleep(1)  # The locks' release reaches the other sites.
+    directory = cluster.directory / "site2-node1"
+    cluster.run_local("kill", "--site", 2)
+    shutil.copytree(directory, cluster.directory / "old2")
+    cluster.run_local("restart", "--site", 2)
+    with replace_with_old_disks(cluster, [1]):
+        commit_statement(connection, ";".join(
+            f"INSERT INTO {table} VALUES (1) ON CONFLICT DO NOTHING" for table in tables))
+        commit_statement(connection, "SELECT FROM fares0 FOR UPDATE")
+    time.sleep(4)  # The repair has begun. Any other delay must give the same result.
+    cluster.run_local("kill", "--site", 2)
+    shutil.rmtree(directory)
+    shutil.move(cluster.directory / "old2", directory)
+    cluster.run_local("restart", "--site", 2, "--force-recovery")
+
+    def count_rows(site):
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
+            return connection.execute("SELECT " + " + ".join(
+                f"(SELECT count(*) FROM {table})" for table in tables)).fetchone()
+
+    assert [wait_until(lambda: count_rows(site), 300) for site in (1, 2, 3)] == [(30,)] * 3
+
+
+def lose_commit_decision(start_cluster, stops_site_3=False):
     """Site 1 loses an INSERT that site 3 has committed. Site 2 is killed when the statement
-    returns, 300 ms before its decision arrives. Site 1 serves before `late_site` is started.
-    Returns the cluster."""
+    returns, 300 ms before its decision arrives. Returns the cluster."""
     cluster = start_cluster(3, 1, rtt_ms="600:600")
     connection = cluster.connect(1)  # So its old disk has no transaction in doubt.
-    commit_statement(connection, "CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY, "
-                     "price int UNIQUE) WITH (replicated = true)")
+    commit_statement(connection, f"""
+        CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY) WITH (replicated = true);
+        CREATE TABLE IF NOT EXISTS wagons (site int NOT NULL, code int UNIQUE) {BY_SITE}""")
     commit_statement(connection, "SELECT FROM fares FOR UPDATE")
-    with replace_with_old_disks(cluster, [1], forced_sites=forced_sites):
+    with replace_with_old_disks(cluster, [1]):
         connection = cluster.connect(1)
         commit_statement(connection, "SELECT FROM fares FOR UPDATE")
         time.sleep(1)  # The locks' release reaches the other sites.
         pid = cluster.pids[2, 1]
-        commit_statement(connection, "INSERT INTO fares VALUES (1, 50) ON CONFLICT DO NOTHING")
+        commit_statement(connection, "INSERT INTO fares VALUES (1) ON CONFLICT DO NOTHING")
         cluster.kill_process(pid)
         time.sleep(1.5)  # Site 3 logs the decision.
         assert wait_until(lambda: read_fares(cluster, 3), 60)
-        if late_site == 3:
+        if stops_site_3:
             cluster.run_local("kill", "--site", 3)
-    if 2 not in forced_sites and late_site != 2:
-        cluster.run_local("restart", "--site", 2)
-    if late_site:
-        assert wait_until(lambda: read_fares(cluster, 1) is not None, 120)
-        cluster.run_local("restart", "--site", late_site)
+    cluster.run_local("restart", "--site", 2)
     return cluster
 
 
-def read_fares(cluster, site, condition="true"):
+def read_fares(cluster, site):
     """Returns None after an error."""
     with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
-        return connection.execute(f"SELECT * FROM fares WHERE {condition} ORDER BY id").fetchall()
+        return connection.execute("TABLE fares ORDER BY id").fetchall()
 
 
 def read_copies(cluster):
     """Returns the rows of each site, once it has applied a later write."""
     def read_current_copy(site):
         rows = read_fares(cluster, site) or []
-        return rows if any(row[0] == 9 for row in rows) else None
+        return rows if (9,) in rows else None
 
     commit_statement(cluster.connect(1), "INSERT INTO fares VALUES (9) ON CONFLICT DO NOTHING")
-    return [wait_until(lambda: read_current_copy(site), 60)
-            for site in range(1, cluster.site_count + 1)]
+    copies = [wait_until(lambda: read_current_copy(site), 60)
+              for site in range(1, cluster.site_count + 1)]
+    assert all(copies)
+    return copies
 
 
-@pytest.mark.parametrize(
-    "forced_sites, late_site", [([1], None), ([1], 2), ([1], 3), ([1, 2, 3], None)],
-    ids=["one_site", "prepared_site_down", "committed_site_down", "all_sites"])
-def test_copies_are_equal_after_a_lost_commit_decision(start_cluster, forced_sites, late_site):
-    """On a loaded machine the decision can reach site 2 before the signal. Its copy then needs no
-    repair, so this makes several attempts."""
+def read_repaired_copies(cluster):
+    # Site 1 refuses the entries of a global key until the last step of its repair.
+    commit_statement(cluster.connect(1), "INSERT INTO wagons SELECT 1, generate_series(1, 30) "
+                                         "ON CONFLICT DO NOTHING")
+    return read_copies(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-352: a site aborts a prepared write whose decision was lost")
+def test_copies_are_equal_after_a_lost_commit_decision(start_cluster):
+    # On a loaded machine the decision can reach site 2 before the signal.
     for _ in range(5):
-        cluster = lose_commit_decision(start_cluster, forced_sites, late_site)
-        for site in (1, 2, 3):
-            for condition in ("true", "price = 50"):
-                assert wait_until(lambda: read_fares(cluster, site, condition) == [(1, 50)], 120)
-        assert read_copies(cluster) == [[(1, 50), (9, None)]] * 3
-        if wait_until(lambda: any('"fares\\" at site 2 equal to' in cluster.read_log(site)
-                                  for site in (1, 2, 3)), 10):
-            return
-    pytest.fail("site 2 had the decision in each of 5 attempts")
+        copies = read_repaired_copies(lose_commit_decision(start_cluster))
+        if copies != [copies[0]] * 3:
+            pytest.fail("the copies differ")
+
+
+def test_second_forced_recovery_keeps_the_committed_row(start_cluster):
+    """Site 3 has committed the row, and is down during both forced recoveries of site 1."""
+    cluster = lose_commit_decision(start_cluster, stops_site_3=True)
+    assert wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+    cluster.run_local("restart", "--site", 1, "--force-recovery")
+    assert wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+    cluster.run_local("restart", "--site", 3)
+    assert read_repaired_copies(cluster)[2] == [(1,), (9,)]

@@ -189,3 +189,25 @@ def test_copy_that_missed_the_acceptance_ends_a_blocked_recovery(start_cluster):
         cluster.stop_node(2, node, signal.SIGKILL)
     start_site(cluster, 2)
     assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-432: a forced copy that has had a leader ignores another copy")
+def test_forced_copy_that_had_a_leader_joins_an_unused_copy(start_cluster):
+    cluster = start_cluster(3, 3, is_manual=True)
+    commit_after_copy(cluster)
+    _, old_directory = list(list_disks(cluster))[1]
+    unused_copy = shutil.copytree(old_directory, cluster.directory / "unused")
+    kill_site(cluster, 3)
+    start_on_old_disks(cluster)
+    marks = [directory / "inode" for directory, _ in list_disks(cluster)]
+    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+
+    kill_site(cluster, 2)
+    shutil.rmtree(cluster.get_data_directory(2, 2))
+    unused_copy.rename(cluster.get_data_directory(2, 2))
+    cluster.start_node(2, 2)
+    force_recovery(cluster)
+    query = "SELECT count(*) FROM legs WHERE site = 2"
+    if cluster.poll_query(query, site=2, timeout_s=15) is None:
+        pytest.fail("the site does not serve")

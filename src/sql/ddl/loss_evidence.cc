@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <tuple>
 #include <utility>
 
 #include "base/serialization.h"
 #include "kv/forced_recovery.h"
 #include "kv/site_calls.h"
+#include "proto/lineage.pb.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 
@@ -54,24 +54,6 @@ Task<std::vector<SiteId>> list_complete_sites(RepairContext& context, bool has_e
   co_return sites;
 }
 
-std::optional<SiteId> LossEvidence::find_furthest_site(
-    const std::vector<SiteId>& candidates) const {
-  const auto get_position = [&](SiteId observer, SiteId site) {
-    const proto::SitePosition position = kv::get_pre_recovery_position(
-        lineages[observer - 1], site, lineages[site - 1].repair_term());
-    return std::tuple(position.term(), position.applied_index());
-  };
-  for (const SiteId candidate : candidates) {
-    const auto is_further = [&](SiteId other) {
-      return std::ranges::any_of(truncated_sites, [&](SiteId site) {
-        return get_position(other, site) > get_position(candidate, site);
-      });
-    };
-    if (std::ranges::none_of(candidates, is_further)) return candidate;
-  }
-  return std::nullopt;
-}
-
 std::vector<SiteId> LossEvidence::list_other_sites(SiteId site_count) const {
   std::vector<SiteId> sites;
   for (SiteId site = 1; site <= site_count; ++site) {
@@ -82,11 +64,11 @@ std::vector<SiteId> LossEvidence::list_other_sites(SiteId site_count) const {
 
 Task<LossEvidence> read_loss_evidence(RepairContext& context) {
   LossEvidence evidence;
-  evidence.lineages = co_await read_lineages(context);
+  const std::vector<proto::SiteLineage> lineages = co_await read_lineages(context);
   const kv::KeyRange range{make_comparison_key(), make_comparison_key() + '\0'};
   const std::vector<std::vector<KeyValue>> site_rows = co_await context.scan_each_site(range);
   for (SiteId site = 1; site <= context.get_site_count(); ++site) {
-    const proto::SiteLineage& lineage = evidence.lineages[site - 1];
+    const proto::SiteLineage& lineage = lineages[site - 1];
     const std::uint64_t term = lineage.repair_term();
     if (term == 0 || term == kv::unknown_recovery_term ||
         std::ranges::count(site_rows[site - 1], encode_version(term), &KeyValue::value) != 0)
@@ -94,8 +76,7 @@ Task<LossEvidence> read_loss_evidence(RepairContext& context) {
     const auto shows_loss = [&](const proto::SiteLineage& other) {
       return has_lost_position(lineage, kv::get_pre_recovery_position(other, site, term));
     };
-    if (std::ranges::any_of(evidence.lineages, shows_loss))
-      evidence.truncated_sites.push_back(site);
+    if (std::ranges::any_of(lineages, shows_loss)) evidence.truncated_sites.push_back(site);
   }
   co_return evidence;
 }

@@ -1,10 +1,8 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "proto/lineage.pb.h"
 #include "sql/ddl/catalog_repair.h"
 
 // What the sites' logs show about the entries that forced recoveries have lost. The tasks need
@@ -21,13 +19,9 @@ std::string make_comparison_key();
 Task<std::vector<SiteId>> list_complete_sites(RepairContext& context, bool has_evidence);
 
 struct LossEvidence {
-  // Returns the one of `candidates` that has logged the most of what each of `truncated_sites` has
-  // lost, and so the most of their commit decisions. Returns nullopt if no single one has.
-  std::optional<SiteId> find_furthest_site(const std::vector<SiteId>& candidates) const;
   // Returns the sites that are not in `truncated_sites`, or all if there is none.
   std::vector<SiteId> list_other_sites(SiteId site_count) const;
 
-  std::vector<proto::SiteLineage> lineages;  // In site order.
   // The sites that have lost entries of which another site has logged a position, and have not yet
   // compared their rows with all sites.
   std::vector<SiteId> truncated_sites;

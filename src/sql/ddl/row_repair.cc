@@ -17,7 +17,6 @@
 #include "sql/catalog/expression_text.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
-#include "sql/ddl/index_build.h"
 #include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/expression/expression_builder.h"
@@ -29,8 +28,6 @@ namespace {
 
 constexpr std::size_t replica_page_bytes = std::size_t{4} << 20;
 constexpr int max_transaction_page_count = 4;
-// A page can take 2 * replica_page_bytes of writes, and they must fit one transaction.
-constexpr std::size_t max_overwritten_page_count = 7;
 
 // By column. nullopt stands for the column's default.
 using RowConversion = std::vector<std::optional<Expression>>;
@@ -97,13 +94,27 @@ Expression make_explicit(Expression value) {
 // and removes those rows from `range`. Returns nullopt if neither site has any.
 Task<std::optional<std::string>> compare_replica_page(JobTransaction& transaction,
                                                       kv::KeyRange& range, SiteId source,
-                                                      SiteId destination) {
+                                                      SiteId destination,
+                                                      SourceState source_state) {
   proto::Operation scan = make_scan_operation(range);
   scan.set_page_bytes(replica_page_bytes);
   SiteOperations scans;
   for (const SiteId site : {source, destination}) scans.push_back({site, scan});
-  const OperationResults pages =
-      co_await transaction.run_operations(std::move(scans), Continuation::more_rounds);
+  if (source_state == SourceState::repaired) {
+    // A site that awaits its repair refuses a transaction whose first request has `refuses_waits`.
+    proto::Operation probe =
+        make_unlocked_scan_operation({make_recovery_key(), make_recovery_key() + '\0'});
+    probe.set_refuses_waits(true);
+    scans.push_back({source, std::move(probe)});
+  }
+  OperationResults pages;
+  try {
+    pages = co_await transaction.run_operations(std::move(scans), Continuation::more_rounds);
+  } catch (Error& error) {
+    if (error.code == error_code::lock_not_available)
+      error.code = error_code::serialization_failure;
+    throw;
+  }
   const std::vector<KeyValue> source_rows = decode_scanned_rows(pages[0]);
   const std::vector<KeyValue> destination_rows = decode_scanned_rows(pages[1]);
   if (source_rows.empty() && destination_rows.empty()) co_return std::nullopt;
@@ -124,22 +135,6 @@ Task<std::optional<std::string>> compare_replica_page(JobTransaction& transactio
   }
   range.begin = std::move(end);
   co_return writes;
-}
-
-// Returns the first page of `range` in which the two sites differ, and removes the keys up to its
-// end from `range`.
-Task<std::optional<kv::KeyRange>> find_different_page(RepairContext& context, kv::KeyRange& range,
-                                                      SiteId site, SiteId other_site) {
-  for (;;) {
-    kv::KeyRange page = range;
-    const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
-    const std::optional<std::string> writes =
-        co_await compare_replica_page(*transaction, range, site, other_site);
-    co_await transaction->commit_writes();
-    if (!writes) co_return std::nullopt;
-    page.end = range.begin;
-    if (!writes->empty()) co_return page;
-  }
 }
 
 std::string make_recovered_type_name(const Table& recovered, std::uint32_t position) {
@@ -275,9 +270,9 @@ Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, cons
 }
 
 Task<bool> copy_replica_page(JobTransaction& transaction, kv::KeyRange& range, SiteId source,
-                             SiteId destination) {
+                             SiteId destination, SourceState source_state) {
   const std::optional<std::string> writes =
-      co_await compare_replica_page(transaction, range, source, destination);
+      co_await compare_replica_page(transaction, range, source, destination, source_state);
   if (writes && !writes->empty()) {
     Task<proto::OperationResult> copy =
         transaction.run_operation(destination, make_replication_operation(*writes));
@@ -295,51 +290,27 @@ Task<> commit_pages(RepairContext& context, std::function<Task<bool>(JobTransact
   }
 }
 
-Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination) {
+Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination,
+                    SourceState source_state) {
   for (const Index& index : table.indexes) {
     kv::KeyRange range = get_key_range(index.key_space);
     Task<> copy = commit_pages(context, [&](JobTransaction& transaction) {
-      return copy_replica_page(transaction, range, source, destination);
+      return copy_replica_page(transaction, range, source, destination, source_state);
     });
     co_await copy;
   }
 }
 
-Task<bool> overwrite_replica(RepairContext& context, const Table& table, SiteId source,
-                             SiteId destination) {
-  std::vector<kv::KeyRange> pages;
-  for (const Index& index : table.indexes) {
-    kv::KeyRange range = get_key_range(index.key_space);
-    for (;;) {
-      std::optional<kv::KeyRange> page =
-          co_await find_different_page(context, range, source, destination);
-      if (!page) break;
-      pages.push_back(std::move(*page));
-    }
-  }
-  for (std::size_t first = 0; first < pages.size(); first += max_overwritten_page_count) {
-    const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
-    SiteOperations checks;
-    for (const SiteId site : {source, destination})
-      checks.push_back({site, make_table_check_operation(table)});
-    co_await transaction->run_operations(std::move(checks), Continuation::more_rounds);
-    const std::size_t end = std::min(pages.size(), first + max_overwritten_page_count);
-    for (std::size_t index = first; index < end; ++index) {
-      kv::KeyRange& page = pages[index];
-      for (bool has_rows = true; has_rows && page.begin < page.end;)
-        has_rows = co_await copy_replica_page(*transaction, page, source, destination);
-    }
-    co_await transaction->commit_writes();
-  }
-  co_return !pages.empty();
-}
-
 Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteId site,
                                SiteId other_site) {
   kv::KeyRange range = get_key_range(table.get_primary_key().key_space);
-  const std::optional<kv::KeyRange> page =
-      co_await find_different_page(context, range, site, other_site);
-  co_return !page.has_value();
+  for (;;) {
+    const std::unique_ptr<JobTransaction> transaction = context.begin_transaction();
+    const std::optional<std::string> writes =
+        co_await compare_replica_page(*transaction, range, site, other_site, SourceState::any);
+    co_await transaction->commit_writes();
+    if (!writes || !writes->empty()) co_return !writes.has_value();
+  }
 }
 
 }  // namespace interlock::sql

@@ -26,21 +26,21 @@ Task<bool> copy_recovered_page(JobTransaction& transaction, kv::KeyRange& range,
 Task<> repeat_rewrites(JobTransaction& transaction, const Catalog& catalog, const Table& recovered,
                        Table table);
 
+// With `repaired`, a copy fails with 40001 if its source awaits the repair after a forced recovery.
+// The source can be forced at any time, so each transaction checks that.
+enum class SourceState { any, repaired };
+
 // Makes the first rows of `range`, of a replicated table, at `destination` equal those at `source`,
 // and removes them from `range`. Returns false if neither site has any.
 Task<bool> copy_replica_page(JobTransaction& transaction, kv::KeyRange& range, SiteId source,
-                             SiteId destination);
+                             SiteId destination, SourceState source_state = SourceState::any);
 
 // Calls `copy_page` until it returns false, in transactions of bounded size.
 Task<> commit_pages(RepairContext& context, std::function<Task<bool>(JobTransaction&)> copy_page);
 
 // As copy_replica_page(), for all of `table` and its indexes, in transactions of bounded size.
-Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination);
-
-// As copy_replica(), for a `destination` that serves. It first finds the pages that differ, so that
-// a few of them change in one transaction. Returns false if none does.
-Task<bool> overwrite_replica(RepairContext& context, const Table& table, SiteId source,
-                             SiteId destination);
+Task<> copy_replica(RepairContext& context, const Table& table, SiteId source, SiteId destination,
+                    SourceState source_state = SourceState::any);
 
 Task<bool> have_equal_replicas(RepairContext& context, const Table& table, SiteId site,
                                SiteId other_site);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "kv/forced_recovery.h"
@@ -103,11 +102,9 @@ Task<> SiteRecovery::advance_recovery() {
             [&] { return repeat_setval_calls(catalog, witnesses); }, /*is_required=*/true);
         are_origins_compared = co_await step;
       }
-      const bool are_replicas_compared =
-          co_await compare_replicas(catalog, sources, evidence, is_serving);
       if (!is_serving && !co_await repair_replicas(catalog, sources, has_all_sites)) co_return;
       is_compared = co_await compare_global_keys(catalog, sites, has_all_sites);
-      is_compared = is_compared && are_origins_compared && are_replicas_compared;
+      is_compared = is_compared && are_origins_compared;
     }
   }
   if (is_serving && !is_compared) co_return;
@@ -275,76 +272,6 @@ Task<> SiteRecovery::update_suspensions(JobTransaction& transaction, const Catal
   }
 }
 
-// If a site has lost a commit, the participants that had not logged its decision abort the write,
-// so the copies of sites that have lost nothing differ too. Decisions are sent in log order, and
-// the site that has logged the furthest position of the lost entries has the most.
-Task<bool> SiteRecovery::compare_replicas(const Catalog& catalog,
-                                          const std::vector<Source>& sources,
-                                          const LossEvidence& evidence, bool is_serving) {
-  if (evidence.truncated_sites.empty()) co_return true;
-  std::vector<SiteId> candidates;
-  std::string divergent_tables = divergent_tables_;
-  for (const Source& source : sources) {
-    candidates.push_back(source.site);
-    divergent_tables += source.divergent_tables;
-  }
-  if (sources.empty()) {
-    if (is_serving) co_return false;  // The other sites will soon have copied from this one.
-    candidates = co_await list_complete_sites(context_, /*has_evidence=*/true);
-  }
-  const std::optional<SiteId> furthest_site = evidence.find_furthest_site(candidates);
-  if (!furthest_site && sources.empty()) co_return true;  // repair_replica() logs any difference.
-  bool is_complete = true;
-  for (const auto& entry : catalog.get_tables()) {
-    const Table& table = *entry.second;
-    if (!table.is_replicated || divergent_tables.find(get_key_prefix(table)) != std::string::npos)
-      continue;
-    // Each site builds an index separately, so its copies differ until it is ready.
-    if (std::ranges::count(table.indexes, IndexState::building, &Index::state) != 0) {
-      is_complete = false;
-      continue;
-    }
-    Task<bool> step = run_step(
-        static_cast<std::uint64_t>(table.get_primary_key().key_space),
-        fmt::format(R"(the other copies of the replicated table "{}")", table.name),
-        [&] {
-          return furthest_site
-                     ? overwrite_replicas(table, *furthest_site, is_serving || sources.empty())
-                     : log_divergence(table, candidates);
-        },
-        /*is_required=*/true);
-    if (co_await step) continue;
-    // Once this site serves, it is a source for the others.
-    if (!is_serving && sources.empty())
-      throw Error(error_code::serialization_failure, "could not compare a replicated table");
-    is_complete = false;
-  }
-  co_return is_complete;
-}
-
-Task<> SiteRecovery::overwrite_replicas(const Table& table, SiteId source, bool includes_home) {
-  for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
-    if (site == source || (site == context_.get_home_site() && !includes_home)) continue;
-    if (!co_await overwrite_replica(context_, table, source, site)) continue;
-    log_event_(fmt::format(
-        R"(made the copy of the replicated table "{}" at site {} equal to that of site {})",
-        table.name, site, source));
-  }
-}
-
-Task<> SiteRecovery::log_divergence(const Table& table, const std::vector<SiteId>& sites) {
-  for (const SiteId site : sites) {
-    if (site == sites.front()) continue;
-    if (co_await have_equal_replicas(context_, table, sites.front(), site)) continue;
-    log_event_(fmt::format(
-        R"(the copies of the replicated table "{}" differ at sites {} and {}, and either may have )"
-        "a write that the other lacks. Save the rows of each site, then truncate the table and "
-        "fill it again",
-        table.name, sites.front(), site));
-    co_return;
-  }
-}
-
 // A write commits at every copy, so a source has all that this site has lost. None commits until
 // this site serves.
 Task<bool> SiteRecovery::repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
@@ -366,7 +293,8 @@ Task<bool> SiteRecovery::repair_replicas(const Catalog& catalog, const std::vect
         [&] {
           return source == sources.end()
                      ? repair_replica(table, complete_sites)
-                     : copy_replica(context_, table, source->site, context_.get_home_site());
+                     : copy_replica(context_, table, source->site, context_.get_home_site(),
+                                    SourceState::repaired);
         },
         /*is_required=*/true);
     if (!co_await step) co_return false;

@@ -13,8 +13,6 @@
 
 namespace interlock::sql {
 
-struct LossEvidence;
-
 // Restores what relates the home site's rows to those of other sites, after the forced recovery of
 // `term`: the copies of replicated tables, the entries of global keys, and the positions of
 // sequences. Each step is idempotent, and the site records its progress, so that the next leader
@@ -59,10 +57,6 @@ class SiteRecovery {
                                  bool has_all_sites);
   Task<bool> compare_global_key(const Catalog& catalog, const Table& table, const Index& index);
   Task<> update_suspensions(JobTransaction& transaction, const Catalog& catalog, bool is_compared);
-  Task<bool> compare_replicas(const Catalog& catalog, const std::vector<Source>& sources,
-                              const LossEvidence& evidence, bool is_serving);
-  Task<> overwrite_replicas(const Table& table, SiteId source, bool includes_home);
-  Task<> log_divergence(const Table& table, const std::vector<SiteId>& sites);
   Task<bool> repair_replicas(const Catalog& catalog, const std::vector<Source>& sources,
                              bool has_all_sites);
   Task<> repair_replica(const Table& table, const std::vector<SiteId>& complete_sites);

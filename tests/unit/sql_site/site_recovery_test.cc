@@ -1,7 +1,12 @@
 #include "sql/ddl/site_recovery.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -16,7 +21,7 @@ namespace interlock::sql {
 namespace {
 
 // Two sites with one replicated table, on which every transaction meets a write that is in doubt.
-class InDoubtContext final : public RepairContext {
+class InDoubtContext : public RepairContext {
  public:
   InDoubtContext() {
     Table table{.id = 1, .version = 1, .name = "fares", .fixed_site = 1, .is_replicated = true};
@@ -61,9 +66,60 @@ class InDoubtContext final : public RepairContext {
   Environment environment_;
 };
 
-TEST(SiteRecoveryTest, TransientFailuresNeverEndTheCopyOfAReplicatedTable) {
+// A transaction that reaches site 2 while that site awaits its own repair.
+class UnrepairedSourceTransaction final : public JobTransaction {
+ public:
+  Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
+    const bool is_refused = std::ranges::any_of(operations, [](const SiteOperation& entry) {
+      return entry.site == 2 && entry.operation.refuses_waits();
+    });
+    EXPECT_TRUE(is_refused) << "site 2 would answer from its old disk";
+    throw Error(error_code::lock_not_available, "site 2 awaits its repair");
+  }
+
+  MOCK_METHOD(Task<StatementResult>, run_query, (std::string, std::shared_ptr<const Catalog>),
+              (override));
+  MOCK_METHOD(Task<>, commit_writes, (), (override));
+  MOCK_METHOD(SiteId, get_home_site, (), (const, override));
+  MOCK_METHOD(SiteId, get_site_count, (), (const, override));
+  MOCK_METHOD(ClusterVersion, get_cluster_version, (), (const, override));
+  MOCK_METHOD(Environment&, get_environment, (), (override));
+  MOCK_METHOD(DeferredChecks&, get_deferred_checks, (), (override));
+  MOCK_METHOD(void, add_notice, (std::string), (override));
+  MOCK_METHOD(void, add_warning, (std::string), (override));
+  MOCK_METHOD(Task<std::uint64_t>, add_savepoint, (), (override));
+  MOCK_METHOD(Task<>, end_savepoint, (std::uint64_t, bool), (override));
+  MOCK_METHOD(bool, can_recover_from, (const Error&), (const, override));
+  MOCK_METHOD(Task<>, send_rows, (RowPage), (override));
+  MOCK_METHOD(Task<>, run_on_worker, (std::function<void()>), (override));
+  MOCK_METHOD(kv::QueryResources&, get_query_resources, (), (override));
+  MOCK_METHOD(SessionScope, get_session_scope, (), (override));
+  MOCK_METHOD(void, set_transaction_catalog, (std::shared_ptr<const Catalog>), (override));
+  MOCK_METHOD(bool, is_whole_transaction, (), (const, override));
+  MOCK_METHOD(Task<>, sleep_for, (Duration), (override));
+
+  Task<Value> call_session_function(const SessionFunction&, Row) override { co_return {}; }
+  Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override { co_return {}; }
+  Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations>) override {
+    co_return {};
+  }
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table&, std::uint32_t,
+                                                           std::size_t) override {
+    co_return {};
+  }
+};
+
+// Site 2 is forced to recover each time after it was chosen as the source.
+class ForcedSourceContext final : public InDoubtContext {
+ public:
+  std::unique_ptr<JobTransaction> begin_transaction() override {
+    ++transaction_count;
+    return std::make_unique<UnrepairedSourceTransaction>();
+  }
+};
+
+void expect_unlimited_retries(InDoubtContext& context) {
   constexpr int attempt_count = 3 * RepairFailure::max_count;
-  InDoubtContext context;
   std::vector<std::string> messages;
   SiteRecovery recovery(context, /*term=*/2,
                         [&](std::string_view message) { messages.emplace_back(message); });
@@ -75,6 +131,16 @@ TEST(SiteRecoveryTest, TransientFailuresNeverEndTheCopyOfAReplicatedTable) {
   EXPECT_EQ(context.transaction_count, attempt_count);
   EXPECT_EQ(messages, std::vector<std::string>());
   EXPECT_FALSE(recovery.is_finished());
+}
+
+TEST(SiteRecoveryTest, TransientFailuresNeverEndTheCopyOfAReplicatedTable) {
+  InDoubtContext context;
+  expect_unlimited_retries(context);
+}
+
+TEST(SiteRecoveryTest, CopiesNothingFromASourceThatWasForcedAfterItsSelection) {
+  ForcedSourceContext context;
+  expect_unlimited_retries(context);
 }
 
 }  // namespace
