@@ -265,7 +265,7 @@ TEST_P(StarvationTest, RetryThatNeedsAnUnreachableSiteAbortsNoHolder) {
   int id = 0;
   for (const char* setting :
        {"SET LOCAL transaction_timeout = 0", "SET LOCAL transaction_timeout = '2s'"}) {
-    const Statements statements{setting, make_update(++id), "INSERT INTO events VALUES (1, 'key')"};
+    Statements statements{setting, make_update(++id), "INSERT INTO events VALUES (1, 'key')"};
     start_competitors(1, {.site = 2,
                           .make_statements = [statements] { return statements; },
                           .backoff = 100ms,
