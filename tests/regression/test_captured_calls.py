@@ -100,6 +100,17 @@ def test_other_user_calls_routine_with_type_name(start_cluster):
     assert try_statement(connection, "SELECT path(body) FROM notes") == SUCCESS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-400: beside current_user, text(x) of any text is a cast")
+def test_routine_named_text_is_called_beside_current_user(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute("""
+        CREATE FUNCTION text(text) RETURNS text RETURN 'routine';
+        CREATE FUNCTION convert_note(note text) RETURNS text LANGUAGE plpgsql
+          AS $$DECLARE author text := current_user; BEGIN RETURN text(note); END$$""")
+    assert fetch_value(connection, "SELECT convert_note('a')") == "routine"
+
+
 def test_current_user_does_not_truncate_other_text(start_cluster):
     """Release 0.3.0 stored such definitions, in which the type name would keep only 63 bytes."""
     assert_script_results(start_cluster().connect(), """
