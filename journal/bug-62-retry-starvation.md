@@ -46,8 +46,10 @@ would make the victim of every deadlock random.
 tail. One of 400 seeds with generated keys passed the bound for strict order in that way, and those seeds have twice the bound. Seeds without generated keys keep the
 old bound, with more clients that reconnect than before. A range update or `LOCK IN SHARE MODE` can still lose its first attempts under load.
 
-**Checked.** 2,750 fresh seeds of `simulate --progress-clients --skip-invariants` passed, 1,300 of them with `--mirrors`. The last 975 ran on the final code. That is too few to
-rule out the old rate of 1 in 3,500; the planned 25,000 were not run. Without the patterns' ages, seed 9 already starves.
+**Checked.** The 25,000 fresh seeds 950000001 to 950025000 of `simulate --mirrors --progress-clients` passed at 13a2ec80, against an old failure rate of 1 in 3,500.
+The later fixes of BUG-358, 387 and 416 change the transaction layer too, and those seeds were not repeated after them. Of 4,000 seeds at 7996f181, seed 940002294 was killed, presumably at the harness's CPU limit.
+It passes in 78 s with `--skip-invariants`. A profile showed its mirrors saving checkpoints without a pause, which only the simulation's `checkpoint_log_bytes=0` allows.
+Without the patterns' ages, seed 9 already starves.
 
 On real processes, 400 clients booked two of 60 mirrored rows at 3 sites, on an overloaded machine, and every booking committed. The slowest took 33 s with constant keys on one connection,
 and 54 to 66 s with an identity key or new connections. The likely cause, which was not traced, is that the clients' pauses of 1 to 2 s count only in part, or end a weak match.
@@ -73,7 +75,7 @@ The earlier bound applies to half of the seeds, so CI runs twice as many.
 | Shape 3006 | 2,535 (31.9) | 7,709 (3.1) |
 | Shape 3010 | 2,892 (31.8) | 3,699 (3.6) |
 
-On real processes only the whole release was measured against 0.3.0: `booking` lost 4%, `contended` 3% and `corridor` 13% ([figures](../docs/performance.md#cost-of-the-fixes-in-031)). This fix's share is not known.
+On real processes only the whole release was measured against 0.3.0: `booking` lost 5%, `contended` 1% and `corridor` 9% ([figures](../docs/performance.md#cost-of-the-fixes-in-031)). This fix's share is not known.
 
 **Tests.** `tests/regression/test_retry_starvation.py`, `tests/unit/simulation/starvation_test.cc`, `tests/unit/txn/starvation_tracker_test.cc`, and
 `simulate --progress-clients` with the planted defect `progress_no_pattern_age`.

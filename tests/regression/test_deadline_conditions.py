@@ -192,6 +192,20 @@ def test_correlated_claim_with_gateway_condition_ends(start_cluster):
         assert sorted(client.execute(query).fetchall()) == expected
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
+                   reason="BUG-388: a bound that rarely changes ends the read-ahead too")
+def test_correlated_subquery_with_a_date_bound_shares_its_rounds(start_cluster):
+    """A round for each outer row takes longer than the deadline."""
+    connection = start_cluster(2, rtt_ms="80:80").connect()
+    create_leases(connection, BY_SITE)
+    connection.execute("CREATE INDEX ON leases (site, use_count, expires_at)")
+    insert_series(connection, "leases", "2, n, n, now() + interval '2 days', n", 400)
+    assert fetch_value(connection, """
+        SELECT count(*) FROM generate_series(1, 400) counts (use_count), LATERAL (
+          SELECT id FROM leases WHERE site = 2 AND use_count = counts.use_count
+          AND expires_at >= clock_timestamp()::date ORDER BY expires_at LIMIT 1) first""") == 400
+
+
 def test_deadline_test_of_plain_read_follows_lock_wait(start_cluster):
     cluster = start_cluster(2)
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)

@@ -103,7 +103,7 @@ def test_complete_copy_survives_if_a_source_is_forced_during_the_repair(start_cl
     assert [wait_until(lambda: count_rows(site), 300) for site in (1, 2, 3)] == [(30,)] * 3
 
 
-def lose_commit_decision(start_cluster, stops_site_3=False):
+def lose_commit_decision(start_cluster, stops_site_3=False, forced_sites=(1,)):
     """Site 1 loses an INSERT that site 3 has committed. Site 2 is killed when the statement
     returns, 300 ms before its decision arrives. Returns the cluster."""
     cluster = start_cluster(3, 1, rtt_ms="600:600")
@@ -112,7 +112,7 @@ def lose_commit_decision(start_cluster, stops_site_3=False):
         CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY) WITH (replicated = true);
         CREATE TABLE IF NOT EXISTS wagons (site int NOT NULL, code int UNIQUE) {BY_SITE}""")
     commit_statement(connection, "SELECT FROM fares FOR UPDATE")
-    with replace_with_old_disks(cluster, [1]):
+    with replace_with_old_disks(cluster, [1], forced_sites=forced_sites):
         connection = cluster.connect(1)
         commit_statement(connection, "SELECT FROM fares FOR UPDATE")
         time.sleep(1)  # The locks' release reaches the other sites.
@@ -123,7 +123,8 @@ def lose_commit_decision(start_cluster, stops_site_3=False):
         assert wait_until(lambda: read_fares(cluster, 3), 60)
         if stops_site_3:
             cluster.run_local("kill", "--site", 3)
-    cluster.run_local("restart", "--site", 2)
+    if 2 not in forced_sites:
+        cluster.run_local("restart", "--site", 2)
     return cluster
 
 
@@ -161,6 +162,20 @@ def test_copies_are_equal_after_a_lost_commit_decision(start_cluster):
         copies = read_repaired_copies(lose_commit_decision(start_cluster))
         if copies != [copies[0]] * 3:
             pytest.fail("the copies differ")
+
+
+def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_cluster):
+    for _ in range(5):  # On a loaded machine the decision can reach site 2 before the signal.
+        cluster = lose_commit_decision(start_cluster, forced_sites=[1, 2, 3])
+        commit_statement(cluster.connect(1), "SELECT FROM fares FOR UPDATE")
+        copies = read_copies(cluster)
+        if copies != [copies[0]] * 3:
+            break
+    assert copies != [copies[0]] * 3
+    assert wait_until(lambda: any('table \\"fares\\" differ at sites' in cluster.read_log(site)
+                                  for site in (1, 2, 3)), 60)
+    commit_statement(cluster.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
+    assert read_copies(cluster) == [[(7,), (9,)]] * 3
 
 
 def test_second_forced_recovery_keeps_the_committed_row(start_cluster):
