@@ -95,7 +95,7 @@ A client now waits 20 ms after a refused connection, as it does for a stopped no
 
 - CI runs 200 seeds with progress clients, against a failure rate of 1 in 3,500.
 - ThreadSanitizer hides every race with a RocksDB frame, because Debian's build is not instrumented.
-- Four tests skip themselves: without user namespaces, `INTERLOCK_NODE_MODULES`, a non-loopback address or `INTERLOCK_PREVIOUS_EXECUTABLE`. Two more can skip on a slow machine, as above.
+- Five tests skip themselves: without the built simulator, user namespaces, `INTERLOCK_NODE_MODULES`, a non-loopback address or `INTERLOCK_PREVIOUS_EXECUTABLE`. Two more can skip on a slow machine, as above.
 - No test shows a global key whose comparison fails 10 times, or its repair before cluster version 4.
 - The simulation has no forced recovery, real stores or threads, and its upgrades run one build on both sides.
 - Two outside tests of a commit beside a snapshot's installation fail at their precondition, a line in the follower's log. So does their control. The cause was not traced.
