@@ -26,7 +26,7 @@ def check_contents(cluster, fixture):
     with cluster.connect(site=2, user="clerk", password="fixture") as connection:
         assert connection.execute("SELECT count(*) FROM slots").fetchone() == (980,)
     cluster.run_client("psql", "-Xc", "CREATE TABLE upgraded (document jsonb)")
-    wait_until(lambda: "cluster version 4 is active"
+    wait_until(lambda: "cluster version 5 is active"
                in (cluster.directory / "site1-node1.log").read_text())
 
 
