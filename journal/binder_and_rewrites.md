@@ -37,7 +37,7 @@ Sliding aggregates use two stacks, so none needs an inverse.
 
 ## What the generator found
 
-`tests/cluster/query_generator.py` found two defects here. In its first 16,000 cases: two outputs of one
+`tests/cluster/harness/query_generator.py` found two defects here. In its first 16,000 cases: two outputs of one
 subquery column had one id, so grouping sets took them for one key. In a run of 100,000: an `EXISTS` without
 join keys became a group without keys, which has a row even for an empty input. Every other difference was in
 PostgreSQL 15, or depended on the order of rows:

@@ -12,9 +12,9 @@ the same, until it resumes.
 
 A node that loses its majority cannot tell whether the others stored the commit. It must answer within 30 s, and either "committed" or "aborted" is wrong in some run. That leaves 40003.
 
-A client that stops reading cannot be answered either. A terminated session [waits 10 s](bug-236-close-timeout.md) for it, since it could otherwise keep that session's memory for ever.
+A client that stops reading cannot be answered either. A terminated session [waits 10 s](bugs/bug-236-close-timeout.md) for it, since it could otherwise keep that session's memory for ever.
 
-**Fixed.** [BUG-72](bug-72-large-reply-after-snapshot.md) gave 40003 although the site knew the outcome.
+**Fixed.** [BUG-72](bugs/bug-72-large-reply-after-snapshot.md) gave 40003 although the site knew the outcome.
 
 **Could be fixed.** `pg_xact_status()` could keep more than 8 million ids, with more storage.
 
@@ -25,8 +25,8 @@ disks that must fail, and waiting for all three would stop the site whenever one
 
 **Could be fixed.** A transaction that also wrote at a surviving site is left half-applied. If every participant logged and kept all sites' writes, it could be applied again, at several times
 the log and traffic. That would still not be serializable if it had read a lost local commit. A consistent state needs all sites to go back together, which
-`restore --to-time latest` does from an archive. The remainders of [BUG-84](bug-84-lost-global-key.md) and [BUG-85](bug-85-lost-sequence-values.md), and
-[BUG-352](bug-352-replica-lost-decision.md), are open bugs.
+`restore --to-time latest` does from an archive. The remainders of [BUG-84](bugs/bug-84-lost-global-key.md) and [BUG-85](bugs/bug-85-lost-sequence-values.md), and
+[BUG-352](bugs/bug-352-replica-lost-decision.md), are open bugs.
 
 ## A site waits for its third node after a crash
 
@@ -36,7 +36,7 @@ the log and traffic. That would still not be serializable if it had read a lost 
 2. In the other, A and B committed an entry while C was cut off. B then restarted from a copy of its disk that predates the entry.
 
 B and C have the same state in both. If they resume in the first, they lose an acknowledged commit in the second. A graceful stop escapes this, because it leaves its position in
-[another node's memory](graceful_restart.md), unless [that node crashes](bug-63-stop-witness.md).
+[another node's memory](graceful_restart.md), unless [that node crashes](bugs/bug-63-stop-witness.md).
 
 **Could be narrowed** by changing the assumptions: trusting disks, as plain Raft does; a hardware counter that cannot go back; or five nodes a site.
 
@@ -45,7 +45,7 @@ B and C have the same state in both. If they resume in the first, they lose an a
 **In-doubt rows: unavoidable while one site decides.** The home site may have acknowledged the commit, or may have aborted. A participant sees the same in both cases, so it
 can neither show the write nor discard it. Storing votes at a majority of sites, as Paxos Commit does, would let the majority's side decide. That is another commit protocol: each commit would
 wait for sites that it does not touch, and the minority's side would still block. Holding ranges for a large prepared transaction after a failover could be fixed, with more memory.
-That a small write blocked every row that it had scanned is [fixed](bug-86-in-doubt-ranges.md).
+That a small write blocked every row that it had scanned is [fixed](bugs/bug-86-in-doubt-ranges.md).
 
 **Global keys: unavoidable for inserts.** If both sides of a partition accepted a new value, both could accept the same one. So at most one side may. A lookup could be
 fixed: it could ask the reachable sites, and succeed if one has the row.
@@ -78,13 +78,13 @@ which real-time order is checked.
 
 | Limit | State |
 |---|---|
-| A damaged last log frame looks like a torn write | [Fixed](bug-22-lost-log-end.md) for a site of one node. A larger site has other copies |
-| All of a site's volumes are rolled back, and no other site answers | An open bug. [No rule](bug-37-slightly-old-disks.md) detects it and also serves after a restart during a partition |
+| A damaged last log frame looks like a torn write | [Fixed](bugs/bug-22-lost-log-end.md) for a site of one node. A larger site has other copies |
+| All of a site's volumes are rolled back, and no other site answers | An open bug. [No rule](bugs/bug-37-slightly-old-disks.md) detects it and also serves after a restart during a partition |
 | `Failing row contains` shows the latest values of columns that are not locked | Could be fixed, by omitting those columns or by locking them before the error. The first differs from PostgreSQL's text, and the second makes a refusal wait for assignments |
 | A reader exchanges its locks for a snapshot, and assignments do not exclude each other | A departure from strict two-phase locking, chosen for [reports](snapshots.md) and [hot rows](column_locks.md). It could be undone at that cost. The results are serializable |
-| `FOR UPDATE` of a replicated row locked one copy | [Fixed](bug-48-explicit-locks.md) |
+| `FOR UPDATE` of a replicated row locked one copy | [Fixed](bugs/bug-48-explicit-locks.md) |
 | A paused node, or one without power, leaves its clients waiting | Unavoidable at the server, which can send nothing. The client needs a timeout or keepalives |
 | An online index build has no time limit | Unavoidable for a table of any size. Each of its transactions has the limit |
 | Load and faults also give 53200, 57014 at a stop, and 55P03 for a lapsed advisory lock | Could be changed to 40001. They stay, because an immediate retry on that connection does not help: it needs less memory, another node, or the lock again |
-| The 30 s bound is for one attempt | Unavoidable while a row has more demand than it can serve. Starvation on new connections is [fixed](bug-62-retry-starvation.md). A client with `lock_timeout` has asked not to wait longer, so it can still starve |
+| The 30 s bound is for one attempt | Unavoidable while a row has more demand than it can serve. Starvation on new connections is [fixed](bugs/bug-62-retry-starvation.md). A client with `lock_timeout` has asked not to wait longer, so it can still starve |
 | The tuner can stay 20% below the best table | Could be improved. A trial [cannot tell drift from its candidate's effect](tuner_trials.md). It costs throughput, and no promise depends on it |

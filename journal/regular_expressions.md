@@ -12,7 +12,7 @@ shortest match, and captures are assigned afterwards. It also could not be inter
 The libraries were judged from knowledge of them, not tried. The engine (`sql/expression/regex*.cc`) builds a deterministic
 automaton lazily, finds the match with it, and then divides the match among the groups. It charges work as it goes.
 
-`tests/cluster/test_regex.py` compared 40,000 generated patterns with PostgreSQL 15, and found no difference. `regexp_replace`
+`tests/cluster/sql/test_regex.py` compared 40,000 generated patterns with PostgreSQL 15, and found no difference. `regexp_replace`
 over a million rows took 980 ms of CPU, against PostgreSQL's 1,310.
 
 The work charged depends on the states that are already cached, so two runs of one operation can differ in whether they exceed a

@@ -19,7 +19,7 @@ Each site keeps an undo log beside the write buffer. It is not logged: an unprep
 
 ## Reservations
 
-Two faults were found by reasoning, before the first run; `tests/cluster/test_savepoints.py` has both.
+Two faults were found by reasoning, before the first run; `tests/cluster/transactions/test_savepoints.py` has both.
 
 - A round takes all its reservations before it runs any operation. After an error the lock table therefore has deltas
   that the write buffer lacks, and a commit would add them to the counter that other holders rely on. The undo log

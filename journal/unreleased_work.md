@@ -21,27 +21,27 @@ Ordinary statements that lock a whole table [have priority](table_locks.md), and
 
 | Id | Bug |
 |---|---|
-| [BUG-100](bug-100-probe-crash.md) | A failed write under an exception handler crashed the node |
-| [BUG-101](bug-101-tls-record-size.md) | An asynchronous libpq client waited forever over TLS |
-| [BUG-102](bug-102-sequence-advance.md) | A former leader handed out skipped sequence values |
-| [BUG-103](bug-103-probe-hang.md) | The error of a reading trigger hung its statement |
-| [BUG-104](bug-104-null-conjunct.md) | A NULL conjunct did not guard the next one |
-| [BUG-105](bug-105-early-lock-timeout.md) | `lock_timeout` expired up to 25% early |
-| [BUG-106](bug-106-set-default-rule.md) | `information_schema` misspelled `SET DEFAULT` |
-| [BUG-107](bug-107-malformed-data.md) | Malformed mirror data or descriptors stopped the node |
-| [BUG-108](bug-108-manifest-numbers.md) | A damaged `archive.json` was accepted |
-| [BUG-109](bug-109-event-loop-overflow.md) | A signed overflow could fail the sanitizer run |
-| [BUG-110](bug-110-moved-generated-key.md) | A moved row with a generated global key caused a false 23505 |
-| [BUG-111](bug-111-defaults-of-many-rows.md) | The defaults of a long `VALUES` list caused 54001 |
-| [BUG-112](bug-112-unreached-subquery.md) | A subquery failed although no row reached it |
-| [BUG-113](bug-113-unassigned-record.md) | Unassigned records were NULL, and `ROW_COUNT` missed an assignment |
-| [BUG-114](bug-114-evaluation-counts.md) | `clock_timestamp()` and volatile operands of `IN` ran too seldom |
-| [BUG-115](bug-115-whole-row-in-view.md) | A whole row in a view kept old columns |
-| [BUG-116](bug-116-generated-names.md) | Generated names and `current_schema` differed from PostgreSQL's |
-| [BUG-117](bug-117-role-plan-search-path.md) | A session ran the plan of another search path. That work fixed it without recording it |
-| [BUG-118](bug-118-weak-tests.md) | A flaky test; the history checker missed duplicated and missing rows |
-| [BUG-119](bug-119-unfetched-rows.md) | A cursor failed, or called `nextval()`, for unfetched rows |
-| [BUG-120](bug-120-keyless-bulk-inserts.md) | Bulk inserts into a table without a key blocked each other |
+| [BUG-100](bugs/bug-100-probe-crash.md) | A failed write under an exception handler crashed the node |
+| [BUG-101](bugs/bug-101-tls-record-size.md) | An asynchronous libpq client waited forever over TLS |
+| [BUG-102](bugs/bug-102-sequence-advance.md) | A former leader handed out skipped sequence values |
+| [BUG-103](bugs/bug-103-probe-hang.md) | The error of a reading trigger hung its statement |
+| [BUG-104](bugs/bug-104-null-conjunct.md) | A NULL conjunct did not guard the next one |
+| [BUG-105](bugs/bug-105-early-lock-timeout.md) | `lock_timeout` expired up to 25% early |
+| [BUG-106](bugs/bug-106-set-default-rule.md) | `information_schema` misspelled `SET DEFAULT` |
+| [BUG-107](bugs/bug-107-malformed-data.md) | Malformed mirror data or descriptors stopped the node |
+| [BUG-108](bugs/bug-108-manifest-numbers.md) | A damaged `archive.json` was accepted |
+| [BUG-109](bugs/bug-109-event-loop-overflow.md) | A signed overflow could fail the sanitizer run |
+| [BUG-110](bugs/bug-110-moved-generated-key.md) | A moved row with a generated global key caused a false 23505 |
+| [BUG-111](bugs/bug-111-defaults-of-many-rows.md) | The defaults of a long `VALUES` list caused 54001 |
+| [BUG-112](bugs/bug-112-unreached-subquery.md) | A subquery failed although no row reached it |
+| [BUG-113](bugs/bug-113-unassigned-record.md) | Unassigned records were NULL, and `ROW_COUNT` missed an assignment |
+| [BUG-114](bugs/bug-114-evaluation-counts.md) | `clock_timestamp()` and volatile operands of `IN` ran too seldom |
+| [BUG-115](bugs/bug-115-whole-row-in-view.md) | A whole row in a view kept old columns |
+| [BUG-116](bugs/bug-116-generated-names.md) | Generated names and `current_schema` differed from PostgreSQL's |
+| [BUG-117](bugs/bug-117-role-plan-search-path.md) | A session ran the plan of another search path. That work fixed it without recording it |
+| [BUG-118](bugs/bug-118-weak-tests.md) | A flaky test; the history checker missed duplicated and missing rows |
+| [BUG-119](bugs/bug-119-unfetched-rows.md) | A cursor failed, or called `nextval()`, for unfetched rows |
+| [BUG-120](bugs/bug-120-keyless-bulk-inserts.md) | Bulk inserts into a table without a key blocked each other |
 | Part of BUG-58 | `pg_get_keywords()`, which JDBC calls, was missing |
 
 Also ported: the generators of triggers and schemas, the test of a rolling upgrade, and the test of a cancel during `pg_current_xact_id()`.

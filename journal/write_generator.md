@@ -2,7 +2,7 @@
 
 **Problem.** BUG-01 to 08 and 39 to 44 each needed several features in one statement, and their tests are examples by the author of the fixes.
 
-**Design.** `tests/cluster/write_generator.py` draws three related tables with their placement, keys, actions and triggers, and 20 transactions
+**Design.** `tests/cluster/harness/write_generator.py` draws three related tables with their placement, keys, actions and triggers, and 20 transactions
 on them. After each, `test_generated_writes.py` compares the tables with PostgreSQL 15, by a scan and through each index. Twice it looks up every
 value of the keys, and at the end it empties and refills the tables, which fails on an entry without a row. Each schema has its own seed, client
 site and protocol, so a failure repeats alone in a few seconds. CI runs 12 schemas, half of them mirrored, in 27 s.

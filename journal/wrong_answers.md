@@ -12,7 +12,7 @@ Below, `w(x)` inserts a row and returns `x`, and `t` has several rows.
 
 ## Fixed
 
-The right values are in `tests/cluster/statements/evaluation.sql`, `sequence.sql` and `unsupported.sql`.
+The right values are in `tests/cluster/sql/statements/evaluation.sql`, `sequence.sql` and `unsupported.sql`.
 
 | Input | Result before | Cause |
 |---|---|---|

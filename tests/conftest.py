@@ -1,4 +1,4 @@
-"""Fixtures for every test that needs a running server. See cluster/servers.py.
+"""Fixtures for every test that needs a running server. See cluster/harness/servers.py.
 
 No server outlives a test file. Otherwise a result could depend on which files a worker ran before.
 """
@@ -7,7 +7,10 @@ import uuid
 
 import pytest
 
-from servers import run_cluster, run_postgresql
+pytest.register_assert_rewrite("support")
+
+from servers import run_cluster, run_postgresql  # noqa: E402
+from support import start_cluster  # noqa: E402, F401
 
 
 @pytest.fixture(scope="module")

@@ -1,4 +1,4 @@
-// tests/cluster/test_sql_expressions.py compares the results of expressions with PostgreSQL's.
+// tests/cluster/sql/test_sql_expressions.py compares the results of expressions with PostgreSQL's.
 #include <gtest/gtest.h>
 
 #include <limits>

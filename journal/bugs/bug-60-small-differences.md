@@ -1,0 +1,49 @@
+# BUG-60: small silent differences from PostgreSQL
+
+**Found by** an independent tester (a model), who compared statements with PostgreSQL 15.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `x IN (a, b)` matched unequal numbers | All items got one type | Items with columns and different types are compared separately |
+| Nested rows with NULLs compared as NULL | They were flattened | Their NULLs are equal and sort last, and a nested row is never NULL |
+| `ORDER BY nextval('s')` called it twice | Only the select list's literal became a parameter | Such a statement is not normalized |
+| Casts, JSON and COPY ignored `IntervalStyle` | Only the result writer knew it | The environment carries it, also to sites |
+| A fixed zone had another name and abbreviation | Abseil names such zones itself | The setting has PostgreSQL's form, and supplies the abbreviation |
+| A `%TYPE` variable ignored its domain | A column has the base type | Each assignment checks the domain's constraints |
+| So did `%ROWTYPE` fields, and `%TYPE` parameters and results | The same | They have the same checks. A routine stores and depends on the domains of its signature, which may name them, so that a dump keeps them |
+| `corr()` of tiny values was NULL | A fixed scale of 80 | The scale follows the product's |
+| `"char"` and `integer` were cast through text | No rule for them | The integer is the byte's value |
+| `degrees()` overflowed silently; unpadded base64 was accepted | No check | Both fail |
+| `initcap()` split words at Roman numerals | It tested the general category | It tests the POSIX property |
+| Half a microsecond rounded to even | `llrint()` | It rounds toward zero |
+| `concat(true)`, `max(name)` and `coalesce(varchar, name)` had other types | Type resolution | They have PostgreSQL's |
+| `1 / x = 1 OR true` failed; a row that `OFFSET` skips did not | Evaluation order | The constant decides; fallible outputs are computed below the limit |
+| A skipped `CREATE TABLE AS` had the tag `SELECT 0` | The tag was fixed when it was prepared | The result can replace it |
+| `interval[]::text[]` ignored `IntervalStyle` | Only casts to a string followed it | The array is cast through its text |
+| `SELECT nextval()` ran although an earlier statement of its batch failed | The call did not wait for the batch's round | In a statement that does not write, it waits. That costs a round if earlier statements are pending |
+| `ARRAY[int2vector]` and `array_agg()` merged vectors into one | Vectors stacked as arrays do | They get 0A000 |
+| A subquery or `STABLE` function did not run for a row that `OFFSET` skips, so its error was lost | It was left out to save rounds | It runs unless `may_fail_in_plan()` finds only plain reads without computations, with at most one row for a scalar |
+
+Running every subquery for skipped rows was tried first. A remote lookup by key at `OFFSET 90000` then took 2.9 s at a round trip of 10 ms, against 0.06 s with the test.
+A subquery that may fail has that cost. Aggregates count as plain reads, so an overflow of `sum()` in a skipped row is not raised.
+
+**Option rejected.** Making every cast follow `IntervalStyle` would let a session's setting change the keys of an existing index on `span::text`. So only the casts in a statement's plan follow it.
+
+**Cost.** An index on `span::text` no longer serves a condition. Rows that `OFFSET` skips are computed. An operation's environment has up to a few more bytes, which earlier releases ignore:
+during an upgrade, text that such a site computes has the old style.
+
+## Left as expected failures
+
+| Test | Reason |
+|---|---|
+| `test_k18_increment_*` | Unspecified: PostgreSQL checks uniqueness row by row in physical order, and fails the same UPDATE if the rows were inserted in ascending order |
+| `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
+| `test_k12_skipped_write_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. Only a gap in the sequence differs, and `currval()` ignores the call. Waiting would cost a round for each `INSERT` with a serial column, so no such batch would take one round trip |
+| `test_k17_array_of_vectors`, `test_k17_xid_*`, `test_k19_void_*`, `test_k19_untyped_*` | Open: `int2vector[]`, `xid` and `void` would be new types, which the sites of earlier releases do not know. The manual promises `bigint` ids, and `text` for a `void` result and an undetermined parameter |
+| `test_domain_is_checked_before_trigger` | Open, not tried. A value that violates its domain is accepted if a `BEFORE` trigger replaces it. The stored value is checked. The earlier check would fail the programs of 0.3.0 whose trigger fills a `NOT NULL` domain |
+| `test_schema_block_rejects_invalid_step` | Open, not tried. A `DO` block that changes the schema discards the rows of `SELECT` and `RETURNING`, and casts a condition to `boolean` |
+| `test_array_type_name_is_unique` | Open, not tried. `pg_type` has two rows `_f` if the enums `_f` and `f` exist |
+| `test_inferred_parameter_is_exact_match` | Open, not tried. `int4($1)` is a cast although an earlier use has given `$1` its type |
+| `test_row_limit_skips_later_rows` | Open, not tried. With a row limit of 1, a later term of `UNION ALL` can fail. A set-returning SQL function likewise calls `nextval()` for all its rows |
+
+**Tests.** `tests/cluster/sql/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.
