@@ -7,16 +7,12 @@
 #include <utility>
 #include <vector>
 
-#include "sql/ddl/job_context.h"
+#include "sql/jobs/job_context.h"
 
 // What a site does after a forced recovery. The tasks throw Error.
 namespace interlock::sql {
 
-class RepairContext : public JobContext {
- public:
-  virtual std::unique_ptr<JobTransaction> begin_transaction() = 0;
-  virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
-};
+using RepairContext = LeaderJobContext;
 
 // How often the repair of a table's rows has failed, and why. It outlives an attempt, so that one
 // table cannot keep the site from serving.

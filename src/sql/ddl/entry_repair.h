@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/ddl/job_context.h"
+#include "sql/jobs/job_context.h"
 
 // Repairs the entry tables of global keys after a forced recovery. The tasks throw Error.
 namespace interlock::sql {

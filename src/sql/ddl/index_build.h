@@ -8,7 +8,7 @@
 
 #include "proto/index_job.pb.h"
 #include "sql/ddl/backfill.h"
-#include "sql/ddl/job_context.h"
+#include "sql/jobs/job_context.h"
 
 namespace interlock::sql {
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "kv/transaction_service.h"
-#include "sql/ddl/job_context.h"
+#include "sql/jobs/job_context.h"
 
 namespace interlock::sql {
 

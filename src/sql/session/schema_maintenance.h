@@ -11,7 +11,7 @@
 
 #include "kv/transaction_service.h"
 #include "sql/ddl/catalog_repair.h"
-#include "sql/ddl/job_context.h"
+#include "sql/jobs/job_context.h"
 #include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
@@ -56,6 +56,7 @@ class SchemaMaintenance final : private RepairContext {
   Task<> sleep_for(Duration duration) override;
   std::unique_ptr<JobTransaction> begin_transaction() override;
   Task<proto::TextTable> call_site(proto::SiteCall call) override;
+  void log_event(std::string_view message) override { log_event_(message); }
 
   Task<> inspect_schema();
   Task<> create_missing_jobs();

@@ -1,4 +1,4 @@
-#include "sql/ddl/job_context.h"
+#include "sql/jobs/job_context.h"
 
 #include <utility>
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/cluster_version.h"
@@ -27,7 +28,7 @@ class JobTransaction : public StatementContext {
   Task<proto::OperationResult> run_operation(SiteId site, proto::Operation operation);
 };
 
-// What schema work of many transactions needs, from a client's session or from the background.
+// What a job needs, from a client's session or from a site's leader.
 class JobContext {
  public:
   virtual ~JobContext() = default;
@@ -50,8 +51,17 @@ class JobContext {
   Task<std::vector<std::vector<KeyValue>>> scan_each_site(kv::KeyRange range);
 };
 
-// True if the same transaction may succeed later. That includes an unknown outcome, so every step
-// of a job must be idempotent.
+// The context of the jobs that a site's leader drives. Its transactions also run at a site that
+// awaits its repair after a forced recovery.
+class LeaderJobContext : public JobContext {
+ public:
+  virtual std::unique_ptr<JobTransaction> begin_transaction() = 0;
+  // Throws Error.
+  virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
+  virtual void log_event(std::string_view message) = 0;
+};
+
+// True if the same transaction may succeed later. That includes an unknown outcome.
 bool is_transient_failure(const Error& error);
 
 }  // namespace interlock::sql

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/task.h"
+#include "sql/jobs/job_context.h"
+
+// The contract between the job runner and each kind of job. docs/jobs.md has the design.
+//
+// A job is a series of short transactions, its *steps*. Its rows are at one site. One *driver* owns
+// it at a time: the statement that created it, or else that site's leader. Every task throws Error.
+namespace interlock::sql {
+
+// Positive as a bigint, and unique in the cluster among unfinished jobs.
+enum class JobId : std::uint64_t {};
+
+// The values are stored. A kind other than index_build needs cluster version 5, unless a leader of
+// an earlier release can safely ignore its jobs.
+enum class JobKind : std::uint32_t {
+  index_build = 0,
+  forced_recovery = 1,
+};
+
+// What is stored when a job is created.
+struct JobDefinition {
+  JobId id{};
+  JobKind kind{};
+  SiteId site = 0;          // It stores the job.
+  std::string description;  // For interlock_jobs.
+  std::string user_name;    // Empty for a job that the cluster starts by itself.
+  // If false, the job never rolls back: it cannot be canceled, and every error is retried.
+  bool is_cancelable = true;
+  std::string progress;  // The first value of JobSteps::get_progress().
+};
+
+// What a step stores together with its own writes.
+struct JobCheckpoint {
+  std::string progress;  // In the format of the job's kind. Keep it to a few kilobytes.
+  double fraction_completed = 0;
+};
+
+// Thrown by Job::run() to end the job with `error`, whatever its code.
+struct JobFailure {
+  Error error;
+};
+
+// How a job commits its steps. A step commits only if, since the driver last read the job, no other
+// driver has claimed it, no other step has committed, and nobody has canceled it. Otherwise it
+// throws a transient error. So a step's writes take effect exactly once, even if its outcome is
+// unknown. Await one step at a time, and let its errors propagate out of Job::run().
+//
+// A job may also run transactions of its own through its JobContext. Nothing fences those, so they
+// must be idempotent, and harmless after the job has ended.
+class JobSteps {
+ public:
+  virtual ~JobSteps() = default;
+
+  virtual JobId get_job_id() const = 0;
+  // Returns the progress of the last committed step.
+  virtual const std::string& get_progress() const = 0;
+
+  // Commits `operations`, which may be empty, and `checkpoint` in one transaction. Returns the
+  // results of `operations`.
+  virtual Task<OperationResults> commit_step(SiteOperations operations,
+                                             JobCheckpoint checkpoint) = 0;
+  // Adds `checkpoint` to `transaction`, and commits it.
+  virtual Task<> commit_step(JobTransaction& transaction, JobCheckpoint checkpoint) = 0;
+
+  // As commit_step(), but the same transaction ends the job and erases its progress.
+  virtual Task<> commit_last_step(SiteOperations operations) = 0;
+  virtual Task<> commit_last_step(JobTransaction& transaction) = 0;
+};
+
+// The work of one job, for one driver. The object lasts until that driver stops, so it may keep
+// hints such as a page size. Anything that correctness needs belongs in the progress.
+class Job {
+ public:
+  virtual ~Job() = default;
+
+  // Continues from steps.get_progress(), and ends with commit_last_step(). It holds no locks
+  // between steps. It may be destroyed at any suspension, as when its leader is deposed.
+  //
+  // After an error the driver backs off, reads the job again and calls run() again. To restart the
+  // work, commit a step with the initial progress. A cancelable job rolls back instead after a
+  // JobFailure, a cancel, or an error that its data causes, such as a unique violation.
+  virtual Task<> run(JobSteps& steps) = 0;
+
+  // Removes what run() has left, and ends with commit_last_step(). It is called once the decision
+  // to roll back is durable, and again after every error. No step of run() commits afterwards.
+  virtual Task<> roll_back(JobSteps& steps) {
+    Task<> step = steps.commit_last_step(SiteOperations());
+    co_await step;
+  }
+};
+
+// How a site's leader handles the jobs of one kind. The functions outlive their tasks.
+struct JobType {
+  JobKind kind{};
+  // Returns the work with which the leader resumes a job of this kind.
+  std::function<std::unique_ptr<Job>()> create_job;
+  // Optional. Returns the jobs that must exist, whether or not they do. A new leader calls it until
+  // it succeeds, and creates each job unless its site has an unfinished one with that id.
+  std::function<Task<std::vector<JobDefinition>>()> list_required_jobs;
+  // The leader drives the required jobs, which must be of its own site, at once and to their end.
+  // Until then it neither lists the jobs of later types nor resumes any other job.
+  bool blocks_other_jobs = false;
+};
+
+}  // namespace interlock::sql
