@@ -9,6 +9,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 # GCC 12's SLP vectorizer can keep a pointer of a coroutine's frame in a register across a
 # suspension, after the object that it points to has moved.
 add_compile_options(-fno-tree-slp-vectorize)
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+add_link_options(-fuse-ld=mold)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()

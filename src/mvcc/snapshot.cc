@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::size_t max_short_decoding_bytes = std::size_t{512} << 10;
 
-std::string_view get_key(std::span<const Change* const> changes) { return changes[0]->write.key; }
+std::string_view get_group_key(std::span<const Change* const> changes) {
+  return changes[0]->write.key;
+}
 
 }  // namespace
 
@@ -129,7 +131,7 @@ void Snapshot::read_rows(std::span<const std::string_view> keys, kv::LookupVisit
 std::vector<Snapshot::Changes> Snapshot::SpanChanges::group_by_key() const {
   std::vector<Changes> groups;
   for (const Change* const& match : changes) {
-    if (groups.empty() || get_key(groups.back()) != match->write.key) {
+    if (groups.empty() || get_group_key(groups.back()) != match->write.key) {
       groups.emplace_back(&match, 1);
     } else {
       groups.back() = {groups.back().data(), groups.back().size() + 1};
@@ -155,12 +157,12 @@ void Snapshot::scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
     should_continue = !row || visible.is_erased(key) || visitor(key, *row);
   };
   const auto visit_next_group = [&](std::optional<std::string_view> stored_row) {
-    visit_row(get_key(groups.back()), apply_changes(groups.back(), stored_row, buffer));
+    visit_row(get_group_key(groups.back()), apply_changes(groups.back(), stored_row, buffer));
     groups.pop_back();
   };
   sources_.base->scan_rows(range, order, [&](std::string_view key, std::string_view row) {
     while (should_continue && !groups.empty()) {
-      const int comparison = get_key(groups.back()).compare(key);
+      const int comparison = get_group_key(groups.back()).compare(key);
       if (is_ascending ? comparison > 0 : comparison < 0) break;
       visit_next_group(comparison == 0 ? std::optional(row) : std::nullopt);
       if (comparison == 0) return should_continue;
@@ -194,7 +196,7 @@ void Snapshot::scan_partitions(const kv::KeyRange& range, std::size_t partition_
       [&](std::size_t partition, std::string_view key, std::string_view row) {
         auto& [next_group, buffer] = cursors[partition];
         for (; next_group < groups.size(); ++next_group) {
-          const int comparison = get_key(groups[next_group]).compare(key);
+          const int comparison = get_group_key(groups[next_group]).compare(key);
           if (comparison > 0) break;
           if (comparison < 0) continue;
           is_visited[next_group] = 1;
@@ -204,7 +206,7 @@ void Snapshot::scan_partitions(const kv::KeyRange& range, std::size_t partition_
       });
   for (std::size_t index = 0; index < groups.size(); ++index) {
     if (is_visited[index] != 0) continue;
-    visit_row(0, get_key(groups[index]), apply_changes(groups[index], {}, cursors[0].buffer));
+    visit_row(0, get_group_key(groups[index]), apply_changes(groups[index], {}, cursors[0].buffer));
   }
 }
 

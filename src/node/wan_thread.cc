@@ -5,7 +5,7 @@
 namespace interlock::node {
 namespace {
 
-constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::control);
+constexpr auto wan_control_stream = static_cast<std::uint8_t>(site::StreamKind::control);
 
 }  // namespace
 
@@ -20,7 +20,7 @@ WanThread::WanThread(const net::TlsContext& tls, net::PeerNetworkOptions options
               }),
       outbound_(thread_.get_loop(),
                 [this](const Envelope& envelope) {
-                  thread_.get_network().send_message(envelope.first, control_stream,
+                  thread_.get_network().send_message(envelope.first, wan_control_stream,
                                                      envelope.second);
                 }),
       inbound_(replica_loop, std::move(receive)) {}
@@ -39,7 +39,7 @@ void WanThread::finish_turn(Duration turn_interval) {
 LinkCounters WanThread::read_link_counters(NodeAddress destination) {
   thread_.get_loop().post([this, destination] {
     const LinkCounters counters =
-        thread_.get_network().read_link_counters(destination, control_stream);
+        thread_.get_network().read_link_counters(destination, wan_control_stream);
     replica_loop_.post([this, destination, counters] { link_counters_[destination] = counters; });
   });
   return link_counters_[destination];

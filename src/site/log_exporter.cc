@@ -16,7 +16,7 @@ namespace interlock::site {
 namespace {
 
 constexpr std::size_t default_page_bytes = std::size_t{2} << 20;
-constexpr Duration session_timeout = 30s;
+constexpr Duration export_session_timeout = 30s;
 
 std::size_t get_max_bytes(const proto::LogPageRequest& request) {
   return request.max_bytes() == 0 ? default_page_bytes
@@ -99,7 +99,7 @@ LogExporter::Session& LogExporter::record_progress(const proto::LogPageRequest& 
   if (!request.has_reader()) reader.set_id(static_cast<std::uint32_t>(request.session_id()));
   std::unique_ptr<Session>& session = sessions_[request.session_id()];
   if (!session) session = std::make_unique<Session>(raft::LogCursor(resources_.raft_log.get_log()));
-  session->expiry = context_.now + session_timeout;
+  session->expiry = context_.now + export_session_timeout;
   session->reader_id = reader.id();
   session->needed_index = needed_index;
   // Processes that resumed from the same feed's cursors share its id.

@@ -14,7 +14,7 @@ namespace {
 
 using proto::LogReader;
 
-constexpr Duration record_interval = 1s;
+constexpr Duration reader_record_interval = 1s;
 constexpr Duration reader_timeout = 24h;
 // A program of cluster version 2 has no id that outlasts its process.
 constexpr Duration anonymous_reader_timeout = 15min;
@@ -101,7 +101,8 @@ std::optional<proto::LogReaders> ReaderRegistry::take_record(WallTime now) {
     return !reader.retains_log() &&
            (reader.kind() == LogReader::ANONYMOUS || reader.kind() == LogReader::FEED);
   });
-  if (!has_changed_ || std::chrono::abs(now - record_time_) < record_interval) return std::nullopt;
+  if (!has_changed_ || std::chrono::abs(now - record_time_) < reader_record_interval)
+    return std::nullopt;
   has_changed_ = false;
   record_time_ = now;
   return readers_;

@@ -28,7 +28,7 @@ Scenario make_scenario() {
   return scenario;
 }
 
-std::string format_response(const Response& response) {
+std::string format_answer(const Response& response) {
   if (!response.is_success()) return "ERROR " + response.error_code;
   std::string text;
   for (const Row& row : response.results.at(0).rows)
@@ -149,7 +149,7 @@ class GeneratedRun {
       const TimePoint send_time = context_.get_time();
       response = co_await client.execute_query(add_prefix(statement.text, prefix));
       if (is_retryable_abort(response)) break;
-      transaction.answers.push_back(format_response(response));
+      transaction.answers.push_back(format_answer(response));
       transaction.durations.push_back(context_.get_time() - send_time);
     }
     if (!response.is_success()) last_command = "ROLLBACK";

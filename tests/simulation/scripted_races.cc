@@ -11,15 +11,15 @@
 namespace interlock::simulation {
 namespace {
 
-constexpr Duration min_round_trip = 80ms;
+constexpr Duration race_round_trip = 80ms;
 constexpr LinkFault cut{.loss_probability = 1};
 // A node whose clock runs this slowly notices no failure.
 constexpr double stalled_clock_rate = 0.0001;
 // At this rate a node still runs its short timers.
 constexpr double slow_clock_rate = 0.1;
 
-Scenario make_scenario() {
-  Scenario scenario = make_healthy_scenario(3, 3, min_round_trip);
+Scenario make_race_scenario() {
+  Scenario scenario = make_healthy_scenario(3, 3, race_round_trip);
   scenario.has_mirrors = true;
   scenario.has_mirrors_on_followers = true;
   return scenario;
@@ -28,7 +28,7 @@ Scenario make_scenario() {
 // Three sites with one row each, all of which start at 0.
 class Race {
  public:
-  explicit Race(std::uint64_t seed) : cluster_(seed, make_scenario()) {
+  explicit Race(std::uint64_t seed) : cluster_(seed, make_race_scenario()) {
     cluster_.run_setup(
         "CREATE TABLE items (site integer PRIMARY KEY, amount integer) WITH (site_column = "
         "'site')");
@@ -266,7 +266,7 @@ class Race {
     for (const TimePoint deadline = get_time() + 5s; get_time() < deadline;) {
       const TimePoint start_time = get_time();
       run_statements(reader, {query, "ROLLBACK", "BEGIN"});
-      if (get_time() - start_time < min_round_trip) return query;
+      if (get_time() - start_time < race_round_trip) return query;
     }
     throw Violation("unavailable: \"{}\" does not speculate", query);
   }

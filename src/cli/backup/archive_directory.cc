@@ -24,7 +24,7 @@ using namespace std::string_view_literals;
 using PageSize = boost::endian::little_uint32_buf_t;
 
 constexpr std::uint32_t archive_format_version = 2;
-constexpr const char* manifest_name = "archive.json";
+constexpr const char* archive_manifest_name = "archive.json";
 // It bounds what a restore reads to find a time.
 constexpr std::uint64_t max_segment_bytes = std::uint64_t{128} << 20;
 
@@ -35,7 +35,7 @@ struct Manifest {
 
 // An archive of version 1 has none.
 std::optional<Manifest> read_archive_manifest(const fs::path& directory) {
-  const fs::path path = directory / manifest_name;
+  const fs::path path = directory / archive_manifest_name;
   if (!fs::exists(path)) return std::nullopt;
   try {
     const auto manifest = nlohmann::json::parse(storage::read_file(path));
@@ -164,7 +164,7 @@ std::uint32_t open_archive_manifest(const fs::path& directory, SiteId site_count
     const nlohmann::ordered_json json = {{"format_version", archive_format_version},
                                          {"reader_id", manifest->reader_id},
                                          {"site_count", manifest->site_count}};
-    storage::replace_file(directory / manifest_name, json.dump(2) + "\n");
+    storage::replace_file(directory / archive_manifest_name, json.dump(2) + "\n");
   }
   if (manifest->site_count != site_count) {
     throw_error(error_code::object_not_in_prerequisite_state,

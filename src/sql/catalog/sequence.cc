@@ -19,7 +19,7 @@ namespace {
 
 using Wide = __int128;
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t sequence_format_version = 1;
 // So that the clients of one site see 1, 2, 3 and so on, as in PostgreSQL.
 constexpr std::uint64_t default_block_size = 1'000'000;
 constexpr Wide min_shared_value_count = Wide{1000} * default_block_size;
@@ -179,7 +179,7 @@ std::string make_sequence_descriptor_key(std::uint64_t sequence_id) {
 
 std::string encode_sequence(const Sequence& sequence) {
   proto::Sequence encoded;
-  encoded.set_format_version(format_version);
+  encoded.set_format_version(sequence_format_version);
   encoded.set_id(sequence.id);
   encoded.set_name(sequence.name);
   encoded.set_type_oid(Type(sequence.type).get_oid());
@@ -216,7 +216,7 @@ SequenceSet::Pointer SequenceSet::find_by_id(std::uint64_t id) const {
 
 void SequenceSet::add_row(std::string_view row) {
   proto::Sequence encoded;
-  if (!parse_message(row, encoded) || encoded.format_version() != format_version ||
+  if (!parse_message(row, encoded) || encoded.format_version() != sequence_format_version ||
       !find_type_by_oid(encoded.type_oid()) || encoded.increment() == 0 ||
       encoded.site_count() == 0 || encoded.block_size() == 0) {
     throw_malformed_encoding();

@@ -22,7 +22,7 @@ constexpr int range_score = 8;
 constexpr int order_score = 2;
 constexpr int primary_key_score = 1;
 
-using Conditions = std::vector<KeyConditionPointer>;
+using KeyConditions = std::vector<KeyConditionPointer>;
 
 struct Candidate {
   std::uint32_t index_position = 0;
@@ -34,7 +34,7 @@ struct Candidate {
 
 // One operand of an OR.
 struct Alternative {
-  Conditions conditions;  // One for each conjunct, or null.
+  KeyConditions conditions;  // One for each conjunct, or null.
   std::vector<Expression> site_conditions;
 };
 
@@ -50,7 +50,7 @@ KeyConditionPointer share_condition(std::optional<KeyCondition> condition) {
 }
 
 // Returns the condition on `column` that has `property` and the fewest values, or null.
-KeyConditionPointer find_condition(const Conditions& conditions, std::uint32_t column,
+KeyConditionPointer find_condition(const KeyConditions& conditions, std::uint32_t column,
                                    bool (KeyCondition::*property)() const) {
   KeyConditionPointer best;
   for (const KeyConditionPointer& condition : conditions) {
@@ -190,7 +190,7 @@ class PathChooser {
                           .implied_disjunction = disjunction};
       std::size_t combination_count = 0;
       for (const Alternative& alternative : alternatives) {
-        Conditions conditions = alternative.conditions;
+        KeyConditions conditions = alternative.conditions;
         conditions.insert(conditions.end(), conditions_.begin(), conditions_.end());
         KeyPattern& pattern = candidate.patterns.emplace_back(match_index(index, conditions));
         pattern.site_conditions = alternative.site_conditions;
@@ -211,7 +211,7 @@ class PathChooser {
     }
   }
 
-  KeyPattern match_index(const Index& index, const Conditions& conditions) const {
+  KeyPattern match_index(const Index& index, const KeyConditions& conditions) const {
     KeyPattern pattern;
     if (site_column_) {
       pattern.site = find_condition(conditions, *site_column_, &KeyCondition::is_equality);
@@ -281,7 +281,7 @@ class PathChooser {
   const Table& table_;
   std::optional<std::uint32_t> site_column_;
   // One for each of request_.conditions, or null; then the optional conditions.
-  Conditions conditions_;
+  KeyConditions conditions_;
   Candidate best_;
   std::vector<Expression> expressions_;  // Of all indexes.
 };

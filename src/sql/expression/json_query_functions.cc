@@ -82,7 +82,7 @@ Value get_field(const Call& call) {
   return members.extract_part(members.find_by_key(call.get_string(1)), call.result_type);
 }
 
-Value get_element(const Call& call) {
+Value get_json_element(const Call& call) {
   const MemberList members(call, call.get_value(0));
   // A jsonb scalar is an array of one element here.
   if (call.get_type(0).id == jsonb && !members.get_view().is_container() &&
@@ -200,9 +200,9 @@ void add_functions(std::vector<BuiltinFunction>& functions) {
       functions.end(),
       {
           skip_size_charge({"->", {type, text}, type, get_field}),
-          skip_size_charge({"->", {type, integer}, type, get_element}),
+          skip_size_charge({"->", {type, integer}, type, get_json_element}),
           skip_size_charge({"->>", {type, text}, text, get_field}),
-          skip_size_charge({"->>", {type, integer}, text, get_element}),
+          skip_size_charge({"->>", {type, integer}, text, get_json_element}),
           skip_size_charge({"#>", {type, text_array}, type, follow_path}),
           skip_size_charge({"#>>", {type, text_array}, text, follow_path}),
           accept_any_count(

@@ -50,15 +50,15 @@ constexpr auto symbols = std::to_array<std::pair<std::string_view, Symbol>>({
     {"B", Symbol::ignored},        {"C", Symbol::ignored},
 });
 
-struct Item {
+struct NumberItem {
   Symbol symbol;
   std::string_view text;
 
   bool is_digit() const { return symbol == Symbol::digit || symbol == Symbol::zero; }
 };
 
-std::vector<Item> split_template(std::string_view format) {
-  std::vector<Item> items;
+std::vector<NumberItem> split_number_template(std::string_view format) {
+  std::vector<NumberItem> items;
   bool is_quoted = false;
   while (!format.empty()) {
     if (skip_prefix(format, "\"")) {
@@ -83,14 +83,14 @@ std::vector<Item> split_template(std::string_view format) {
 class NumberFormatter {
  public:
   NumberFormatter(const Value& number, TypeId type, std::string_view format)
-      : number_(number), type_(type), items_(split_template(format)) {
-    for (const Item& item : items_) add_item(item);
+      : number_(number), type_(type), items_(split_number_template(format)) {
+    for (const NumberItem& item : items_) add_item(item);
   }
 
   std::string format_number() {
     if (has_symbol(Symbol::exponent)) return format_scientific();
     if (!has_symbol(Symbol::roman)) choose_cells();
-    for (const Item& item : items_) {
+    for (const NumberItem& item : items_) {
       if (!item.is_digit() && item.symbol != Symbol::point) {
         output_ += format_symbol(item);
       } else if (!has_symbol(Symbol::roman)) {
@@ -105,7 +105,7 @@ class NumberFormatter {
   bool has_symbol(Symbol symbol) const { return (symbols_ >> static_cast<int>(symbol) & 1) != 0; }
   std::string_view get_padding() const { return has_symbol(Symbol::unpadded) ? "" : " "; }
 
-  void add_item(const Item& item) {
+  void add_item(const NumberItem& item) {
     using enum Symbol;
     const auto refuse_after = [&](std::initializer_list<Symbol> earlier) {
       if (std::ranges::none_of(earlier, std::bind_front(&NumberFormatter::has_symbol, this)))
@@ -204,7 +204,7 @@ class NumberFormatter {
     }
   }
 
-  void append_cell(const Item& item) {
+  void append_cell(const NumberItem& item) {
     const int index = cell_count_++;
     char cell = index < std::ssize(cells_) ? cells_[index] : '\0';
     if (cell == ' ' && first_zero_ && index >= *first_zero_) cell = '0';
@@ -225,7 +225,7 @@ class NumberFormatter {
     if (has_symbol(Symbol::sign) && !is_sign_leading_) output_ += is_negative_ ? '-' : '+';
   }
 
-  std::string format_symbol(const Item& item) const {
+  std::string format_symbol(const NumberItem& item) const {
     switch (item.symbol) {
       case Symbol::literal:
         return std::string(item.text);
@@ -250,7 +250,7 @@ class NumberFormatter {
     }
   }
 
-  std::string format_roman(const Item& item) const {
+  std::string format_roman(const NumberItem& item) const {
     constexpr std::size_t width = 15;
     int number = 0;
     const bool is_valid =
@@ -281,7 +281,7 @@ class NumberFormatter {
   TypeId type_;
 
   // The template.
-  std::vector<Item> items_;
+  std::vector<NumberItem> items_;
   std::uint32_t symbols_ = 0;  // A bit for each Symbol.
   int integer_width_ = 0;
   int scale_ = 0;

@@ -195,7 +195,7 @@ void AdvisoryLocks::prepare_commit() {
 
 namespace {
 
-Value make_void_value() { return Value(std::string()); }
+Value make_void_result() { return Value(std::string()); }
 
 AdvisoryLocks& get_locks_for_change(Session& session) {
   session.get_changes().mark_irreversible();
@@ -208,7 +208,7 @@ Task<Value> call_lock(AdvisoryLocks::Mode mode, bool should_wait, Session& sessi
   const bool is_granted = co_await locks.acquire_lock(session, key, mode, should_wait);
   if (is_granted)
     session.get_changes().add_undo_action([&locks, key, mode] { locks.release_lock(key, mode); });
-  co_return should_wait ? make_void_value() : Value(is_granted);
+  co_return should_wait ? make_void_result() : Value(is_granted);
 }
 
 Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
@@ -231,7 +231,7 @@ Task<Value> call_unlock_all(Session& session, Row) {
   locks.release_locks(false);
   Task<> release = session.get_scheduler().wait_for_task(locks.wait_for_releases(session));
   co_await release;
-  co_return make_void_value();
+  co_return make_void_result();
 }
 
 std::vector<SessionFunctionDefinition> define_functions() {

@@ -40,7 +40,7 @@ Task<Value> get_process_id(Session& session, Row) { co_return Value(session.get_
 
 Task<Value> get_recovery_state(Session&, Row) { co_return Value(false); }
 
-Task<Value> get_home_site(Session& session, Row) {
+Task<Value> get_home_site_value(Session& session, Row) {
   co_return Value(session.get_engine().transactions.get_home_site());
 }
 
@@ -209,7 +209,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"current_user", {}, text, stable}, get_current_user, immediate},
       {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
       {{"interlock_drop_log_reader", {bigint}, integer}, sql::drop_log_reader},
-      {{"interlock_home_site", {}, integer, stable}, get_home_site, immediate},
+      {{"interlock_home_site", {}, integer, stable}, get_home_site_value, immediate},
       {{"interlock_pin_timeouts", {}, integer}, call_tuner<pin_timeouts>},
       {{"interlock_pin_timeouts", {integer}, integer}, call_tuner<pin_timeouts>},
       {{"interlock_pin_timeouts", {integer, text}, integer}, call_tuner<pin_timeouts>},

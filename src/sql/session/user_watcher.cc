@@ -9,7 +9,7 @@
 namespace interlock::sql {
 namespace {
 
-constexpr Duration poll_interval = 500ms;
+constexpr Duration user_poll_interval = 500ms;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ std::uint64_t UserWatcher::add_watch(std::string user_name, std::uint64_t user_i
 
 void UserWatcher::schedule_read() {
   is_polling_ = !watches_.empty();
-  if (is_polling_) timer_ = engine_.start_timer(poll_interval, [this] { read_users(); });
+  if (is_polling_) timer_ = engine_.start_timer(user_poll_interval, [this] { read_users(); });
 }
 
 // It locks only the users, so it neither waits for other schema changes nor delays them.

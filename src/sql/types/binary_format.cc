@@ -57,7 +57,7 @@ Numeric parse_numeric(std::string_view bytes) {
   return Numeric::parse(text)->rescale(static_cast<int>(get_field(3)), Rounding::toward_zero);
 }
 
-void append_numeric(std::string& output, const Numeric& number) {
+void append_binary_numeric(std::string& output, const Numeric& number) {
   if (!number.is_finite()) {
     const std::uint64_t infinity_sign =
         number.get_sign() > 0 ? numeric_infinity_sign : numeric_negative_infinity_sign;
@@ -174,7 +174,7 @@ void append_binary(std::string& output, const Value& value, Type type) {
       }
       return append_big_endian(output, std::bit_cast<std::uint64_t>(value.get_double()), 8);
     case ValueKind::numeric:
-      return append_numeric(output, value.get_numeric());
+      return append_binary_numeric(output, value.get_numeric());
     case ValueKind::interval:
       append_big_endian(output, value.get_interval().microseconds, 8);
       append_big_endian(output, value.get_interval().days, 4);

@@ -17,13 +17,13 @@ namespace {
 // A negative integer of n bytes has the tag zero_tag - n, and a positive one max_inline_tag + n.
 constexpr unsigned char zero_tag = 0x18;
 constexpr unsigned char max_inline_tag = 0x8f;
-constexpr unsigned char double_tag = 0xa0;
+constexpr unsigned char key_double_tag = 0xa0;
 constexpr unsigned char numeric_zero_tag = 0xb1;  // Plus the sign, which an infinity counts twice.
 constexpr unsigned char numeric_nan_tag = 0xb4;
 constexpr unsigned char string_tag = 0xc0;
-constexpr unsigned char interval_tag = 0xd0;
-constexpr unsigned char array_tag = 0xe0;
-constexpr unsigned char jsonb_tag = 0xe1;  // Its sort value follows.
+constexpr unsigned char key_interval_tag = 0xd0;
+constexpr unsigned char key_array_tag = 0xe0;
+constexpr unsigned char key_jsonb_tag = 0xe1;  // Its sort value follows.
 
 constexpr std::uint64_t sign_bit = std::uint64_t{1} << 63;
 // Precedes the bytes 0 and 1 of a string, which are incremented. A plain 0 ends the string.
@@ -33,7 +33,7 @@ void invert_bytes(std::span<char> bytes) {
   for (char& byte : bytes) byte = static_cast<char>(~byte);
 }
 
-void append_integer(std::string& key, std::int64_t value) {
+void append_key_integer(std::string& key, std::int64_t value) {
   if (value >= 0 && value <= max_inline_tag - zero_tag) {
     key.push_back(static_cast<char>(zero_tag + value));
     return;
@@ -47,25 +47,25 @@ void append_integer(std::string& key, std::int64_t value) {
 void append_double(std::string& key, double value) {
   if (std::isnan(value)) value = std::numeric_limits<double>::quiet_NaN();
   const auto bits = std::bit_cast<std::uint64_t>(value == 0 ? 0.0 : value);
-  key.push_back(static_cast<char>(double_tag));
+  key.push_back(static_cast<char>(key_double_tag));
   append_big_endian(key, (bits & sign_bit) != 0 ? ~bits : bits | sign_bit, 8);
 }
 
 // The exponent, then the significant digits as a string. A negative number has both inverted.
-void append_numeric(std::string& key, const Numeric& value) {
+void append_key_numeric(std::string& key, const Numeric& value) {
   const int sign = value.get_sign();
   if (value.is_nan()) return key.push_back(static_cast<char>(numeric_nan_tag));
   if (!value.is_finite()) return key.push_back(static_cast<char>(numeric_zero_tag + 2 * sign));
   key.push_back(static_cast<char>(numeric_zero_tag + sign));
   if (sign == 0) return;
   std::string digits = value.get_digits();
-  append_integer(key, sign * (std::ssize(digits) - value.get_scale()));
+  append_key_integer(key, sign * (std::ssize(digits) - value.get_scale()));
   digits.resize(digits.find_last_not_of('0') + 1);
   digits.push_back('\0');
   for (const char digit : digits) key.push_back(static_cast<char>(sign < 0 ? ~digit : digit));
 }
 
-void append_string(std::string& key, std::string_view value) {
+void append_key_string(std::string& key, std::string_view value) {
   key.push_back(static_cast<char>(string_tag));
   for (char byte : value) {
     if (byte == 0 || byte == escape_byte) {
@@ -77,27 +77,27 @@ void append_string(std::string& key, std::string_view value) {
   key.push_back('\0');
 }
 
-void append_interval(std::string& key, const Interval& value) {
+void append_key_interval(std::string& key, const Interval& value) {
   const __int128 span = get_interval_span(value);
   const auto days = static_cast<std::int64_t>(divide_floor<__int128>(span, microseconds_per_day));
-  key.push_back(static_cast<char>(interval_tag));
-  append_integer(key, days);
-  append_integer(key, static_cast<std::int64_t>(span - __int128{days} * microseconds_per_day));
+  key.push_back(static_cast<char>(key_interval_tag));
+  append_key_integer(key, days);
+  append_key_integer(key, static_cast<std::int64_t>(span - __int128{days} * microseconds_per_day));
 }
 
 // A 0, which precedes every tag, ends the elements.
-void append_array(std::string& key, const Array& array) {
-  key.push_back(static_cast<char>(array_tag));
+void append_key_array(std::string& key, const Array& array) {
+  key.push_back(static_cast<char>(key_array_tag));
   for (const Value& element : array.elements) append_key_value(key, element);
   key.push_back('\0');
-  append_integer(key, std::ssize(array.dimensions));
+  append_key_integer(key, std::ssize(array.dimensions));
   for (const ArrayDimension& dimension : array.dimensions) {
-    append_integer(key, dimension.size);
-    append_integer(key, dimension.lower_bound);
+    append_key_integer(key, dimension.size);
+    append_key_integer(key, dimension.lower_bound);
   }
 }
 
-std::int64_t consume_integer(std::string_view& key, unsigned char tag) {
+std::int64_t consume_key_integer(std::string_view& key, unsigned char tag) {
   if (tag < zero_tag - 8 || tag > max_inline_tag + 8) throw_malformed_encoding();
   if (tag >= zero_tag && tag <= max_inline_tag) return tag - zero_tag;
   const bool is_negative = tag < zero_tag;
@@ -106,13 +106,13 @@ std::int64_t consume_integer(std::string_view& key, unsigned char tag) {
       load_big_endian(consume_prefix(key, size), is_negative ? ~0ULL : 0));
 }
 
-std::int64_t consume_integer(std::string_view& key) {
-  return consume_integer(key, consume_byte(key));
+std::int64_t consume_key_integer(std::string_view& key) {
+  return consume_key_integer(key, consume_byte(key));
 }
 
 Numeric consume_numeric(std::string_view& key, int sign) {
   if (sign == 0) return Numeric();
-  const std::int64_t exponent = sign * consume_integer(key);
+  const std::int64_t exponent = sign * consume_key_integer(key);
   std::string digits;
   while (const char digit = static_cast<char>(consume_byte(key) ^ (sign < 0 ? 0xff : 0))) {
     digits.push_back(digit);
@@ -132,18 +132,18 @@ std::string consume_string(std::string_view& key) {
 }
 
 Interval consume_interval(std::string_view& key) {
-  const std::int64_t days = consume_integer(key);
+  const std::int64_t days = consume_key_integer(key);
   return {static_cast<std::int32_t>(days / days_per_month),
-          static_cast<std::int32_t>(days % days_per_month), consume_integer(key)};
+          static_cast<std::int32_t>(days % days_per_month), consume_key_integer(key)};
 }
 
 Array consume_array(std::string_view& key) {
   Array array;
   while (!key.starts_with('\0')) array.elements.push_back(consume_key_value(key));
   key.remove_prefix(1);
-  for (std::int64_t count = consume_integer(key); count > 0; --count) {
-    array.dimensions.push_back({static_cast<std::int32_t>(consume_integer(key)),
-                                static_cast<std::int32_t>(consume_integer(key))});
+  for (std::int64_t count = consume_key_integer(key); count > 0; --count) {
+    array.dimensions.push_back({static_cast<std::int32_t>(consume_key_integer(key)),
+                                static_cast<std::int32_t>(consume_key_integer(key))});
   }
   return array;
 }
@@ -155,21 +155,21 @@ void append_key_value(std::string& key, const Value& value) {
     case ValueKind::null:
       return key.push_back(null_key_tag);
     case ValueKind::integer:
-      return append_integer(key, value.get_integer());
+      return append_key_integer(key, value.get_integer());
     case ValueKind::floating:
       return append_double(key, value.get_double());
     case ValueKind::numeric:
-      return append_numeric(key, value.get_numeric());
+      return append_key_numeric(key, value.get_numeric());
     case ValueKind::string:
       kv::QueryMeter::count_value(value.get_string().size());
-      return append_string(key, value.get_string());
+      return append_key_string(key, value.get_string());
     case ValueKind::interval:
-      return append_interval(key, value.get_interval());
+      return append_key_interval(key, value.get_interval());
     case ValueKind::jsonb:
-      key.push_back(static_cast<char>(jsonb_tag));
+      key.push_back(static_cast<char>(key_jsonb_tag));
       return append_key_value(key, make_json_sort_value(value.get_jsonb()));
     case ValueKind::array:
-      return append_array(key, value.get_array());
+      return append_key_array(key, value.get_array());
   }
 }
 
@@ -200,7 +200,7 @@ Value consume_key_value(std::string_view& key) {
   switch (tag) {
     case static_cast<unsigned char>(null_key_tag):
       return {};
-    case double_tag: {
+    case key_double_tag: {
       const std::uint64_t bits = load_big_endian(consume_prefix(key, 8));
       return Value(std::bit_cast<double>((bits & sign_bit) != 0 ? bits & ~sign_bit : ~bits));
     }
@@ -215,14 +215,14 @@ Value consume_key_value(std::string_view& key) {
       return Value(Numeric::make_nan());
     case string_tag:
       return Value(consume_string(key));
-    case jsonb_tag:
+    case key_jsonb_tag:
       return Value(Jsonb{format_json_sort_value(consume_key_value(key))});
-    case array_tag:
+    case key_array_tag:
       return Value(consume_array(key));
-    case interval_tag:
+    case key_interval_tag:
       return Value(consume_interval(key));
     default:
-      return Value(consume_integer(key, tag));
+      return Value(consume_key_integer(key, tag));
   }
 }
 

@@ -18,7 +18,7 @@ constexpr const char* first_statement = "SELECT amount FROM counters WHERE site 
 constexpr const char* schema_failure =
     "DO $$ BEGIN RAISE '(schema)' USING ERRCODE = '40001'; END $$";
 
-std::string make_update(int site, const char* table = "counters") {
+std::string make_table_update(int site, const char* table = "counters") {
   return fmt::format("UPDATE {} SET amount = amount + 1 WHERE site = {} RETURNING amount", table,
                      site);
 }
@@ -85,10 +85,13 @@ class SchemaStarvationTest : public testing::TestWithParam<std::tuple<bool, int>
   }
 
   void expect_all_commits() {
-    expect_commit(make_block({make_update(4), make_update(1), make_update(3), make_update(2)}));
-    expect_commit(make_block({make_update(1, "totals"), "SELECT pg_sleep(4)", make_update(2)}));
-    expect_commit(make_block({"LOCK TABLE totals", "LOCK TABLE counters", make_update(3)}));
-    expect_commit(make_block({make_update(4), "ALTER TABLE totals ALTER amount SET DEFAULT 1"}));
+    expect_commit(make_block(
+        {make_table_update(4), make_table_update(1), make_table_update(3), make_table_update(2)}));
+    expect_commit(
+        make_block({make_table_update(1, "totals"), "SELECT pg_sleep(4)", make_table_update(2)}));
+    expect_commit(make_block({"LOCK TABLE totals", "LOCK TABLE counters", make_table_update(3)}));
+    expect_commit(
+        make_block({make_table_update(4), "ALTER TABLE totals ALTER amount SET DEFAULT 1"}));
     expect_commit({"UPDATE counters SET amount = amount / 2"});
     const int earlier_count = change_count;
     context.loop.run_for(5s);
@@ -137,7 +140,8 @@ TEST_P(SchemaStarvationTest, RetriesCommitBesideAQueueOfChanges) {
 
 // Such a change waits for the schema lock while it holds a row that the retry needs.
 TEST_P(SchemaStarvationTest, RetriesCommitBesideChangesThatFirstWrite) {
-  start_changes(2, make_block({make_update(2), "ALTER TABLE counters ALTER amount SET DEFAULT 2"}));
+  start_changes(
+      2, make_block({make_table_update(2), "ALTER TABLE counters ALTER amount SET DEFAULT 2"}));
   expect_all_commits();
 }
 
@@ -156,7 +160,8 @@ TEST_P(SchemaStarvationTest, WriterWithALongTimeoutCommitsBesideColumnChanges) {
   for (SqlClient* client : pool) cluster.run_query(*client, "SET transaction_timeout = '1min'");
   start_changes(
       2, {"ALTER TABLE counters ADD IF NOT EXISTS note integer", "ALTER TABLE counters DROP note"});
-  expect_commit(make_block({make_update(4), make_update(1), make_update(3), make_update(2)}));
+  expect_commit(make_block(
+      {make_table_update(4), make_table_update(1), make_table_update(3), make_table_update(2)}));
 }
 
 // Their queue is longer than the timeout after which each of them may overtake.

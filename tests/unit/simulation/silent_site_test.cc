@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 
 // It reads the column that it assigns, so that two such updates conflict.
-std::string make_update(std::string_view sites, int id = 1) {
+std::string make_sites_update(std::string_view sites, int id = 1) {
   return fmt::format(
       "UPDATE items SET note = 'changed' WHERE site IN ({}) AND id = {} AND note IS DISTINCT FROM "
       "'other'",
@@ -62,16 +62,16 @@ class SilentSiteTest : public testing::Test {
 TEST_F(SilentSiteTest, TransactionThatBlocksNobodyOutlastsTheSuspicion) {
   SqlClient& client = connect_client(1);
   stall_site(3, 1500ms);
-  EXPECT_EQ(cluster.run_query(client, make_update("1, 2, 3")).error_message, "");
+  EXPECT_EQ(cluster.run_query(client, make_sites_update("1, 2, 3")).error_message, "");
 }
 
 TEST_F(SilentSiteTest, StalledTransactionYieldsItsLocksAtAnotherSite) {
   SqlClient& holder = connect_client(1);
   SqlClient& waiter = connect_client(2);
   cluster.isolate_site(3, 1h);
-  const auto& stalled = cluster.start_query(holder, make_update("2, 3"));
+  const auto& stalled = cluster.start_query(holder, make_sites_update("2, 3"));
   run_for(200ms);
-  const auto& blocked = cluster.start_query(waiter, make_update("2"));
+  const auto& blocked = cluster.start_query(waiter, make_sites_update("2"));
   run_for(700ms);
   ASSERT_TRUE(stalled && blocked);
   EXPECT_EQ(stalled->error_code, "40001");
@@ -84,9 +84,9 @@ TEST_F(SilentSiteTest, NewTransactionWaitsWithoutLocksForASuspectedSite) {
   SqlClient& other_client = connect_client(1);
   stall_site(3, 1500ms);
   run_for(700ms);
-  const auto& postponed = cluster.start_query(client, make_update("1, 3"));
+  const auto& postponed = cluster.start_query(client, make_sites_update("1, 3"));
   run_for(200ms);
-  EXPECT_EQ(cluster.run_query(other_client, make_update("1")).error_message, "");
+  EXPECT_EQ(cluster.run_query(other_client, make_sites_update("1")).error_message, "");
   EXPECT_FALSE(postponed);
   run_for(1s);
   ASSERT_TRUE(postponed);
@@ -97,12 +97,12 @@ TEST_F(SilentSiteTest, OnlyAWaiterWithLocksGivesUpOnASuspectedSitesTransaction) 
   SqlClient& holder = connect_client(3);
   SqlClient& first_waiter = connect_client(1);
   SqlClient& second_waiter = connect_client(1);
-  cluster.start_query(holder, make_update("1"));
+  cluster.start_query(holder, make_sites_update("1"));
   run_for(10ms);  // The request is on its way, and the decision will be held.
   stall_site(3, 1500ms);
   run_for(200ms);
-  const auto& without_locks = cluster.start_query(first_waiter, make_update("1"));
-  const auto& with_locks = cluster.start_query(second_waiter, make_update("1, 2"));
+  const auto& without_locks = cluster.start_query(first_waiter, make_sites_update("1"));
+  const auto& with_locks = cluster.start_query(second_waiter, make_sites_update("1, 2"));
   run_for(500ms);
   ASSERT_TRUE(with_locks);
   EXPECT_THAT(with_locks->error_message, HasSubstr("in-doubt transaction"));
@@ -114,11 +114,11 @@ TEST_F(SilentSiteTest, OnlyAWaiterWithLocksGivesUpOnASuspectedSitesTransaction) 
 TEST_F(SilentSiteTest, NewLeaderEndsItsPredecessorsTransactionsAtOnce) {
   SqlClient& holder = connect_client(3);
   SqlClient& waiter = connect_client(1);
-  cluster.start_query(holder, make_update("1"));
+  cluster.start_query(holder, make_sites_update("1"));
   run_for(10ms);
   pause_leader(3);
   run_for(200ms);
-  const auto& blocked = cluster.start_query(waiter, make_update("1"));
+  const auto& blocked = cluster.start_query(waiter, make_sites_update("1"));
   wait_for_election(3);
   EXPECT_FALSE(blocked);
   run_for(90ms);  // The new leader's first message.
@@ -133,7 +133,7 @@ TEST_F(SilentSiteTest, ClientsOfEveryNodeLearnTheirOutcomeRightAfterAnElection) 
   }
   // The leader confirms their catalog, and is paused before their rounds.
   const auto make_delayed_update = [](int id) {
-    return make_update("3", id) + " AND (SELECT pg_sleep(0.05)) = ''";
+    return make_sites_update("3", id) + " AND (SELECT pg_sleep(0.05)) = ''";
   };
   const auto& first = cluster.start_query(*clients.front(), make_delayed_update(1));
   const auto& second = cluster.start_query(*clients.back(), make_delayed_update(2));
@@ -152,8 +152,8 @@ TEST_F(SilentSiteTest, StatementsThatStartWithoutALeaderCommitRightAfterAnElecti
     clients.push_back(&connect_client(3));
   }
   pause_leader(3);
-  const auto& first = cluster.start_query(*clients.front(), make_update("3", 1));
-  const auto& second = cluster.start_query(*clients.back(), make_update("3", 2));
+  const auto& first = cluster.start_query(*clients.front(), make_sites_update("3", 1));
+  const auto& second = cluster.start_query(*clients.back(), make_sites_update("3", 2));
   wait_for_election(3);
   run_for(30ms);
   ASSERT_TRUE(first && second);

@@ -14,7 +14,7 @@ constexpr Duration round_trip = 80ms;
 constexpr std::string_view locking_read =
     "SELECT amount FROM items WHERE site = 2 AND id = 1 FOR UPDATE";
 
-Scenario make_scenario() {
+Scenario make_speculation_scenario() {
   Scenario scenario = make_healthy_scenario(3, 3, round_trip);
   // A client connects to a random node.
   scenario.has_mirrors = scenario.has_mirrors_on_followers = true;
@@ -53,7 +53,7 @@ class SpeculationTest : public testing::Test {
     return result;
   }
 
-  ScriptedCluster cluster{1, make_scenario()};
+  ScriptedCluster cluster{1, make_speculation_scenario()};
   SqlClient& client = cluster.add_client(1);
   SqlClient& home_client = cluster.add_client(1);
   SqlClient& remote_client = cluster.add_client(2);

@@ -29,14 +29,14 @@ struct ClientOptions {
   bool reconnects = true;  // For each retry.
 };
 
-std::string make_update(int id = 0) {
+std::string make_row_update(int id = 0) {
   return fmt::format(
       "UPDATE items SET amount = amount + 1 WHERE site = 2 AND id = {} RETURNING amount", id);
 }
 
 Statements make_updates(int row_count) {
   Statements statements;
-  for (int id = 0; id < row_count; ++id) statements.push_back(make_update(id));
+  for (int id = 0; id < row_count; ++id) statements.push_back(make_row_update(id));
   return statements;
 }
 
@@ -50,7 +50,7 @@ constexpr const char* identity_insert = "INSERT INTO bookings (site) VALUES (1)"
 constexpr const char* read = "SELECT amount FROM items WHERE site = 2 AND id = 0";
 constexpr const char* assignment = "UPDATE items SET amount = 0 WHERE site = 2 AND id = 0";
 
-Scenario make_scenario() {
+Scenario make_starvation_scenario() {
   Scenario scenario = make_healthy_scenario(2, 3, 80ms);
   scenario.tuner.mode = tuner::TunerMode::off;
   return scenario;
@@ -120,7 +120,7 @@ class StarvationTest : public testing::TestWithParam<bool> {
   void start_row_competitors() {
     for (const SiteId site : {1, 2, 2, 2, 2}) {
       start_competitors(1, {.site = site,
-                            .make_statements = [] { return Statements{make_update(), think}; },
+                            .make_statements = [] { return Statements{make_row_update(), think}; },
                             .think_time = site == 1 ? 1ms : 150ms,
                             .reconnects = false});
     }
@@ -130,10 +130,11 @@ class StarvationTest : public testing::TestWithParam<bool> {
   // Each holds a row of its own for about 6 s at a time.
   void start_slow_writers(int count, SiteId site = 1) {
     for (int id = 0; id < count; ++id) {
-      start_competitors(1, {.site = site,
-                            .make_statements = [id] { return Statements{make_update(id), think}; },
-                            .think_time = 6s,
-                            .reconnects = false});
+      start_competitors(1,
+                        {.site = site,
+                         .make_statements = [id] { return Statements{make_row_update(id), think}; },
+                         .think_time = 6s,
+                         .reconnects = false});
       context.loop.run_for(2500ms);
     }
   }
@@ -150,7 +151,7 @@ class StarvationTest : public testing::TestWithParam<bool> {
     return fmt::format("SELECT 1 FROM events WHERE site = 1 AND id = '{}'", ++key_count);
   }
 
-  ScriptedCluster cluster{1, make_scenario()};
+  ScriptedCluster cluster{1, make_starvation_scenario()};
   Context& context = cluster.get_context();
   bool has_committed = false;
   int key_count = 0;
@@ -162,7 +163,7 @@ TEST_P(StarvationTest, RetryWithGeneratedKeysCommits) {
   for (const char* insert :
        {identity_insert, "INSERT INTO events VALUES (1, gen_random_uuid()::text)",
         "INSERT INTO events VALUES (1, clock_timestamp()::text)"}) {
-    expect_commit({.make_statements = [&] { return Statements{insert, make_update()}; }}, 20s);
+    expect_commit({.make_statements = [&] { return Statements{insert, make_row_update()}; }}, 20s);
   }
 }
 
@@ -174,14 +175,14 @@ TEST_P(StarvationTest, RetryWithOtherFirstStatementsCommits) {
         fmt::format(
             "INSERT INTO events SELECT 1, '{}' || n FROM generate_series(1, 2) AS n WHERE n{} > 0",
             key_count, fmt::join(Statements(key_count, " * n"), "")),
-        make_update()};
+        make_row_update()};
   };
   expect_commit({.make_statements = make_statements}, 20s);
 }
 
 TEST_P(StarvationTest, RetryWithALongBackoffCommits) {
   start_row_competitors();
-  expect_commit({.make_statements = [] { return Statements{identity_insert, make_update()}; },
+  expect_commit({.make_statements = [] { return Statements{identity_insert, make_row_update()}; },
                  .backoff = 11s},
                 200s);
 }
@@ -189,7 +190,7 @@ TEST_P(StarvationTest, RetryWithALongBackoffCommits) {
 // Its read is on a mirror or a snapshot, where priority does nothing.
 TEST_P(StarvationTest, SlowReadAndWriteCommits) {
   start_competitors(1, {.site = 2,
-                        .make_statements = [] { return Statements{make_update(), think}; },
+                        .make_statements = [] { return Statements{make_row_update(), think}; },
                         .think_time = 50ms});
   // Read-only transactions have the same statements.
   start_competitors(
@@ -203,11 +204,13 @@ TEST_P(StarvationTest, SlowReadAndWriteCommits) {
 
 TEST_P(StarvationTest, RangeUpdateAndTableLockCommit) {
   for (int id = 0; id < 10; ++id) {
-    start_competitors(
-        3, {.site = 2,
-            .make_statements =
-                [id] { return Statements{make_update(id), think, make_update(id + 10), think}; },
-            .reconnects = false});
+    start_competitors(3, {.site = 2,
+                          .make_statements =
+                              [id] {
+                                return Statements{make_row_update(id), think,
+                                                  make_row_update(id + 10), think};
+                              },
+                          .reconnects = false});
   }
   context.loop.run_for(2s);
   for (const char* text :
@@ -220,7 +223,7 @@ TEST_P(StarvationTest, RangeUpdateAndTableLockCommit) {
 // The others keep their ages, so an attempt without one is always the last in its queue.
 TEST_P(StarvationTest, RetryInALongQueueOfEqualTransactionsCommits) {
   const auto make_booking = [](int id) {
-    return [id] { return Statements{identity_insert, make_update(id), think}; };
+    return [id] { return Statements{identity_insert, make_row_update(id), think}; };
   };
   for (int index = 0; index < 24; ++index) {
     start_competitors(
@@ -265,7 +268,7 @@ TEST_P(StarvationTest, RetryThatNeedsAnUnreachableSiteAbortsNoHolder) {
   int id = 0;
   for (const char* setting :
        {"SET LOCAL transaction_timeout = 0", "SET LOCAL transaction_timeout = '2s'"}) {
-    Statements statements{setting, make_update(++id), "INSERT INTO events VALUES (1, 'key')"};
+    Statements statements{setting, make_row_update(++id), "INSERT INTO events VALUES (1, 'key')"};
     start_competitors(1, {.site = 2,
                           .make_statements = [statements] { return statements; },
                           .backoff = 100ms,
@@ -273,7 +276,7 @@ TEST_P(StarvationTest, RetryThatNeedsAnUnreachableSiteAbortsNoHolder) {
     context.loop.run_for(90s);
     for (int index = 0; index < 10; ++index) {
       expect_commit({.site = 2,
-                     .make_statements = [id] { return Statements{make_update(id), think}; },
+                     .make_statements = [id] { return Statements{make_row_update(id), think}; },
                      .think_time = 6s},
                     8s);
     }
