@@ -36,6 +36,7 @@ class InDoubtContext : public RepairContext {
   ClusterVersion get_cluster_version() const override { return ClusterVersion::v4; }
   Environment& get_environment() override { return environment_; }
   Task<> sleep_for(Duration) override { co_return; }
+  void log_event(std::string_view) override {}
 
   Task<proto::TextTable> call_site(proto::SiteCall) override {
     proto::TextTable table;
