@@ -33,7 +33,7 @@ void Applier::restore_checkpoint() {
   applied_index_ = checkpoint_index_ = checkpoint.index;
   checkpoint_applied_bytes_ = applied_bytes_;
   truncation_candidates_ = {{checkpoint.index, applied_bytes_}};
-  state_machine_.restore_state(checkpoint.state);
+  state_machine_.restore_state(decode_configuration(checkpoint.state).remainder);
 }
 
 void Applier::apply_entries() {
@@ -50,7 +50,13 @@ void Applier::apply_entries() {
 }
 
 kv::Checkpoint Applier::create_checkpoint() {
-  return {applied_index_, node_.log.get_term(applied_index_), {}, state_machine_.capture_state()};
+  const Configuration& configuration = node_.log.get_configuration(applied_index_);
+  return {.index = applied_index_,
+          .term = node_.log.get_term(applied_index_),
+          .state_encoder = [configuration, encode_state = state_machine_.capture_state()] {
+            if (configuration.index == 0) return encode_state();
+            return encode_configuration(configuration) + encode_state();
+          }};
 }
 
 void Applier::start_checkpoint_if_due() {

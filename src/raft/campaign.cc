@@ -1,23 +1,21 @@
 #include "raft/campaign.h"
 
-#include <algorithm>
-#include <utility>
-
 namespace interlock::raft {
 
 Campaign::Campaign(NodeState& node, Phase phase, std::uint64_t round,
-                   std::vector<Incarnation> pre_voters)
+                   const IncarnationTable& pre_voters)
     : node_(node),
+      configuration_(node.get_configuration()),
       phase_(phase),
       round_(round),
       start_time_(node.now),
-      pre_voters_(std::move(pre_voters)),
-      votes_(node.membership.node_count) {
-  votes_[node.membership.node - 1] = {.incarnation = node.incarnation,
-                                      .is_granted = true,
-                                      .is_admitted = !node.is_recovering,
-                                      .is_initialized = node.log.get_hard_state().is_initialized,
-                                      .allows_forced_recovery = node.options.force_recovery};
+      pre_voters_(pre_voters),
+      silent_learners_(configuration_.learners) {
+  votes_[node.membership.node] = {.incarnation = node.incarnation,
+                                  .is_granted = true,
+                                  .is_admitted = !node.is_recovering,
+                                  .is_initialized = node.log.get_hard_state().is_initialized,
+                                  .allows_forced_recovery = node.options.force_recovery};
 }
 
 void Campaign::send_requests() const {
@@ -29,7 +27,8 @@ void Campaign::send_requests() const {
   request.set_round(round_);
   request.set_is_forced(phase_ == Phase::forced_election);
   request.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
-  for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
+  const NodeSet learners = is_pre_vote() ? configuration_.learners : NodeSet{};
+  for (const NodeId member : configuration_.get_unanimous_voters() | learners) {
     if (member != node_.membership.node) node_.send_message(member, message);
   }
 }
@@ -37,61 +36,72 @@ void Campaign::send_requests() const {
 void Campaign::receive_response(NodeId source, const proto::RaftMessage& message) {
   const proto::RaftVoteResponse& response = message.vote_response();
   if (message.destination_incarnation() != node_.incarnation || response.round() != round_) return;
-  Vote& vote = votes_[source - 1];
+  silent_learners_.erase(source);
+  if (!configuration_.get_unanimous_voters().contains(source)) return;
+  Vote& vote = votes_[source];
   // A member votes once in a term, so it refuses a duplicate of a request that it has granted.
   if (vote.is_granted && !is_pre_vote()) return;
-  vote = {.incarnation = message.incarnation(),
-          .is_granted = response.is_granted(),
-          .is_admitted = !message.is_recovering() &&
-                         message.incarnation() == node_.admitted_incarnations[source - 1],
-          .is_initialized = response.is_initialized(),
-          .allows_forced_recovery = response.allows_forced_recovery()};
+  vote = {
+      .incarnation = message.incarnation(),
+      .is_granted = response.is_granted(),
+      .is_admitted = !message.is_recovering() &&
+                     message.incarnation() == node_.admitted_incarnations.get_incarnation(source),
+      .is_initialized = response.is_initialized(),
+      .allows_forced_recovery = response.allows_forced_recovery()};
 }
 
-NodeId Campaign::count_granted_votes(bool Vote::* condition) const {
-  return static_cast<NodeId>(std::ranges::count_if(
-      votes_, [&](const Vote& vote) { return vote.is_granted && vote.*condition; }));
+NodeSet Campaign::select_granted_votes(bool Vote::* condition) const {
+  NodeSet voters;
+  for (const auto& [voter, vote] : votes_) {
+    if (vote.is_granted && vote.*condition) voters.insert(voter);
+  }
+  return voters;
+}
+
+bool Campaign::is_unanimous() const {
+  const NodeSet voters = select_granted_votes(&Vote::is_granted);
+  const NodeSet empty_disks = voters - select_granted_votes(&Vote::is_initialized);
+  if (voters != configuration_.get_unanimous_voters() ||
+      has_majority(empty_disks, configuration_.voters) ||
+      has_majority(empty_disks, configuration_.previous_voters)) {
+    return false;
+  }
+  if (!is_pre_vote()) return get_voters() == pre_voters_;
+  // If the voters' disks are old, a learner may have been promoted since. Its response would tell
+  // the GenerationGuard. But it may also never have started, so the wait is short.
+  return silent_learners_.empty() || node_.now - start_time_ >= node_.options.election_timeout;
 }
 
 std::optional<Quorum> Campaign::find_quorum() const {
   if (!is_pre_vote() && !node_.log.is_hard_state_durable()) return std::nullopt;
-  const NodeId majority_count = node_.get_majority_count();
-  const NodeId granted_count = count_granted_votes(&Vote::is_granted);
-  if (phase_ == Phase::forced_election) {
-    return granted_count >= majority_count ? std::optional(Quorum::forced) : std::nullopt;
-  }
-  if (!node_.is_recovering && count_granted_votes(&Vote::is_admitted) >= majority_count) {
+  if (!configuration_.is_quorum(select_granted_votes(&Vote::is_granted))) return std::nullopt;
+  if (phase_ == Phase::forced_election) return Quorum::forced;
+  if (!node_.is_recovering && configuration_.is_quorum(select_granted_votes(&Vote::is_admitted))) {
     return Quorum::majority;
   }
-  if (granted_count == votes_.size() && (is_pre_vote() || get_voters() == pre_voters_) &&
-      granted_count - count_granted_votes(&Vote::is_initialized) < majority_count) {
-    return Quorum::unanimous;
-  }
-  return std::nullopt;
+  return is_unanimous() ? std::optional(Quorum::unanimous) : std::nullopt;
 }
 
 bool Campaign::can_force_recovery() const {
-  const auto is_refusal = [](const Vote& vote) {
-    return vote.incarnation != 0 && !vote.is_granted;
-  };
-  return count_granted_votes(&Vote::allows_forced_recovery) > 0 &&
-         count_granted_votes(&Vote::is_granted) >= node_.get_majority_count() &&
-         std::ranges::none_of(votes_, is_refusal);
+  const NodeSet voters = select_granted_votes(&Vote::is_granted);
+  return !select_granted_votes(&Vote::allows_forced_recovery).empty() &&
+         configuration_.is_quorum(voters) && voters.size() == votes_.size();
 }
 
-std::vector<Incarnation> Campaign::get_voters() const {
-  std::vector<Incarnation> voters;
-  voters.reserve(votes_.size());
-  for (const Vote& vote : votes_) voters.push_back(vote.is_granted ? vote.incarnation : 0);
+IncarnationTable Campaign::get_voters() const {
+  IncarnationTable voters;
+  for (const auto& [voter, vote] : votes_) {
+    if (vote.is_granted) voters.set_incarnation(voter, vote.incarnation);
+  }
   return voters;
 }
 
-std::vector<NodeId> Campaign::list_missing_logs() const {
-  std::vector<NodeId> members;
-  for (NodeId member = 1; member <= votes_.size(); ++member) {
-    if (!votes_[member - 1].is_initialized) members.push_back(member);
+NodeSet Campaign::list_missing_logs() const {
+  NodeSet voters = configuration_.get_unanimous_voters();
+  for (const auto& [voter, vote] : votes_) {
+    if (vote.is_initialized) voters.erase(voter);
   }
-  return members;
+  return voters;
 }
 
 }  // namespace interlock::raft

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "proto/raft.pb.h"
 #include "raft/node_state.h"
@@ -10,13 +11,13 @@
 namespace interlock::raft {
 
 enum class Quorum {
-  // A majority of admitted members that are not recovering.
+  // A quorum of admitted voters that are not recovering.
   majority,
-  // Every member, recovering or not, with too few empty disks to have held a commit alone. Each
+  // Every voter, recovering or not, with too few empty disks to have held a commit alone. Each
   // voter must be the incarnation that granted the pre-vote: a member that restarts during the
   // election may have forgotten a vote for a later candidate, which had already voted in this one.
   unanimous,
-  // Any majority, by an operator's order.
+  // Any quorum, by an operator's order.
   forced,
 };
 
@@ -27,7 +28,7 @@ class Campaign {
 
   // `round` must be unique within this incarnation. `pre_voters` is the result of get_voters() for
   // the pre-vote that led to this election, or empty.
-  Campaign(NodeState& node, Phase phase, std::uint64_t round, std::vector<Incarnation> pre_voters);
+  Campaign(NodeState& node, Phase phase, std::uint64_t round, const IncarnationTable& pre_voters);
 
   bool is_pre_vote() const { return phase_ == Phase::pre_vote; }
   TimePoint get_start_time() const { return start_time_; }
@@ -38,30 +39,33 @@ class Campaign {
   // Returns the quorum that has granted its votes, if any.
   std::optional<Quorum> find_quorum() const;
   // True if this node or a voter has Options::force_recovery, a majority has granted its votes,
-  // and no member has refused.
+  // and no voter has refused.
   bool can_force_recovery() const;
-  // Returns the incarnation of each member that has granted its vote, and 0 for the others.
-  std::vector<Incarnation> get_voters() const;
-  // Returns the members that have not responded, or whose disks are empty.
-  std::vector<NodeId> list_missing_logs() const;
+  // Returns the incarnation of each voter that has granted its vote.
+  IncarnationTable get_voters() const;
+  // Returns the voters that have not responded, or whose disks are empty.
+  NodeSet list_missing_logs() const;
 
  private:
   struct Vote {
-    Incarnation incarnation = 0;  // 0 until the member responds.
+    Incarnation incarnation = 0;
     bool is_granted = false;
     bool is_admitted = false;
     bool is_initialized = false;
     bool allows_forced_recovery = false;
   };
 
-  NodeId count_granted_votes(bool Vote::* condition) const;
+  NodeSet select_granted_votes(bool Vote::* condition) const;
+  bool is_unanimous() const;
 
   NodeState& node_;
+  const Configuration configuration_;
   Phase phase_;
   std::uint64_t round_;
   TimePoint start_time_;
-  std::vector<Incarnation> pre_voters_;
-  std::vector<Vote> votes_;  // At index node - 1.
+  IncarnationTable pre_voters_;
+  absl::btree_map<NodeId, Vote> votes_;  // Of the voters that have responded.
+  NodeSet silent_learners_;
 };
 
 }  // namespace interlock::raft

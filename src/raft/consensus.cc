@@ -1,11 +1,10 @@
 #include "raft/consensus.h"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <string>
 #include <utility>
-#include <vector>
 
 namespace interlock::raft {
 namespace {
@@ -25,7 +24,9 @@ Consensus::Consensus(NodeState& node, Applier& applier, kv::RowStore& row_store,
       random_(seed),
       follower_(node, applier, row_store),
       witness_(node),
+      generation_guard_(node),
       election_deadline_(node.now) {
+  node_.commit_index = std::max(node_.commit_index, node_.log.get_implied_commit_index());
   start_incarnation();
 }
 
@@ -77,12 +78,19 @@ void Consensus::enter_term(Term term) {
 
 void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
   if (stop_) return receive_stop_response(source, message);
+  generation_guard_.record_message(message);
+  // Old disks have elected such a leader. One with an earlier term is merely deposed, below.
+  if (message.term() >= node_.get_term() && generation_guard_.is_from_outdated_leader(message)) {
+    return reject_leader(source);
+  }
   if (message.has_refused_stop_id()) return witness_.receive_refusal(source, message);
   if (witness_.has_record(source) &&
       witness_.offer_resumption(source, message, can_admit_without(source))) {
     return;
   }
-  if (!message.is_recovering()) contact_node_ = source;
+  if (!message.is_recovering() && node_.get_configuration().voters.contains(source)) {
+    contact_node_ = source;
+  }
   if (message.term() > node_.get_term()) enter_term(message.term());
   const bool is_current = message.term() == node_.get_term();
   switch (message.body_case()) {
@@ -98,9 +106,7 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
       if (is_current) {
         receive_leader_message(source, message);
       } else {
-        proto::RaftMessage response;  // Its term deposes the sender.
-        response.mutable_follower_response();
-        node_.send_message(source, std::move(response));
+        reject_leader(source);
       }
       break;
     case proto::RaftMessage::kFollowerResponse:
@@ -108,7 +114,8 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
       if (is_current && leader_) leader_->receive_response(source, message);
       break;
     case proto::RaftMessage::kTimeoutNow:
-      if (is_current && !leader_ && !node_.is_recovering && !is_installing_snapshot()) {
+      if (is_current && !leader_ && !node_.is_recovering && node_.is_voter() &&
+          !is_installing_snapshot()) {
         start_campaign(Campaign::Phase::election);
       }
       break;
@@ -125,9 +132,17 @@ void Consensus::receive_message(NodeId source, proto::RaftMessage& message) {
   }
 }
 
+// The term or the generation of the response deposes `leader`.
+void Consensus::reject_leader(NodeId leader) const {
+  proto::RaftMessage response;
+  response.mutable_follower_response();
+  node_.send_message(leader, std::move(response));
+}
+
 bool Consensus::request_stop() {
   // The leader would not resend the chunks that this incarnation has acknowledged.
-  if (!stop_ && !node_.is_recovering && contact_node_ != 0 && !follower_.is_receiving_snapshot()) {
+  if (!stop_ && !node_.is_recovering && node_.get_configuration().voters.contains(contact_node_) &&
+      !follower_.is_receiving_snapshot()) {
     stop_ = {.id = random_.draw_bits() | 1,
              .probe_round = ++campaign_count_,
              .send_time = node_.now,
@@ -153,7 +168,7 @@ void Consensus::probe_witnesses() const {
   proto::RaftMessage message;
   message.mutable_vote_request()->set_is_pre_vote(true);
   message.mutable_vote_request()->set_round(stop_->probe_round);
-  for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
+  for (const NodeId member : node_.get_configuration().voters) {
     if (member != node_.membership.node) node_.send_message(member, message);
   }
 }
@@ -177,8 +192,7 @@ void Consensus::send_stop_record() {
   record.set_campaign_count(campaign_count_);
   record.set_sequence(follower_.get_leader_sequence());
   record.set_matched_index(follower_.get_matched_index());
-  record.mutable_incarnations()->Add(node_.admitted_incarnations.begin(),
-                                     node_.admitted_incarnations.end());
+  node_.admitted_incarnations.write_to(record, node_.membership.founding_voters);
   node_.send_message(stop_->witness->node, std::move(message));
 }
 
@@ -208,16 +222,15 @@ void Consensus::receive_resumption_offer(NodeId source, const proto::RaftMessage
   const std::uint64_t sequence = follower_.get_leader_sequence();
   const bool has_newer_list =
       sequence != 0 && (hard_state.term > record.term() || sequence >= record.sequence());
-  if (!node_.is_recovering || !has_stopped_state || is_installing_snapshot() ||
+  const auto incarnations = IncarnationTable::read_from(record, node_.membership.founding_voters);
+  if (!node_.is_recovering || !has_stopped_state || !incarnations || is_installing_snapshot() ||
       (!has_newer_list && node_.log.get_last_position() != position)) {
     proto::RaftMessage refusal;
     refusal.set_refused_stop_id(record.stop_id());
     return node_.send_message(source, std::move(refusal));
   }
   if (!node_.log.is_hard_state_durable()) return;  // The witness repeats its offer.
-  if (!has_newer_list) {
-    node_.admitted_incarnations.assign(record.incarnations().begin(), record.incarnations().end());
-  }
+  if (!has_newer_list) node_.admitted_incarnations = *incarnations;
   if (hard_state.term == record.term()) {
     follower_.resume_session(record.sequence(), record.matched_index());
   }
@@ -234,9 +247,8 @@ void Consensus::receive_resumption_offer(NodeId source, const proto::RaftMessage
 
 void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& message) {
   const proto::RaftLeaderState& state = message.leader_state();
-  if (leader_ ||
-      std::cmp_not_equal(state.incarnations_size(), node_.membership.node_count.get_value()))
-    return;
+  const auto incarnations = IncarnationTable::read_from(state, node_.membership.founding_voters);
+  if (leader_ || !incarnations) return;
   become_follower();
   leader_id_ = source;
   has_voted_ = true;
@@ -244,7 +256,7 @@ void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& messag
   leader_contact_time_ = node_.now;
   reset_election_deadline(node_.options.election_timeout);
   if (has_joined_forced_recovery_) node_.set_forced_recovery_term(state.forced_recovery_term());
-  if (!follower_.receive_leader_state(source, state)) {
+  if (!follower_.receive_leader_state(source, message, *incarnations)) {
     start_incarnation();
     node_.callbacks.log_event(
         fmt::format("leader={} does not count this incarnation; recovering again", source));
@@ -256,7 +268,13 @@ bool Consensus::should_grant_vote(NodeId source, const proto::RaftMessage& messa
   const proto::RaftVoteRequest& request = message.vote_request();
   const LogPosition candidate_position{request.last_term(), request.last_index()};
   const LogPosition own_position = node_.log.get_last_position();
-  if (message.term() < node_.get_term() || candidate_position < own_position) return false;
+  // A learner cannot campaign, so its longer log must not block a candidate that has its promotion.
+  // That candidate needs a majority of the established voters, who do compare logs.
+  const bool lacks_own_promotion =
+      node_.get_configuration().learners.contains(node_.membership.node) &&
+      message.generation().latest() > node_.get_committed_configuration().generation;
+  if (message.term() < node_.get_term()) return false;
+  if (candidate_position < own_position && !lacks_own_promotion) return false;
   if (!request.is_pre_vote()) return !has_voted_;
 
   // Of two nodes with equal logs that campaign together, the lower one proceeds.
@@ -272,6 +290,7 @@ bool Consensus::should_grant_vote(NodeId source, const proto::RaftMessage& messa
 void Consensus::receive_vote_request(NodeId source, const proto::RaftMessage& message) {
   const proto::RaftVoteRequest& request = message.vote_request();
   const HardState& hard_state = node_.log.get_hard_state();
+  if (leader_) leader_->notify_if_removed(source);
   const bool is_granted = should_grant_vote(source, message);
   proto::RaftMessage reply;
   reply.set_destination_incarnation(message.incarnation());
@@ -293,7 +312,7 @@ void Consensus::receive_vote_request(NodeId source, const proto::RaftMessage& me
 }
 
 void Consensus::start_campaign(Campaign::Phase phase) {
-  std::vector<Incarnation> pre_voters;
+  IncarnationTable pre_voters;
   if (campaign_ && campaign_->is_pre_vote()) pre_voters = campaign_->get_voters();
   if (phase == Campaign::Phase::pre_vote) {
     reset_election_deadline(get_pre_vote_interval());
@@ -305,7 +324,7 @@ void Consensus::start_campaign(Campaign::Phase phase) {
     failed_election_count_ = std::min(failed_election_count_ + 1, max_election_backoff_factor);
     reset_election_deadline(node_.options.election_timeout * failed_election_count_);
   }
-  campaign_.emplace(node_, phase, ++campaign_count_, std::move(pre_voters));
+  campaign_.emplace(node_, phase, ++campaign_count_, pre_voters);
   campaign_->send_requests();
 }
 
@@ -314,7 +333,8 @@ void Consensus::handle_election_timeout() {
   // Winning would end a backfill, so the members with whole logs campaign first.
   const bool defers_campaign = node_.log.is_backfilling() &&
                                node_.now - leader_contact_time_ < 4 * node_.options.quorum_timeout;
-  if (is_installing_snapshot() || node_.log.has_pending_writes() || defers_campaign) {
+  if (!node_.is_voter() || is_installing_snapshot() || node_.log.has_pending_writes() ||
+      defers_campaign) {
     reset_election_deadline(get_pre_vote_interval());  // This node could not finish an election.
   } else if (!campaign_ || !campaign_->is_pre_vote()) {
     start_campaign(Campaign::Phase::pre_vote);
@@ -324,30 +344,43 @@ void Consensus::handle_election_timeout() {
   } else {
     // Every member that is present has answered by now. A new pre-vote discards outdated answers.
     report_blocked_recovery();
-    start_campaign(campaign_->can_force_recovery() ? Campaign::Phase::forced_election
-                                                   : Campaign::Phase::pre_vote);
+    start_campaign(can_force_recovery() ? Campaign::Phase::forced_election
+                                        : Campaign::Phase::pre_vote);
   }
 }
 
 // Tells the operator what a forced recovery would lose, before they order one.
 void Consensus::report_blocked_recovery() {
-  const std::vector<NodeId> missing_logs = campaign_->list_missing_logs();
-  if (!node_.is_recovering || missing_logs.empty() || node_.now < next_report_time_) return;
+  const NodeSet missing_logs = campaign_->list_missing_logs();
+  const bool is_log_outdated = generation_guard_.is_log_outdated();
+  if (!node_.is_recovering || (missing_logs.empty() && !is_log_outdated) ||
+      node_.now < next_report_time_) {
+    return;
+  }
   next_report_time_ = node_.now + blocked_recovery_report_interval;
+  if (is_log_outdated) {
+    return node_.callbacks.log_event(
+        "recovery is blocked: this node's disk is empty or predates a change of the site's nodes. "
+        "Start the site's current nodes with their data");
+  }
   const LogPosition last = node_.log.get_last_position();
   node_.callbacks.log_event(fmt::format(
       "recovery is blocked: nodes {} do not answer or have empty disks. Start them with their data "
       "to lose nothing. With --force-recovery, the writes that only they held are lost, even if "
       "they were acknowledged. This node's log ends at index={} of term={}",
-      missing_logs, last.index, last.term));
+      format_nodes(missing_logs), last.index, last.term));
+}
+
+bool Consensus::can_force_recovery() const {
+  return campaign_->can_force_recovery() && !generation_guard_.is_later_generation_running();
 }
 
 void Consensus::advance_campaign() {
   const std::optional<Quorum> quorum = campaign_->find_quorum();
-  if (!quorum) return;
+  if (!quorum || !generation_guard_.allows_election(*quorum)) return;
   if (campaign_->is_pre_vote()) {
     // If all disks are old, the other sites accept the loss only after a forced recovery.
-    const bool is_forced = *quorum == Quorum::unanimous && campaign_->can_force_recovery();
+    const bool is_forced = *quorum == Quorum::unanimous && can_force_recovery();
     start_campaign(is_forced ? Campaign::Phase::forced_election : Campaign::Phase::election);
   } else {
     become_leader(*quorum);
@@ -355,13 +388,14 @@ void Consensus::advance_campaign() {
 }
 
 void Consensus::become_leader(Quorum quorum) {
-  const std::vector<Incarnation> incarnations = campaign_->get_voters();
-  std::vector<NodeId> voters;
-  for (NodeId member = 1; member <= node_.membership.node_count; ++member) {
-    if (incarnations[member - 1] != 0) voters.push_back(member);
+  const IncarnationTable incarnations = campaign_->get_voters();
+  const std::string voters = format_nodes(incarnations.get_nodes());
+  if (quorum != Quorum::majority) {
+    node_.admitted_incarnations = incarnations;
+    // A node that is being removed gets no entries, so it could not be made to recover.
+    node_.admitted_incarnations.retain_nodes(node_.get_configuration().voters);
   }
   node_.log.cancel_backfill();
-  if (quorum != Quorum::majority) node_.admitted_incarnations = incarnations;
   node_.callbacks.log_event(fmt::format("elected leader of term={} by nodes {} at index={}",
                                         node_.get_term(), voters, node_.log.get_last_index()));
   if (quorum == Quorum::forced) {
@@ -379,6 +413,23 @@ void Consensus::become_leader(Quorum quorum) {
   leader_.emplace(node_, applier_, quorum);
 }
 
+void Consensus::advance_leader() {
+  if (generation_guard_.must_resign()) {
+    node_.callbacks.log_event(
+        fmt::format("resigned as leader of term={}: this node's log predates a change of the "
+                    "site's nodes, and will be replaced",
+                    node_.get_term()));
+    become_follower();
+    return start_incarnation();
+  }
+  leader_->advance_commit_index();
+  if (leader_->has_quorum() && !leader_->is_disk_stalled()) return leader_->advance_configuration();
+  node_.callbacks.log_event(
+      fmt::format("resigned as leader of term={}: {}", node_.get_term(),
+                  leader_->has_quorum() ? "the log's disk is stalled" : "no majority responds"));
+  become_follower();
+}
+
 void Consensus::advance() {
   if (stop_) return become_follower();
   follower_.advance_snapshot();
@@ -388,12 +439,7 @@ void Consensus::advance() {
   }
   if (campaign_) advance_campaign();
   if (leader_) {
-    leader_->advance_commit_index();
-    if (leader_->has_quorum() && !leader_->is_disk_stalled()) return;
-    node_.callbacks.log_event(
-        fmt::format("resigned as leader of term={}: {}", node_.get_term(),
-                    leader_->has_quorum() ? "the log's disk is stalled" : "no majority responds"));
-    become_follower();
+    advance_leader();
   } else if (node_.now >= election_deadline_) {
     handle_election_timeout();
     if (campaign_) advance_campaign();  // A site of one node needs no response.

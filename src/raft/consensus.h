@@ -9,6 +9,7 @@
 #include "raft/applier.h"
 #include "raft/campaign.h"
 #include "raft/follower.h"
+#include "raft/generation_guard.h"
 #include "raft/leader.h"
 #include "raft/node_state.h"
 #include "raft/status.h"
@@ -77,10 +78,13 @@ class Consensus {
   void reset_election_deadline(Duration timeout);
   Duration get_pre_vote_interval() const;
   void start_campaign(Campaign::Phase phase);
+  bool can_force_recovery() const;
   void advance_campaign();
+  void advance_leader();
   void handle_election_timeout();
   void report_blocked_recovery();
 
+  void reject_leader(NodeId leader) const;
   void receive_leader_message(NodeId source, proto::RaftMessage& message);
   void receive_vote_request(NodeId source, const proto::RaftMessage& message);
   bool should_grant_vote(NodeId source, const proto::RaftMessage& message) const;
@@ -92,7 +96,8 @@ class Consensus {
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;
   StopWitness witness_;
-  NodeId contact_node_ = 0;   // The latest sender that was not recovering, usually the leader.
+  GenerationGuard generation_guard_;
+  NodeId contact_node_ = 0;   // The latest voter that sent a message and was not recovering.
   std::optional<Stop> stop_;  // Once set, the node takes no further step of the protocol.
 
   NodeId leader_id_ = 0;

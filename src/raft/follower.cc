@@ -18,18 +18,31 @@ void Follower::reset_session() {
   if (snapshot_ && snapshot_->get_phase() < SnapshotReceiver::Phase::installing) snapshot_.reset();
 }
 
-bool Follower::has_divergent_history() const {
-  return session_.forced_recovery_term != node_.log.get_hard_state().forced_recovery_term;
+// The voters of an earlier configuration may have elected a leader from old disks. Its terms can
+// equal those of the site's real leaders, so a comparison of terms would not reveal its entries.
+bool Follower::has_missed_voter_change() const {
+  return node_.is_recovering && node_.get_configuration().generation < session_.initial_generation;
 }
 
-bool Follower::receive_leader_state(NodeId leader, const proto::RaftLeaderState& state) {
+bool Follower::has_divergent_history() const {
+  return session_.forced_recovery_term != node_.log.get_hard_state().forced_recovery_term ||
+         has_missed_voter_change();
+}
+
+bool Follower::receive_leader_state(NodeId leader, const proto::RaftMessage& message,
+                                    const IncarnationTable& incarnations) {
+  const proto::RaftLeaderState& state = message.leader_state();
+  if (session_.leader == 0) {
+    session_.initial_generation = message.generation().committed();
+    session_.initial_configuration_index = message.generation().committed_index();
+  }
   session_.leader = leader;
   if (state.sequence() < session_.sequence) return true;
   session_.sequence = state.sequence();
   node_.site_retained_index = state.first_retained_index() - 1;  // Modulo 2^64.
   session_.forced_recovery_term = state.forced_recovery_term();
-  node_.admitted_incarnations.assign(state.incarnations().begin(), state.incarnations().end());
-  const bool is_named = node_.admitted_incarnations[node_.membership.node - 1] == node_.incarnation;
+  node_.admitted_incarnations = incarnations;
+  const bool is_named = incarnations.get_incarnation(node_.membership.node) == node_.incarnation;
   session_.admission_index = is_named ? state.admission_index() : 0;
   if (is_named && state.requires_recovery() && session_.matched_index < session_.admission_index) {
     node_.is_recovering = true;
@@ -103,6 +116,10 @@ LogIndex Follower::find_hint_index(LogIndex previous_index) const {
 
 void Follower::receive_snapshot_chunk(proto::RaftSnapshotChunk& chunk) {
   if (is_installing_snapshot()) return;
+  // A delayed snapshot from before the change may lack entries that this node has acknowledged.
+  if (has_missed_voter_change() && chunk.snapshot_index() < session_.initial_configuration_index) {
+    return;
+  }
   // A new transfer means that this leader lacks the entries that the backfill needs. It usually has
   // later ones, so the backfill continues with those, or else after the installed snapshot.
   if (chunk.transfer_id() > std::max(session_.transfer_id, session_.rejected_transfer_id) &&
@@ -169,7 +186,10 @@ void Follower::finish_install() {
                                ? snapshot_->get_log_base()
                                : position;
   snapshot_.reset();
-  node_.log.start_backfill(base, position);
+  const kv::Checkpoint checkpoint = row_store_.get_checkpoint();
+  node_.log.start_backfill(
+      base, position,
+      decode_configuration(checkpoint.state, node_.membership.founding_voters).configuration);
   node_.set_forced_recovery_term(snapshot_forced_recovery_term_);
   node_.commit_index = position.index;
   applier_.restore_checkpoint();

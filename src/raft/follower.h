@@ -35,9 +35,11 @@ class Follower {
   // Call it when the term changes. An installation that has started still completes.
   void reset_session();
 
-  // Adopts `state` unless it is outdated. Returns false if it shows that this node, though not
-  // recovering, has been replaced by another incarnation or left out of a forced recovery.
-  [[nodiscard]] bool receive_leader_state(NodeId leader, const proto::RaftLeaderState& state);
+  // Adopts the leader state of `message`, which lists `incarnations`, unless it is outdated.
+  // Returns false if it shows that this node, though not recovering, has been replaced by another
+  // incarnation or left out of a forced recovery.
+  [[nodiscard]] bool receive_leader_state(NodeId leader, const proto::RaftMessage& message,
+                                          const IncarnationTable& incarnations);
   // Takes an append request, a heartbeat or a snapshot chunk, after receive_leader_state().
   void receive_request(proto::RaftMessage& message);
 
@@ -50,6 +52,9 @@ class Follower {
     NodeId leader = 0;
     std::uint64_t sequence = 0;
     Term forced_recovery_term = 0;
+    // Of the leader's committed configuration, in its first message.
+    std::uint64_t initial_generation = 0;
+    LogIndex initial_configuration_index = 0;
     LogIndex admission_index = 0;
     LogIndex matched_index = 0;
     LogIndex reported_durable_index = 0;
@@ -60,6 +65,7 @@ class Follower {
     TimePoint response_time;
   };
 
+  bool has_missed_voter_change() const;
   bool has_divergent_history() const;
   void receive_entries(proto::RaftAppendRequest& request);
   LogIndex find_hint_index(LogIndex previous_index) const;

@@ -15,7 +15,7 @@
 namespace interlock::raft {
 
 // One term of leadership: flushes entries in groups, commits them, confirms the leadership, admits
-// restarted followers and hands over.
+// restarted followers, changes the configuration and hands over.
 class Leader {
  public:
   // Appends the first entry of the term. `quorum` elected this node.
@@ -37,11 +37,16 @@ class Leader {
 
   LogIndex append_entry(std::string payload);
   std::uint64_t request_confirmation();
-  // Without `requested_target`, chooses the follower with the longest log.
+  // Without `requested_target`, chooses the voter with the longest log, and prefers those that
+  // stay.
   bool start_transfer(std::optional<NodeId> requested_target);
 
   void receive_response(NodeId source, const proto::RaftMessage& message);
+  // If the removal of `node` has committed, tells it that its incarnation no longer counts.
+  void notify_if_removed(NodeId node) const;
   void advance_commit_index();
+  // Takes the next step toward NodeState::target, if one is due.
+  void advance_configuration();
   // Starts the log write and the messages for the next flush together.
   void send_messages();
 
@@ -62,12 +67,21 @@ class Leader {
   };
 
   std::unique_ptr<Replicator>& get_replicator(NodeId follower);
+  // Returns this node, and the followers whose replicators satisfy `predicate`.
+  template <typename Predicate>
+  NodeSet select_nodes(Predicate predicate) const;
+  // Returns the largest value that a quorum has reached.
   template <typename Value>
-  Value get_majority_value(Value own_value, Value (Replicator::*get_value)() const) const;
+  Value get_quorum_value(Value own_value, Value (Replicator::*get_value)() const) const;
   bool has_entries_to_flush() const;
+  bool can_start_confirmation() const;
   bool is_timed_flush_acknowledged() const;
   bool is_needed_for_majority(const Replicator& replicator) const;
   void admit_incarnation(NodeId follower, Incarnation incarnation);
+  void update_replicators(Admission admission);
+  void forget_removed_incarnations();
+  void append_configuration(Configuration configuration);
+  bool start_transfer_among(NodeSet candidates, bool waits_for_apply);
   void advance_transfer();
 
   NodeState& node_;
@@ -83,6 +97,7 @@ class Leader {
   LogIndex observed_durable_index_ = 0;
   TimePoint disk_progress_time_;  // When the disk last advanced, or held every committed entry.
   std::optional<Transfer> transfer_;
+  TimePoint next_departure_time_;  // Before it, a leader that is leaving starts no transfer.
 };
 
 }  // namespace interlock::raft

@@ -18,7 +18,8 @@ std::size_t get_entry_size(const LogEntry& entry) {
   return entry.payload->size() + entry_overhead_bytes;
 }
 
-Log::Log(LogStore& store, LogPosition checkpoint) : store_(store) {
+Log::Log(LogStore& store, LogPosition checkpoint, const Configuration& configuration)
+    : store_(store), configurations_{configuration} {
   const RecoveredLog recovered = store.take_recovered_log();
   hard_state_ = recovered.hard_state;
   hard_state_.term = std::max(hard_state_.term, checkpoint.term);
@@ -37,6 +38,10 @@ Log::Log(LogStore& store, LogPosition checkpoint) : store_(store) {
   last_index_ = base.index;
   for (; term != recovered.terms.end(); ++term) append_term(*term);
   flushed_index_ = durable_index_ = last_index_;
+  for (const auto& [index, payload] : recovered.configurations) {
+    if (index <= checkpoint.index) continue;
+    configurations_.push_back(decode_configuration(payload).configuration);
+  }
   if (contains(checkpoint)) return;
   if (last_index_ < checkpoint.index) {
     backfill_end_ = checkpoint;
@@ -50,7 +55,7 @@ Log::Log(LogStore& store, LogPosition checkpoint) : store_(store) {
     set_hard_state(hard_state);
     flush();
   }
-  reset(checkpoint);
+  reset(checkpoint, configuration);
 }
 
 void Log::set_hard_state(const HardState& hard_state) {
@@ -75,12 +80,25 @@ bool Log::contains(LogPosition position) const {
          get_term(position.index) == position.term;
 }
 
+const Configuration& Log::get_configuration(LogIndex index) const {
+  CHECK(index >= configurations_.front().index);
+  return *std::prev(std::ranges::upper_bound(configurations_, index, {}, &Configuration::index));
+}
+
+LogIndex Log::get_implied_commit_index() const {
+  return configurations_.size() < 2 ? LogIndex{} : configurations_.rbegin()[1].index;
+}
+
 void Log::append_term(Term term) {
   ++last_index_;
   if (term != term_starts_.back().term) term_starts_.push_back({term, last_index_});
 }
 
 LogIndex Log::append(LogEntry entry) {
+  // The checkpoint's configuration supersedes those of a backfill.
+  if (!is_backfilling() && starts_with_configuration(*entry.payload)) {
+    configurations_.push_back(decode_configuration(*entry.payload).configuration);
+  }
   append_term(entry.term);
   cache_bytes_ += get_entry_size(entry);
   cache_.push_back(std::move(entry));
@@ -95,6 +113,8 @@ void Log::truncate_suffix(LogIndex first_index) {
   }
   last_index_ = std::min(last_index_, first_index - 1);
   while (term_starts_.back().index > last_index_) term_starts_.pop_back();
+  while (configurations_.size() > 1 && configurations_.back().index > last_index_)
+    configurations_.pop_back();
   flushed_index_ = std::min(flushed_index_, last_index_);
   durable_index_ = std::min(durable_index_, last_index_);
   // The completion of an earlier write says nothing about the entries that replace its own.
@@ -114,7 +134,8 @@ void Log::truncate_prefix(LogIndex base_index) {
   store_.truncate_prefix(base_index);  // The base entry stays, for its term.
 }
 
-void Log::reset(LogPosition base) {
+void Log::reset(LogPosition base, Configuration configuration) {
+  configurations_ = {configuration};
   term_starts_ = {base};
   backfill_end_ = {};
   last_index_ = flushed_index_ = durable_index_ = base.index;
@@ -126,13 +147,13 @@ void Log::reset(LogPosition base) {
   store_.reset(base.index + 1, [] {});
 }
 
-void Log::start_backfill(LogPosition base, LogPosition checkpoint) {
-  reset(base);
+void Log::start_backfill(LogPosition base, LogPosition checkpoint, Configuration configuration) {
+  reset(base, configuration);
   backfill_end_ = checkpoint;
 }
 
 void Log::cancel_backfill() {
-  if (is_backfilling()) reset(backfill_end_);
+  if (is_backfilling()) reset(backfill_end_, get_latest_configuration());
 }
 
 void Log::flush() {
@@ -140,6 +161,7 @@ void Log::flush() {
   LogWrite write;
   if (!is_hard_state_flushed_) write.hard_state = hard_state_;
   write.first_index = flushed_index_ + 1;
+  write.is_only_copy = get_latest_configuration().get_established_voters().size() == 1;
   write.entries.assign(cache_.end() - static_cast<std::ptrdiff_t>(last_index_ - flushed_index_),
                        cache_.end());
   pending_writes_.push_back({last_index_, !is_hard_state_flushed_});
@@ -160,6 +182,13 @@ void Log::shrink_cache(LogIndex last_index, std::size_t max_bytes) {
 }
 
 const LogEntry* LogCursor::fetch_entry(LogIndex index) {
+  const LogEntry* entry = fetch_stored_entry(index);
+  if (entry == nullptr || !starts_with_configuration(*entry->payload)) return entry;
+  empty_entry_ = {entry->term, std::make_shared<const std::string>()};
+  return &empty_entry_;
+}
+
+const LogEntry* LogCursor::fetch_stored_entry(LogIndex index) {
   CHECK(index > log_.get_base_index());
   CHECK(index <= log_.last_index_);
   const LogIndex first_cached_index = log_.get_first_cached_index();

@@ -27,9 +27,9 @@ std::size_t get_entry_size(const LogEntry& entry);
 // entries, and the changes that are not durable yet. It holds the entries after the base index.
 class Log {
  public:
-  // Backfills if the stored entries end before `checkpoint`. They may then differ from the
-  // leader's. Otherwise discards them unless they continue `checkpoint`.
-  Log(LogStore& store, LogPosition checkpoint);
+  // Backfills if the stored entries end before `checkpoint`, at which `configuration` holds. They
+  // may then differ from the leader's. Otherwise discards them unless they continue `checkpoint`.
+  Log(LogStore& store, LogPosition checkpoint, const Configuration& configuration = {});
   Log(const Log&) = delete;
   Log& operator=(const Log&) = delete;
 
@@ -54,18 +54,27 @@ class Log {
   LogPosition get_term_start(LogIndex index) const;
   bool contains(LogPosition position) const;
 
+  const Configuration& get_latest_configuration() const { return configurations_.back(); }
+  // Returns the one in effect at `index`, which must not precede the node's checkpoint.
+  const Configuration& get_configuration(LogIndex index) const;
+  // Returns an index that is certain to be committed: a leader appends a configuration only after
+  // the previous one has committed.
+  LogIndex get_implied_commit_index() const;
+
   LogIndex append(LogEntry entry);
   // Removes the entries from `first_index`. The store removes them with the next appended entry.
   void truncate_suffix(LogIndex first_index);
   void truncate_prefix(LogIndex base_index);
-  // Removes every entry. `base` must be a durable checkpoint.
-  void reset(LogPosition base);
+  // Removes every entry. `base` must be a durable checkpoint, at which `configuration` holds.
+  void reset(LogPosition base, Configuration configuration);
   // As reset(checkpoint), but the log continues from the earlier `base`, so that the leader sends
   // the entries in between, for log readers. Until it has, the log is *backfilling*.
-  void start_backfill(LogPosition base, LogPosition checkpoint);
+  void start_backfill(LogPosition base, LogPosition checkpoint, Configuration configuration);
   bool is_backfilling() const { return last_index_ < backfill_end_.index; }
   // Discards the entries of a backfilling log, which then continues from `base`.
-  void restart_backfill(LogPosition base) { start_backfill(base, backfill_end_); }
+  void restart_backfill(LogPosition base) {
+    start_backfill(base, backfill_end_, get_latest_configuration());
+  }
   // Resets a backfilling log to its checkpoint.
   void cancel_backfill();
   // Passes the changes since the last call to the store, as one write.
@@ -87,7 +96,8 @@ class Log {
   LogStore& store_;
   HardState hard_state_;
   bool is_hard_state_flushed_ = true;
-  std::vector<LogPosition> term_starts_;  // The base, then the first entry of each later term.
+  std::vector<LogPosition> term_starts_;       // The base, then the first entry of each later term.
+  std::vector<Configuration> configurations_;  // That of a checkpoint, then each later one.
   LogPosition backfill_end_;
   LogIndex last_index_ = 0;
   LogIndex flushed_index_ = 0;
@@ -106,6 +116,8 @@ class LogCursor {
 
   // Returns null while the store reads the entry. `index` must be above the base index and at most
   // the last index. The result is valid until the next call or change of the log.
+  const LogEntry* fetch_stored_entry(LogIndex index);
+  // The same, but all of Raft's own entries have an empty payload.
   const LogEntry* fetch_entry(LogIndex index);
   bool is_reading() const { return read_ahead_ && !read_ahead_->entries; }
 
@@ -118,6 +130,7 @@ class LogCursor {
 
   const Log& log_;
   std::shared_ptr<ReadAhead> read_ahead_;
+  LogEntry empty_entry_;  // Returned for a configuration entry.
 };
 
 }  // namespace interlock::raft

@@ -2,19 +2,23 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "raft/configuration.h"
 
 namespace interlock::raft {
 
 struct LogEntry {
   Term term = 0;
-  // Never null, and shared between threads without copying. Empty in the entries of Raft itself.
+  // Never null, and shared between threads without copying. In Raft's own entries, it is empty or
+  // an encoded Configuration.
   std::shared_ptr<const std::string> payload;
 };
 
@@ -32,9 +36,15 @@ struct HardState {
 
 // What a store held when it was opened. All of it is durable.
 struct RecoveredLog {
+  void append_entry(Term term, std::string_view payload) {
+    if (starts_with_configuration(payload)) configurations[first_index + terms.size()] = payload;
+    terms.push_back(term);
+  }
+
   HardState hard_state;
   LogIndex first_index = 1;  // Of the first stored entry, or of the next one if there is none.
   std::vector<Term> terms;   // Of each stored entry, from `first_index`.
+  std::map<LogIndex, std::string> configurations;  // The payloads of those that have one.
 };
 
 struct LogWrite {
@@ -44,6 +54,8 @@ struct LogWrite {
   // last index plus one.
   LogIndex first_index = 0;
   std::vector<LogEntry> entries;
+  // The site has one voter, so no other node could restore these entries.
+  bool is_only_copy = false;
 };
 
 // The durable Raft log of one node. Methods and callbacks run on the replica thread and do not

@@ -2,30 +2,43 @@
 
 #include <cstdint>
 #include <utility>
-#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/raft.pb.h"
+#include "raft/incarnation_table.h"
 #include "raft/log.h"
 #include "raft/options.h"
 #include "raft/replicated_log.h"
 
 namespace interlock::raft {
 
-// A random number that identifies one start of a node. 0 means none.
-using Incarnation = std::uint64_t;
-
 // The state of a node that all of its roles share.
 struct NodeState {
   Term get_term() const { return log.get_hard_state().term; }
-  NodeId get_majority_count() const { return membership.node_count / 2 + 1; }
+  const Configuration& get_configuration() const { return log.get_latest_configuration(); }
+  const Configuration& get_committed_configuration() const {
+    return log.get_configuration(commit_index);
+  }
+  bool is_voter() const { return get_configuration().voters.contains(membership.node); }
+  // Returns the known voters whose promotions this node's log lacks.
+  NodeSet get_unlogged_voters() const {
+    return known_voters - get_configuration().voters - get_configuration().removed_voters;
+  }
+  bool is_term_forced() const { return log.get_hard_state().forced_recovery_term == get_term(); }
 
   // Adds the sender's fields to `message`.
   void send_message(NodeId destination, proto::RaftMessage message, bool is_bulk = false) const {
     message.set_term(get_term());
     message.set_incarnation(incarnation);
     message.set_is_recovering(is_recovering);
+    if (get_configuration().generation != 0) {
+      proto::RaftGeneration& generation = *message.mutable_generation();
+      generation.set_latest(get_configuration().generation);
+      generation.set_committed(get_committed_configuration().generation);
+      generation.set_committed_index(get_committed_configuration().index);
+      generation.set_forced_recovery_term(log.get_hard_state().forced_recovery_term);
+    }
     callbacks.send_message(destination, std::move(message), is_bulk);
   }
 
@@ -52,13 +65,15 @@ struct NodeState {
   Callbacks callbacks;
   Log log;
   LogIndex commit_index = 0;
-  // The only incarnation of each member that counts toward a majority, at index node - 1. It comes
+  // The only incarnation of each member that counts toward a majority. It comes
   // from the latest leader, and so includes every admission in `log`.
-  std::vector<Incarnation> admitted_incarnations;
+  IncarnationTable admitted_incarnations;
   Incarnation incarnation = 0;
   bool is_recovering = true;
   bool has_readers = false;                   // See ReplicatedLog::set_has_readers().
   LogIndex site_retained_index = UINT64_MAX;  // See ReplicatedLog::set_site_retained_index().
+  NodeSet known_voters;                       // See ReplicatedLog::set_known_voters().
+  MembershipTarget target;                    // See ReplicatedLog::set_target().
   TimePoint now;  // Excludes the time for which this process was stalled.
 };
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -49,10 +50,11 @@ struct Options {
   Duration forced_recovery_delay = 3s;
 };
 
-// The members are the nodes 1 to `node_count`.
 struct Membership {
   NodeId node = 1;  // This node.
-  NodeId node_count = 1;
+  // The voters at the bootstrap or restore, which hold until the log's first configuration entry.
+  // Any other node starts with an empty disk, and waits for a leader.
+  NodeSet founding_voters = {1};
 };
 
 }  // namespace interlock::raft

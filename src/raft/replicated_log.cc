@@ -17,21 +17,22 @@ class Driver final : public ReplicatedLog {
  public:
   Driver(const Options& options, Membership membership, std::uint64_t seed, LogStore& log_store,
          kv::RowStore& row_store, StateMachine& state_machine, Callbacks callbacks,
-         LogPosition checkpoint)
+         const kv::Checkpoint& checkpoint)
       : configured_options_(options),
         row_store_(row_store),
         state_machine_(state_machine),
         node_{.options = options,
               .membership = membership,
               .callbacks = std::move(callbacks),
-              .log = Log(log_store, checkpoint),
-              .commit_index = checkpoint.index,
-              .admitted_incarnations = std::vector<Incarnation>(membership.node_count)},
+              .log = Log(
+                  log_store, {checkpoint.term, checkpoint.index},
+                  decode_configuration(checkpoint.state, membership.founding_voters).configuration),
+              .commit_index = checkpoint.index},
         applier_(node_, row_store, state_machine, checkpoint.index),
         consensus_(node_, applier_, row_store, seed) {}
 
   void receive(NodeId source, proto::RaftMessage message) override {
-    if (source == 0 || source > node_.membership.node_count || source == node_.membership.node) {
+    if (source == 0 || source >= node_id_limit || source == node_.membership.node) {
       return;
     }
     inbox_.emplace_back(source, std::move(message));
@@ -66,6 +67,7 @@ class Driver final : public ReplicatedLog {
   LogIndex propose(std::string payload) override {
     CHECK(acquired_term_ != 0);
     CHECK(!payload.empty());
+    CHECK(!starts_with_configuration(payload));
     return consensus_.get_leader()->append_entry(std::move(payload));
   }
 
@@ -80,6 +82,13 @@ class Driver final : public ReplicatedLog {
 
   void set_has_readers(bool has_readers) override { node_.has_readers = has_readers; }
   void set_flush_interval(Duration interval) override { node_.options.flush_interval = interval; }
+
+  void set_target(MembershipTarget target) override {
+    CHECK((target.voters & target.learners).empty());
+    node_.target = target;
+  }
+
+  void set_known_voters(NodeSet voters) override { node_.known_voters = voters; }
 
   void set_timeout_factor(int factor) override {
     node_.options.election_timeout = factor * configured_options_.election_timeout;
@@ -111,6 +120,7 @@ class Driver final : public ReplicatedLog {
   }
 
   Status get_status() const override {
+    const Configuration& configuration = node_.get_configuration();
     return {.role = consensus_.get_role(),
             .term = node_.get_term(),
             .leader = consensus_.get_leader_id(),
@@ -118,9 +128,14 @@ class Driver final : public ReplicatedLog {
             .commit_index = node_.commit_index,
             .applied_index = applier_.get_applied_index(),
             .checkpoint_index = applier_.get_checkpoint_index(),
-            .is_recovering = node_.is_recovering,
+            .is_recovering = node_.is_recovering || !node_.is_voter(),
+            .is_caught_up = !node_.is_recovering,
             .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term,
-            .is_stop_recorded = consensus_.is_stop_recorded()};
+            .is_stop_recorded = consensus_.is_stop_recorded(),
+            .voters = configuration.voters,
+            .learners = configuration.learners,
+            .is_configuration_committed =
+                configuration.index <= node_.commit_index && !configuration.is_transitional()};
   }
 
  private:
@@ -216,11 +231,10 @@ std::unique_ptr<ReplicatedLog> create_replicated_log(const Options& options, Mem
                                                      StateMachine& state_machine,
                                                      Callbacks callbacks) {
   CHECK(membership.node >= 1);
-  CHECK(membership.node <= membership.node_count);
-  const kv::Checkpoint checkpoint = row_store.get_checkpoint();
+  CHECK(membership.node < node_id_limit);
+  CHECK(!membership.founding_voters.empty());
   return std::make_unique<Driver>(options, membership, seed, log_store, row_store, state_machine,
-                                  std::move(callbacks),
-                                  LogPosition{checkpoint.term, checkpoint.index});
+                                  std::move(callbacks), row_store.get_checkpoint());
 }
 
 }  // namespace interlock::raft

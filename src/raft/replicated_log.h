@@ -6,12 +6,14 @@
 #include <string>
 #include <string_view>
 
+#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "kv/row_store.h"
 #include "proto/raft.pb.h"
 #include "raft/log.h"
 #include "raft/log_store.h"
+#include "raft/membership_change.h"
 #include "raft/options.h"
 #include "raft/state_machine.h"
 #include "raft/status.h"
@@ -41,8 +43,9 @@ class ReplicatedLog {
   // A time in the past means that work is pending.
   virtual TimePoint get_next_deadline() const = 0;
 
-  // Appends a non-empty `payload`. Allowed from on_leadership_acquired() until
-  // on_leadership_lost(); an entry applied at the returned index in that period is this one.
+  // Appends `payload`, which must start with a byte other than 0. Allowed from
+  // on_leadership_acquired() until on_leadership_lost(); an entry applied at the returned index in
+  // that period is this one.
   virtual LogIndex propose(std::string payload) = 0;
   // Returns the sequence number that on_leadership_confirmed() will reach. Requests share one
   // round of messages. Allowed in the same period as propose().
@@ -59,6 +62,13 @@ class ReplicatedLog {
   virtual bool transfer_leadership_to(NodeId target) = 0;
   // Ends this leader's term: by a transfer, or else by resigning and campaigning again.
   virtual void end_term() = 0;
+
+  // Makes this node, whenever it leads, change the configuration until it equals `target`.
+  // Idempotent. A target without voters, such as the initial one, changes nothing.
+  virtual void set_target(MembershipTarget target) = 0;
+  // `voters` are known, from outside the log, to have been promoted. If the log lacks one of those
+  // promotions it is outdated: this node then leads only in the term of a forced recovery.
+  virtual void set_known_voters(NodeSet voters) = 0;
 
   // Multiplies the election and quorum timeouts of the Options, from their next start.
   virtual void set_timeout_factor(int factor) = 0;

@@ -13,6 +13,15 @@ constexpr std::size_t max_control_message_bytes = std::size_t{256} << 10;
 
 }  // namespace
 
+void fill_leader_state(const NodeState& node, const LeaderCounters& counters,
+                       proto::RaftLeaderState& state) {
+  state.set_sequence(counters.sequence);
+  node.admitted_incarnations.write_to(state, node.membership.founding_voters);
+  state.set_commit_index(node.commit_index);
+  state.set_first_retained_index(node.site_retained_index + 1);  // Modulo 2^64.
+  state.set_forced_recovery_term(node.log.get_hard_state().forced_recovery_term);
+}
+
 Replicator::Replicator(NodeState& node, Applier& applier, LeaderCounters& counters, NodeId follower,
                        Admission admission)
     : node_(node),
@@ -23,12 +32,24 @@ Replicator::Replicator(NodeState& node, Applier& applier, LeaderCounters& counte
       first_sequence_(counters.sequence),
       cursor_(node.log),
       sent_index_(node.log.get_flushed_index()),
+      round_index_(sent_index_),
+      round_start_time_(node.now),
       response_time_(node.now),
       heartbeat_deadline_(node.now),
       probe_deadline_(node.now + node.options.retransmission_timeout) {}
 
 bool Replicator::is_responsive() const {
   return node_.now - response_time_ < node_.options.quorum_timeout;
+}
+
+bool Replicator::is_active() const {
+  return get_counted_sequence() != 0 &&
+         node_.now - response_time_ < 3 * node_.options.heartbeat_interval;
+}
+
+bool Replicator::is_caught_up() const {
+  return is_active() && caught_up_time_ &&
+         node_.now - *caught_up_time_ < node_.options.election_timeout;
 }
 
 bool Replicator::supports_quorum() const {
@@ -74,6 +95,10 @@ void Replicator::receive_response(const proto::RaftMessage& message) {
     probe_deadline_ = node_.now + node_.options.retransmission_timeout;
   }
   durable_index_ = std::max<LogIndex>(durable_index_, response.durable_index());
+  if (durable_index_ >= round_index_) {
+    caught_up_time_ = std::exchange(round_start_time_, node_.now);
+    round_index_ = node_.log.get_flushed_index();
+  }
   while (!inflight_.empty() && inflight_.front().last_index <= durable_index_) {
     inflight_bytes_ -= inflight_.front().byte_count;
     inflight_.pop_front();
@@ -125,7 +150,11 @@ void Replicator::send_messages(std::uint64_t required_sequence, bool is_needed) 
     if (snapshot_) sent_index_ = received_index_;
     snapshot_.reset();
   } else if (snapshot_ || needs_snapshot_ || sent_index_ < node_.log.get_base_index()) {
-    if (!snapshot_ && has_responded_) start_snapshot();
+    // A follower that has missed a change of the voters accepts no snapshot from before it.
+    if (!snapshot_ && has_responded_ &&
+        applier_.get_applied_index() >= node_.get_committed_configuration().index) {
+      start_snapshot();
+    }
     while (snapshot_) {
       std::optional<proto::RaftSnapshotChunk> chunk = snapshot_->poll_chunk();
       if (!chunk) break;
@@ -171,7 +200,7 @@ bool Replicator::send_entries() {
       inflight_.size() >= max_inflight_message_count) {
     return false;
   }
-  const LogEntry* entry = cursor_.fetch_entry(sent_index_ + 1);
+  const LogEntry* entry = cursor_.fetch_stored_entry(sent_index_ + 1);
   if (entry == nullptr) return false;
   if (entry->payload->size() > node_.options.max_inflight_bytes) {
     if (acknowledged_sequence_ < counters_.stall_sequence) return false;
@@ -186,7 +215,7 @@ bool Replicator::send_entries() {
     request.add_payloads(*entry->payload);
     byte_count += get_entry_size(*entry);
     ++sent_index_;
-    entry = sent_index_ < last_index ? cursor_.fetch_entry(sent_index_ + 1) : nullptr;
+    entry = sent_index_ < last_index ? cursor_.fetch_stored_entry(sent_index_ + 1) : nullptr;
   } while (entry != nullptr && entry->term == request.entry_term() &&
            byte_count + get_entry_size(*entry) <= node_.options.max_message_bytes);
 
@@ -200,14 +229,9 @@ bool Replicator::send_entries() {
 
 void Replicator::send_message(proto::RaftMessage message, bool is_bulk) {
   proto::RaftLeaderState& state = *message.mutable_leader_state();
-  state.set_sequence(counters_.sequence);
-  state.mutable_incarnations()->Add(node_.admitted_incarnations.begin(),
-                                    node_.admitted_incarnations.end());
+  fill_leader_state(node_, counters_, state);
   state.set_admission_index(get_confirmed_admission_index());
   state.set_requires_recovery(is_recovering_ && !admission_.requires_commit);
-  state.set_commit_index(node_.commit_index);
-  state.set_first_retained_index(node_.site_retained_index + 1);  // Modulo 2^64.
-  state.set_forced_recovery_term(node_.log.get_hard_state().forced_recovery_term);
   if (!is_bulk) {
     sent_sequence_ = state.sequence();
     sent_commit_index_ = node_.commit_index;

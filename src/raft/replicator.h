@@ -24,6 +24,10 @@ struct LeaderCounters {
   void record_stall() { stall_sequence = ++sequence; }
 };
 
+// Sets the fields of `state` that are the same for every destination.
+void fill_leader_state(const NodeState& node, const LeaderCounters& counters,
+                       proto::RaftLeaderState& state);
+
 // How one incarnation of a follower comes to count toward majorities.
 struct Admission {
   // An entry appended after the incarnation started, which it must hold.
@@ -46,8 +50,11 @@ class Replicator {
   // Both return 0 while the follower is recovering.
   LogIndex get_counted_index() const { return is_recovering_ ? LogIndex{} : durable_index_; }
   std::uint64_t get_counted_sequence() const { return is_recovering_ ? 0 : acknowledged_sequence_; }
-  Duration get_silence() const { return node_.now - response_time_; }
   bool is_responsive() const;
+  // True if the follower is admitted, and has answered the last heartbeats.
+  bool is_active() const;
+  // True if it is active, and has stored every entry that is older than the election timeout.
+  bool is_caught_up() const;
   // True if the follower is responsive, and counts toward majorities or will once it catches up.
   bool supports_quorum() const;
   // Returns the index after which the follower needs entries.
@@ -98,6 +105,11 @@ class Replicator {
   std::uint64_t acknowledged_sequence_ = 0;
   std::deque<InflightMessage> inflight_;  // Sent, and not durable at the follower.
   std::size_t inflight_bytes_ = 0;
+  // The follower has stored what was flushed at `caught_up_time_`. When it reaches `round_index_`,
+  // the same holds for `round_start_time_`, and the next round starts.
+  std::optional<TimePoint> caught_up_time_;
+  LogIndex round_index_;
+  TimePoint round_start_time_;
   TimePoint response_time_;
   TimePoint heartbeat_deadline_;
   TimePoint probe_deadline_;

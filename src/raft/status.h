@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/id_set.h"
 #include "base/ids.h"
 
 namespace interlock::raft {
@@ -14,10 +15,16 @@ struct Status {
   LogIndex commit_index = 0;
   LogIndex applied_index = 0;
   LogIndex checkpoint_index = 0;
-  // True from the start until the node has caught up. It then counts toward no majority.
+  // True from the start until the node has caught up, and while it is not a voter. It then counts
+  // toward no majority.
   bool is_recovering = true;
+  bool is_caught_up = false;      // Unlike `!is_recovering`, it can also hold for a learner.
   Term forced_recovery_term = 0;  // Of the last forced recovery in this node's history.
   bool is_stop_recorded = false;
+  // The latest configuration in this node's log. It takes effect before it commits.
+  NodeSet voters;
+  NodeSet learners;
+  bool is_configuration_committed = true;  // False while it is transitional, too.
 };
 
 }  // namespace interlock::raft

@@ -7,22 +7,23 @@ namespace interlock::raft {
 void StopWitness::receive_record(NodeId source, const proto::RaftMessage& message) {
   if (message.destination_incarnation() != node_.incarnation) return;
   const proto::RaftStopRecord& record = message.stop_record();
-  if (stop_ids_.insert(record.stop_id()).second) stops_[source - 1] = {record};
+  if (stop_ids_.insert(record.stop_id()).second) stops_[source] = {record};
   proto::RaftMessage reply;
   reply.set_recorded_stop_id(record.stop_id());
   node_.send_message(source, std::move(reply));
 }
 
 void StopWitness::receive_refusal(NodeId source, const proto::RaftMessage& message) {
-  Stop& stop = stops_[source - 1];
-  if (message.refused_stop_id() == stop.record.stop_id()) stop = {};
+  if (has_record(source) && message.refused_stop_id() == stops_.at(source).record.stop_id()) {
+    stops_.erase(source);
+  }
 }
 
 bool StopWitness::offer_resumption(NodeId source, const proto::RaftMessage& message,
                                    bool has_other_majority) {
-  Stop& stop = stops_[source - 1];
+  Stop& stop = stops_.at(source);
   if (!message.is_recovering() || message.incarnation() == stop.record.incarnation() ||
-      node_.admitted_incarnations[source - 1] != stop.record.incarnation()) {
+      node_.admitted_incarnations.get_incarnation(source) != stop.record.incarnation()) {
     return false;
   }
   if (stop.successor == 0 && !has_other_majority) stop.successor = message.incarnation();

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
-#include <vector>
 
 #include "proto/raft.pb.h"
 #include "raft/node_state.h"
@@ -19,7 +19,7 @@ namespace interlock::raft {
 // one incarnation of one witness, which keeps it in memory and offers it to one process.
 class StopWitness {
  public:
-  explicit StopWitness(const NodeState& node) : node_(node), stops_(node.membership.node_count) {}
+  explicit StopWitness(const NodeState& node) : node_(node) {}
 
   void receive_record(NodeId source, const proto::RaftMessage& message);
   void receive_refusal(NodeId source, const proto::RaftMessage& message);
@@ -27,8 +27,9 @@ class StopWitness {
   // Answers `message` with an offer if it is from the successor of a stopped incarnation. Then it
   // returns true, and the message must be dropped: admitting its sender would fence that
   // incarnation. No first offer is made if `has_other_majority`, which can admit the sender.
+  // Requires has_record(source).
   bool offer_resumption(NodeId source, const proto::RaftMessage& message, bool has_other_majority);
-  bool has_record(NodeId source) const { return stops_[source - 1].record.incarnation() != 0; }
+  bool has_record(NodeId source) const { return stops_.contains(source); }
 
  private:
   struct Stop {
@@ -37,7 +38,7 @@ class StopWitness {
   };
 
   const NodeState& node_;
-  std::vector<Stop> stops_;                      // At index node - 1.
+  absl::flat_hash_map<NodeId, Stop> stops_;
   absl::flat_hash_set<std::uint64_t> stop_ids_;  // A repeated message must not renew a record.
 };
 

@@ -68,7 +68,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
              options.on_copy_state_changed, options.raft.force_recovery},
             state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
-            options.raft, {options.address.node, options.node_counts[options.address.site - 1]},
+            options.raft,
+            {options.address.node,
+             NodeSet::from_count(options.node_counts[options.address.site - 1])},
             random_.draw_bits(), log_store, row_store, *this,
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
                proto::PeerMessage envelope;

@@ -97,6 +97,11 @@ void check_topology(const fs::path& directory, const NodeIdentity& identity, boo
   replace_file(path, expected + "\n");
 }
 
+bool is_only_voter(const NodeIdentity& identity, const kv::Checkpoint& checkpoint) {
+  return raft::decode_configuration(checkpoint.state, NodeSet::from_count(identity.node_count))
+             .configuration.voters == NodeSet{identity.address.node};
+}
+
 // Returns the index of the store's checkpoint.
 LogIndex install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot) {
   CallbackQueue callbacks;
@@ -163,7 +168,7 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
 }
 
 DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool allows_growth)
-    : path_(std::move(path)), node_count_(identity.node_count), lock_file_(lock_directory(path_)) {
+    : path_(std::move(path)), identity_(identity), lock_file_(lock_directory(path_)) {
   if (fs::exists(path_ / incomplete_marker_name)) {
     throw_error(error_code::object_not_in_prerequisite_state,
                 "the restore or bootstrap of data directory \"{}\" did not finish. Run it again",
@@ -223,18 +228,16 @@ std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,
     }
     // A site's only node receives no snapshot once it has started, which raises its term.
     const LogIndex next_index = log.first_index + log.terms.size();
-    if (next_index <= checkpoint_index && node_count_ == 1 && log.hard_state.term != 0 &&
-        !allows_lost_end) {
+    if (next_index <= checkpoint_index && is_only_voter(identity_, *checkpoint) &&
+        log.hard_state.term != 0 && !allows_lost_end) {
       throw make_lost_log_error(
           fmt::format("the log in \"{}\" ends before index={}, but the checkpoint has index={}",
                       log_path.native(), next_index, checkpoint_index));
     }
   };
-  return open_log_store(log_path,
-                        {.allows_lost_end = allows_lost_end,
-                         .is_only_copy = node_count_ == 1,
-                         .check_recovered_log = check_recovered_log},
-                        std::move(post));
+  return open_log_store(
+      log_path, {.allows_lost_end = allows_lost_end, .check_recovered_log = check_recovered_log},
+      std::move(post));
 }
 
 fs::path DataDirectory::get_log_path() const { return path_ / log_name; }

@@ -65,7 +65,7 @@ class DataDirectory {
 
  private:
   std::filesystem::path path_;
-  NodeId node_count_;
+  NodeIdentity identity_;
   File lock_file_;
 };
 

@@ -1,7 +1,7 @@
 set(check_model ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh)
 
 # Each model must have no violation, and must have one with each DEFECT_ macro that it mentions.
-foreach(model IN ITEMS commit lease restart)
+foreach(model IN ITEMS commit lease membership restart)
   set(path ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
   add_test(NAME model_${model} COMMAND ${check_model} ${path} 0)
@@ -16,3 +16,8 @@ endforeach()
 
 add_test(NAME model_restart_twice
          COMMAND ${check_model} ${CMAKE_CURRENT_SOURCE_DIR}/restart.pml 0 -DTWO_RESTARTS)
+foreach(variant IN ITEMS FOUR_NODES TWO_FOUNDING_VOTERS)
+  string(TOLOWER ${variant} name)
+  add_test(NAME model_membership_${name}
+           COMMAND ${check_model} ${CMAKE_CURRENT_SOURCE_DIR}/membership.pml 0 -D${variant})
+endforeach()

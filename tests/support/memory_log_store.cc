@@ -14,7 +14,7 @@ const raft::LogEntry* LogContents::find_entry(LogIndex index) const {
 
 raft::RecoveredLog MemoryLogStore::take_recovered_log() {
   raft::RecoveredLog log{disk_.hard_state, disk_.first_index};
-  for (const raft::LogEntry& entry : disk_.entries) log.terms.push_back(entry.term);
+  for (const raft::LogEntry& entry : disk_.entries) log.append_entry(entry.term, *entry.payload);
   return log;
 }
 

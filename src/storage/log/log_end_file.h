@@ -13,7 +13,7 @@ namespace interlock::storage {
 //
 // A frame is recorded after its sync and before its acknowledgement. So the number covers every
 // acknowledged frame after the process ends. After a power loss it is a lower bound, unless
-// LogStoreOptions::is_only_copy is set.
+// raft::LogWrite::is_only_copy is set.
 class LogEndFile {
  public:
   static std::filesystem::path get_path(const std::filesystem::path& directory);

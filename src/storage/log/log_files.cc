@@ -23,9 +23,14 @@ void replay_frame(const proto::LogFrame& frame, raft::RecoveredLog& log) {
   log.hard_state = {frame.term(), frame.forced_recovery_term(), frame.is_initialized()};
   if (frame.is_reset() || log.terms.empty() || frame.first_index() < log.first_index) {
     log.first_index = frame.first_index();
+    log.configurations.clear();
   }
   log.terms.resize(frame.first_index() - log.first_index);
-  log.terms.insert(log.terms.end(), frame.entry_terms().begin(), frame.entry_terms().end());
+  log.configurations.erase(log.configurations.lower_bound(frame.first_index()),
+                           log.configurations.end());
+  for (int index = 0; index < frame.entry_terms_size(); ++index) {
+    log.append_entry(frame.entry_terms(index), frame.payloads(index));
+  }
 }
 
 void set_hard_state(const raft::HardState& hard_state, proto::LogFrame& frame) {
@@ -89,8 +94,9 @@ std::uint64_t LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& re
   std::uint64_t last_frame_offset = 0;
   write_offset_ = segment.visit_frames([&](std::uint64_t offset, const proto::LogFrame& frame) {
     const bool is_first_frame = frame_.frame_number() == 0;
-    if (is_first_frame ? offset != 0 || follows_empty_segment
-                       : frame.frame_number() != frame_.frame_number() + 1) {
+    if (frame.entry_terms_size() != frame.payloads_size() ||
+        (is_first_frame ? offset != 0 || follows_empty_segment
+                        : frame.frame_number() != frame_.frame_number() + 1)) {
       throw make_corruption_error(
           fmt::format("the log is damaged or incomplete before offset={} of \"{}\"", offset,
                       segment.get_file().get_path().native()));
@@ -105,6 +111,7 @@ std::uint64_t LogFiles::recover_segment(SegmentName name, raft::RecoveredLog& re
 }
 
 void LogFiles::add_write(const raft::LogWrite& write) {
+  is_only_copy_ = write.is_only_copy;
   if (write.hard_state) {
     set_hard_state(*write.hard_state, frame_);
     has_changes_ = true;
@@ -141,7 +148,7 @@ void LogFiles::sync_changes() {
   write_offset_ = last_segment_->write_frame(offset, frame_);
   end_file_.record_frame(frame_.frame_number());
   // A missing segment then shows after a power loss too.
-  if (offset == 0 || options_.is_only_copy) end_file_.sync_data();
+  if (offset == 0 || is_only_copy_) end_file_.sync_data();
   index_frame(frame_, last_segment_->get_name(), offset);
   if (frame_.is_reset()) truncate_prefix(0);
 

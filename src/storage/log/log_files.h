@@ -62,6 +62,7 @@ class LogFiles {
 
   const std::filesystem::path directory_;
   const LogStoreOptions options_;
+  bool is_only_copy_ = false;  // As in the latest write.
   SegmentPool pool_;
   LogEndFile end_file_;
 

@@ -16,8 +16,6 @@ struct LogStoreOptions {
   std::size_t max_segment_bytes = std::size_t{16} << 20;
   // Opens a log that has lost its newest frames, as the operator's forced recovery allows.
   bool allows_lost_end = false;
-  // Syncs the LogEndFile for every frame, because no other node can restore a damaged one.
-  bool is_only_copy = false;
   // If set, it runs before any file changes, and throws Error to refuse the log.
   std::function<void(const raft::RecoveredLog&)> check_recovered_log;
 };

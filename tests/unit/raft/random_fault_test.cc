@@ -8,20 +8,27 @@
 #include <utility>
 #include <vector>
 
+#include "unit/raft/damage_budget.h"
 #include "unit/raft/test_site.h"
 
 namespace interlock::raft {
 namespace {
 
+struct FaultKinds {
+  bool has_graceful_stops = false;
+  bool has_membership_changes = false;
+  bool has_log_reader = false;
+};
+
 // Runs a workload under random faults. TestProcess checks safety throughout.
 class FaultRun {
  public:
-  FaultRun(std::uint64_t seed, bool has_graceful_stops, bool has_log_reader)
-      : has_graceful_stops_(has_graceful_stops),
-        has_log_reader_(has_log_reader),
+  FaultRun(std::uint64_t seed, FaultKinds kinds)
+      : kinds_(kinds),
         random_(seed),
-        node_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
-        site_(node_count_, create_small_options(), seed) {
+        founding_count_(std::vector<NodeId>{3, 5, 3, 5, 3, 4, 3, 2, 3, 1}[seed % 10]),
+        node_count_(kinds.has_membership_changes ? NodeId{7} : founding_count_),
+        site_(founding_count_, create_small_options(), seed) {
     site_.loss_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.15) : 0;
     site_.duplicate_probability = random_.draw_uniform(0, 0.1);
     site_.delay_probability = random_.draw_chance(0.5) ? random_.draw_uniform(0, 0.2) : 0;
@@ -29,13 +36,15 @@ class FaultRun {
     site_.filter = [this](const Envelope& envelope) {
       return !cut_links_.contains({envelope.source, envelope.destination});
     };
+    site_.observe_status = [this](const Status& status) { damage_.record_status(status); };
+    damage_.record_status(site_.get_status(1));
     for (NodeId node = 1; node <= node_count_; ++node) old_images_.push_back(site_.get_image(node));
   }
 
   void run_faults() {
     for (int fault_count = 0; fault_count < 60; ++fault_count) {
       inject_fault();
-      if (has_log_reader_ && fault_count % 10 == 9 && !site_.history.digests.empty())
+      if (kinds_.has_log_reader && fault_count % 10 == 9 && !site_.history.digests.empty())
         site_.history.needed_index = site_.history.digests.rbegin()->first;
       const std::uint64_t step_count = random_.draw_below(random_.draw_chance(0.5) ? 10 : 300);
       for (std::uint64_t step = 0; step < step_count; ++step) run_workload_step();
@@ -53,6 +62,7 @@ class FaultRun {
   }
 
   std::size_t get_committed_count() const { return site_.history.digests.size(); }
+  std::size_t get_change_count() const { return damage_.get_change_count(); }
 
  private:
   NodeId draw_node() { return static_cast<NodeId>(1 + random_.draw_below(node_count_)); }
@@ -64,16 +74,16 @@ class FaultRun {
       if (random_.draw_chance(0.3)) site_.get_process(node).request_confirmation();
     }
     site_.run_for(5ms);
-    std::erase_if(damaged_nodes_, [&](NodeId damaged_node) {
-      return site_.is_running(damaged_node) && !site_.get_status(damaged_node).is_recovering &&
-             site_.get_image(damaged_node).hard_state.is_initialized;
-    });
+    for (const NodeId damaged_node : damage_.get_damaged_nodes()) {
+      if (site_.is_running(damaged_node) && !site_.get_status(damaged_node).is_recovering &&
+          site_.get_image(damaged_node).hard_state.is_initialized) {
+        damage_.record_recovery(damaged_node);
+      }
+    }
   }
 
-  // No protocol can survive the loss of a majority of the disks, so at most a minority is damaged.
   void damage_disk(NodeId node, const DiskImage& image) {
-    if (!damaged_nodes_.contains(node) && damaged_nodes_.size() >= (node_count_ - 1) / 2) return;
-    damaged_nodes_.insert(node);
+    if (!damage_.try_damage_disk(node, image)) return;
     site_.get_image(node) = image;
     site_.start_node(node);
   }
@@ -99,12 +109,28 @@ class FaultRun {
     }
   }
 
+  void change_target_voters() {
+    NodeSet voters;
+    for (auto count = 1 + random_.draw_below(7); count > 0; --count) voters.insert(draw_node());
+    NodeSet learners;
+    for (auto count = random_.draw_below(3); count > 0; --count) learners.insert(draw_node());
+    site_.set_target_voters(voters, learners - voters);
+    if (random_.draw_chance(0.3)) return;
+    // A step takes few milliseconds, so the next fault would rarely interrupt one by chance.
+    repair_faults();
+    const std::size_t change_count = get_change_count();
+    if (site_.run_until([&] { return get_change_count() > change_count; }, 1s)) {
+      for (auto count = random_.draw_below(8); count > 0; --count) run_workload_step();
+    }
+  }
+
   void inject_fault() {
     const NodeId leader = site_.find_leader();
     const NodeId node = leader != 0 && random_.draw_chance(0.3) ? leader : draw_node();
     if (!site_.is_running(node)) return site_.start_node(node);
     TestProcess& process = site_.get_process(node);
-    if (has_graceful_stops_ && random_.draw_chance(0.3)) {
+    if (kinds_.has_membership_changes && random_.draw_chance(0.15)) change_target_voters();
+    if (kinds_.has_graceful_stops && random_.draw_chance(0.3)) {
       process.log->record_stop();
       site_.run_for(random_.draw_below(100) * 1ms);
       site_.crash_node(node);
@@ -151,14 +177,14 @@ class FaultRun {
     }
   }
 
-  bool has_graceful_stops_;
-  const bool has_log_reader_;
+  FaultKinds kinds_;
   Random random_;
+  NodeId founding_count_;
   NodeId node_count_;
   TestSite site_;
   std::set<std::pair<NodeId, NodeId>> cut_links_;
   std::vector<DiskImage> old_images_;
-  std::set<NodeId> damaged_nodes_;  // They have lost data, and have not caught up since.
+  DamageBudget damage_;
 };
 
 std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
@@ -166,26 +192,39 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void check_seeds(bool has_graceful_stops, bool has_log_reader = false) {
+void check_seeds(FaultKinds kinds) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("RAFT_SEED_COUNT", 500);
   std::size_t committed_count = 0;
+  std::size_t change_count = 0;
   for (std::uint64_t seed = first_seed;
        seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("RAFT_FIRST_SEED={}", seed));
-    FaultRun run(seed, has_graceful_stops, has_log_reader);
+    FaultRun run(seed, kinds);
     run.run_faults();
     run.check_liveness();
     committed_count += run.get_committed_count();
+    change_count += run.get_change_count();
   }
+  EXPECT_GE(change_count, kinds.has_membership_changes ? 5 * seed_count : 0);
   EXPECT_GT(committed_count, 100 * seed_count) << "the faults left too little progress to check";
 }
 
-TEST(RandomFaults, SiteStaysSafeAndRecovers) { check_seeds(false); }
+TEST(RandomFaults, SiteStaysSafeAndRecovers) { check_seeds({}); }
 
-TEST(RandomFaults, SiteStaysSafeWithGracefulStops) { check_seeds(true); }
+TEST(RandomFaults, SiteStaysSafeWithGracefulStops) { check_seeds({.has_graceful_stops = true}); }
 
-TEST(RandomFaults, SiteStaysSafeWhileLogsBackfill) { check_seeds(true, /*has_log_reader=*/true); }
+TEST(RandomFaults, SiteStaysSafeWithMembershipChanges) {
+  check_seeds({.has_graceful_stops = true, .has_membership_changes = true});
+}
+
+TEST(RandomFaults, SiteStaysSafeWhileLogsBackfill) {
+  check_seeds({.has_graceful_stops = true, .has_log_reader = true});
+}
+
+TEST(RandomFaults, SiteStaysSafeWithMembershipChangesWhileLogsBackfill) {
+  check_seeds({.has_graceful_stops = true, .has_membership_changes = true, .has_log_reader = true});
+}
 
 }  // namespace
 }  // namespace interlock::raft

@@ -75,7 +75,7 @@ void TestDisk::complete_row_operation() { run_first_operation(row_operations_); 
 
 RecoveredLog TestDisk::take_recovered_log() {
   RecoveredLog log{image_.hard_state, image_.first_index, {}};
-  for (const LogEntry& entry : image_.entries) log.terms.push_back(entry.term);
+  for (const LogEntry& entry : image_.entries) log.append_entry(entry.term, *entry.payload);
   return log;
 }
 

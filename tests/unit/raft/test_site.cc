@@ -73,17 +73,22 @@ void TestProcess::on_leadership_confirmed(std::uint64_t sequence) {
 }
 
 TestSite::TestSite(NodeId node_count, const Options& site_options, std::uint64_t seed)
-    : options(site_options), random_(seed), processes_(node_count) {
-  for (NodeId node = 1; node <= node_count; ++node) {
+    : options(site_options),
+      founding_voters_(NodeSet::from_count(node_count)),
+      target_{founding_voters_},
+      random_(seed),
+      processes_(max_node_id) {
+  for (NodeId node = 1; node <= max_node_id; ++node)
     images_.push_back(std::make_unique<DiskImage>());
-    images_.back()->hard_state.is_initialized = true;
+  for (const NodeId node : founding_voters_) {
+    get_image(node).hard_state.is_initialized = true;
     start_node(node);
   }
 }
 
 NodeId TestSite::find_leader() {
   NodeId leader = 0;
-  for (NodeId node = 1; node <= processes_.size(); ++node) {
+  for (const NodeId node : started_nodes_) {
     if (!is_running(node) || !get_process(node).is_leading()) continue;
     if (leader == 0 || get_status(node).term > get_status(leader).term) leader = node;
   }
@@ -93,11 +98,16 @@ NodeId TestSite::find_leader() {
 bool TestSite::has_converged() {
   const NodeId leader = find_leader();
   if (leader == 0) return false;
-  for (NodeId node = 1; node <= processes_.size(); ++node) {
+  const Status leader_status = get_status(leader);
+  if (leader_status.voters != target_.voters || leader_status.learners != target_.learners ||
+      !leader_status.is_configuration_committed) {
+    return false;
+  }
+  for (const NodeId node : target_.voters | target_.learners) {
     if (!is_running(node)) continue;
     const Status status = get_status(node);
-    if (status.is_recovering || status.leader != leader ||
-        status.applied_index != get_status(leader).last_index) {
+    if (!status.is_caught_up || status.is_recovering == target_.voters.contains(node) ||
+        status.leader != leader || status.applied_index != leader_status.last_index) {
       return false;
     }
   }
@@ -117,8 +127,18 @@ void TestSite::start_node(NodeId node, bool force_recovery) {
     events.push_back(fmt::format("{} ms: node={} {}", (now_ - TimePoint(1h)) / 1ms, node, message));
   };
   processes_[node - 1] = std::make_unique<TestProcess>(
-      node_options, Membership{node, static_cast<NodeId>(processes_.size())}, random_.draw_bits(),
-      get_image(node), history, std::move(callbacks));
+      node_options, Membership{node, founding_voters_}, random_.draw_bits(), get_image(node),
+      history, std::move(callbacks));
+  get_process(node).log->set_target(target_);
+  get_process(node).log->set_known_voters(known_voters);
+  started_nodes_.insert(node);
+}
+
+void TestSite::set_target_voters(NodeSet voters, NodeSet learners) {
+  target_ = {voters, learners};
+  for (const NodeId node : started_nodes_) {
+    if (is_running(node)) get_process(node).log->set_target(target_);
+  }
 }
 
 void TestSite::swap_with_spare(NodeId node) {
@@ -165,6 +185,7 @@ void TestSite::run_process(TestProcess& process) {
   for (int call_count = 0; has_input || process.log->get_next_deadline() <= now_; ++call_count) {
     ASSERT_LT(call_count, 1000) << "get_next_deadline() stays in the past";
     process.log->process_pending_work(now_);
+    if (observe_status) observe_status(process.log->get_status());
     has_input = false;
   }
 }
@@ -175,8 +196,8 @@ void TestSite::run_for(Duration duration) {
     while (!network_.empty() && network_.begin()->first <= now_) {
       deliver_message(network_.extract(network_.begin()).mapped());
     }
-    for (const auto& process : processes_) {
-      if (process && !process->is_paused) run_process(*process);
+    for (const NodeId node : started_nodes_) {
+      if (is_running(node) && !get_process(node).is_paused) run_process(get_process(node));
     }
   }
 }
@@ -190,12 +211,15 @@ bool TestSite::run_until(const std::function<bool()>& condition, Duration timeou
 
 std::string TestSite::format_state() {
   std::string text = fmt::format("{}\n", fmt::join(events, "\n"));
-  for (NodeId node = 1; node <= processes_.size(); ++node) {
+  for (const NodeId node : started_nodes_) {
     if (!is_running(node)) continue;
     const Status status = get_status(node);
-    text += fmt::format("node={} role={} term={} last={} commit={} applied={} is_recovering={}\n",
-                        node, static_cast<int>(status.role), status.term, status.last_index,
-                        status.commit_index, status.applied_index, status.is_recovering);
+    text += fmt::format(
+        "node={} role={} term={} last={} commit={} applied={} is_recovering={} voters={} "
+        "learners={}\n",
+        node, static_cast<int>(status.role), status.term, status.last_index, status.commit_index,
+        status.applied_index, status.is_recovering, format_nodes(status.voters),
+        format_nodes(status.learners));
   }
   return text;
 }

@@ -68,7 +68,9 @@ struct Envelope {
 // A site in virtual time, which advances in steps of 1 ms.
 class TestSite {
  public:
-  // Bootstraps and starts every node.
+  static constexpr NodeId max_node_id = 63;
+
+  // Bootstraps and starts the nodes 1 to `node_count`. The others have empty disks.
   explicit TestSite(NodeId node_count, const Options& site_options = {}, std::uint64_t seed = 1);
 
   bool is_running(NodeId node) const { return processes_[node - 1] != nullptr; }
@@ -78,9 +80,12 @@ class TestSite {
   TimePoint get_time() const { return now_; }
   // Returns the node that has acquired leadership in the highest term, or 0.
   NodeId find_leader();
-  // True if every running node has recovered and has applied the leader's whole log.
+  // True if the configuration equals the target, and each running one has recovered and has
+  // applied the leader's whole log.
   bool has_converged();
 
+  // Passes the target to every current and future process.
+  void set_target_voters(NodeSet voters, NodeSet learners = {});
   void crash_node(NodeId node) { processes_[node - 1].reset(); }
   // Crashes the node first if it is running.
   void start_node(NodeId node, bool force_recovery = false);
@@ -99,6 +104,7 @@ class TestSite {
   Options options;
   SiteHistory history;
   std::function<bool(const Envelope&)> filter;  // Returns false to drop a message when it is sent.
+  std::function<void(const Status&)> observe_status;  // Called after each turn of each process.
   double loss_probability = 0;
   double duplicate_probability = 0;
   double delay_probability = 0;        // Of a delay of up to 3 s.
@@ -106,6 +112,7 @@ class TestSite {
   // Syncs any prefix of the queued log operations at once. Without it, more writes are unsynced at
   // a crash, which exposes more defects, but the backlog has no bound.
   bool has_group_commit = false;
+  NodeSet known_voters;  // For future processes.
   std::vector<std::string> events;
 
  private:
@@ -113,6 +120,9 @@ class TestSite {
   void send_message(const Envelope& envelope);
   void run_process(TestProcess& process);
 
+  const NodeSet founding_voters_;
+  MembershipTarget target_;
+  NodeSet started_nodes_;
   Random random_;
   TimePoint now_{1h};
   std::vector<std::unique_ptr<DiskImage>> images_;

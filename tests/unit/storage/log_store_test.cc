@@ -120,6 +120,18 @@ TEST_F(LogStoreTest, MatchesModelAcrossRestarts) {
   }
 }
 
+TEST_F(LogStoreTest, RecoversConfigurationsUnlessReplacedOrReset) {
+  const std::string payload = raft::encode_configuration({.voters = {1, 5}});
+  write_small_frames(1);
+  reopen_store();
+  append_entry(2, payload);
+  append_entry(3, payload);
+  append_entry(3, "entry");
+  EXPECT_THAT(reopen_store().configurations, testing::ElementsAre(testing::Pair(2, payload)));
+  wait_for_callback([&](const auto& on_done) { store->reset(10, on_done); });
+  EXPECT_TRUE(reopen_store().configurations.empty());
+}
+
 TEST_F(LogStoreTest, ReadStopsAtLastIndexAndByteLimit) {
   write_small_frames(10);
   reopen_store();
