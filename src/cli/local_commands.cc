@@ -16,10 +16,17 @@ struct LocalArguments {
   LocalClusterOptions options;
   SiteId site = 0;
   std::optional<NodeId> node;
+  std::optional<kv::RegionId> region;
   bool is_wan_only = false;
   bool is_json = false;
   bool is_recovery_forced = false;
 };
+
+std::vector<NodeAddress> select_nodes(const LocalCluster& cluster,
+                                      const LocalArguments& arguments) {
+  return arguments.region ? cluster.select_region(*arguments.region)
+                          : cluster.select_nodes(arguments.site, arguments.node);
+}
 
 nlohmann::ordered_json convert_pid(std::optional<pid_t> pid) {
   return pid ? nlohmann::ordered_json(*pid) : nullptr;
@@ -32,7 +39,8 @@ void print_status_json(const LocalCluster& cluster) {
     nlohmann::ordered_json& node = nodes.emplace_back(convert_to_json(config, health));
     node["pid"] = convert_pid(cluster.get_node_daemon(health.address).find_pid());
     node["data_dir"] = cluster.get_data_directory(health.address);
-    node["is_partitioned"] = cluster.open_partitions().is_cut_from_wan(health.address);
+    node["is_partitioned"] =
+        cluster.open_partitions().is_cut_from_wan(cluster.get_link_end(health.address));
   }
   const nlohmann::ordered_json status = {
       {"user", config.administrator_name},
@@ -47,13 +55,15 @@ void print_status_json(const LocalCluster& cluster) {
 void print_status_table(const LocalCluster& cluster) {
   print_health_table(cluster.get_config(), cluster.get_status());
   const PartitionSet partitions = cluster.open_partitions();
-  const auto is_cut = [&](NodeAddress node) { return partitions.is_cut_from_wan(node); };
-  for (SiteId site = 1; site <= cluster.get_config().sites.size(); ++site) {
+  const auto is_cut = [&](NodeAddress node) {
+    return partitions.is_cut_from_wan(cluster.get_link_end(node));
+  };
+  for (const SiteId site : cluster.get_config().topology.get_sites()) {
     const std::vector<NodeAddress> nodes = cluster.select_nodes(site);
     const bool is_site_cut = std::ranges::all_of(nodes, is_cut);
     if (is_site_cut) fmt::print("Site {} is partitioned.\n", site);
     for (const NodeAddress node : nodes) {
-      const bool is_isolated = partitions.is_cut_from_site(node);
+      const bool is_isolated = partitions.is_isolated(node);
       if (!is_isolated && (is_site_cut || !is_cut(node))) continue;
       fmt::print("Site {} node {} is cut off from all other {}.\n", site, node.node,
                  is_isolated ? "nodes" : "sites");
@@ -96,8 +106,12 @@ class LocalCommandBuilder {
   }
 
   CLI::App* add_node_command(const char* name, const char* help, ClusterAction action) const {
-    CLI::App* command = add_site_command(name, help, action);
-    command->add_option("--node", arguments_->node, "One node, from 1. Default: the whole site");
+    CLI::App* command = add_cluster_command(name, help, action);
+    CLI::App* scope = command->add_option_group("Scope")->require_option(1);
+    CLI::Option* site = scope->add_option("--site", arguments_->site, "The site, from 1");
+    scope->add_option("--region", arguments_->region, "All nodes of this region, from 1");
+    command->add_option("--node", arguments_->node, "One node, from 1. Default: the whole site")
+        ->needs(site);
     return command;
   }
 
@@ -119,7 +133,7 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
   command.add_option("--sites", options.site_count, "Default: 8")
       ->check(CLI::Range(SiteId{1}, max_site_count));
   command.add_option("--nodes-per-site", options.nodes_per_site, "Default: 3")
-      ->check(CLI::Range(NodeId{1}, node::max_nodes_per_site));
+      ->check(CLI::Range(NodeId{1}, NodeId{kv::max_nodes_per_site}));
   command.add_option_function<std::string>(
       "--rtt-ms",
       [&](const std::string& text) { options.round_trip_range = parse_round_trip_range(text); },
@@ -145,34 +159,34 @@ void add_local_commands(CLI::App& application) {
   builder.add_cluster_command("down", "Stop all processes, and keep the data",
                               [](auto& cluster, auto&) { cluster.stop(); });
   builder
-      .add_node_command("partition", "Silently drop a site's WAN traffic, or all of a node's",
-                        [](auto& cluster, auto& arguments) {
-                          if (!arguments.node) return cluster.partition_site(arguments.site);
-                          cluster.partition_node({arguments.site, *arguments.node},
-                                                 arguments.is_wan_only);
-                        })
+      .add_node_command(
+          "partition", "Silently drop the traffic into and out of a region, site or node",
+          [](auto& cluster, auto& arguments) {
+            if (arguments.region) return cluster.partition_region(*arguments.region);
+            if (!arguments.node) return cluster.partition_site(arguments.site);
+            cluster.partition_node({arguments.site, *arguments.node}, arguments.is_wan_only);
+          })
       ->add_flag("--wan-only", builder.get_arguments().is_wan_only,
-                 "The node still reaches the nodes of its own site")
+                 "The node still reaches the nodes of its own region")
       ->needs("--node");
   builder.add_cluster_command("heal", "End all partitions",
                               [](auto& cluster, auto&) { cluster.open_partitions().clear(); });
   builder.add_node_command("kill", "End nodes with SIGKILL", [](auto& cluster, auto& arguments) {
-    cluster.kill_nodes(cluster.select_nodes(arguments.site, arguments.node));
+    cluster.kill_nodes(select_nodes(cluster, arguments));
   });
   builder
       .add_node_command("restart", "Start nodes, after a graceful stop if they are running",
                         [](auto& cluster, auto& arguments) {
-                          cluster.restart_nodes(
-                              cluster.select_nodes(arguments.site, arguments.node),
-                              arguments.is_recovery_forced);
+                          cluster.restart_nodes(select_nodes(cluster, arguments),
+                                                arguments.is_recovery_forced);
                         })
       ->add_flag("--force-recovery", builder.get_arguments().is_recovery_forced,
                  "As for `interlock node`");
   builder.add_node_command("pause", "Send SIGSTOP to nodes", [](auto& cluster, auto& arguments) {
-    cluster.signal_nodes(cluster.select_nodes(arguments.site, arguments.node), SIGSTOP);
+    cluster.signal_nodes(select_nodes(cluster, arguments), SIGSTOP);
   });
   builder.add_node_command("resume", "Send SIGCONT to nodes", [](auto& cluster, auto& arguments) {
-    cluster.signal_nodes(cluster.select_nodes(arguments.site, arguments.node), SIGCONT);
+    cluster.signal_nodes(select_nodes(cluster, arguments), SIGCONT);
   });
   builder
       .add_cluster_command("proxy", "Run the cluster's WAN proxy",

@@ -1,4 +1,3 @@
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "cli/backup/restore.h"
@@ -11,8 +10,6 @@
 
 namespace interlock::cli {
 namespace {
-
-constexpr std::uint16_t default_sql_port = 6400;
 
 struct InitArguments {
   std::string output_directory;
@@ -34,21 +31,19 @@ struct NodeArguments {
   }
 };
 
-node::SiteConfig parse_site(const std::string& text) {
-  node::SiteConfig site;
-  for (const auto address : absl::StrSplit(text, ',')) {
-    const net::Endpoint endpoint = parse_endpoint(std::string(address), default_sql_port);
-    site.nodes.push_back({.host = endpoint.host,
-                          .sql_port = endpoint.port,
-                          .peer_port = static_cast<std::uint16_t>(endpoint.port + 2),
-                          .http_port = static_cast<std::uint16_t>(endpoint.port + 1)});
-  }
+kv::Topology::Site parse_site(const std::string& text, kv::RegionId region) {
+  kv::Topology::Site site;
+  for (kv::NodeEndpoints& endpoints : parse_nodes(text))
+    site.nodes.push_back({.region = region, .endpoints = std::move(endpoints)});
+  site.founding_node_count = site.nodes.size();
   return site;
 }
 
 void initialize_cluster(const InitArguments& arguments) {
   node::ClusterConfig config;
-  for (const std::string& site : arguments.sites) config.sites.push_back(parse_site(site));
+  std::vector<kv::Topology::Site>& sites = config.topology.sites;
+  for (const std::string& site : arguments.sites)
+    sites.push_back(parse_site(site, sites.size() + 1));
   for (const std::string& setting : arguments.settings) {
     node::assign_setting(config.settings, setting);
   }
@@ -91,13 +86,13 @@ void add_node_options(CLI::App& command, NodeArguments& arguments) {
 void run_node(const NodeArguments& arguments) {
   node::NodeOptions options = arguments.load_options();
   if (!arguments.partition_file.empty()) {
-    // Traffic within a site does not pass the proxy, which would slow every commit.
+    // Traffic within a region does not pass the proxy, which would slow every commit.
     options.is_link_cut = [partitions = std::make_shared<PartitionSet>(arguments.partition_file),
                            address = options.address](NodeAddress peer) {
-      return peer.site == address.site && partitions->is_link_cut(address, peer);
+      return partitions->is_link_cut({address}, {peer});
     };
   }
-  node::run_node(options);
+  if (const int status = node::run_node(options); status != 0) throw CLI::RuntimeError(status);
 }
 
 void issue_certificate(const NodeArguments& arguments) {
@@ -142,7 +137,7 @@ void add_node_commands(CLI::App& application) {
   restore->callback([arguments] {
     const node::NodeOptions options = arguments->load_options();
     restore_node(arguments->backup_directory, options,
-                 arguments->recovery.find_target(options.config.sites.size()));
+                 arguments->recovery.find_target(options.config.topology.sites.size()));
   });
 
   CLI::App* run = application.add_subcommand("node", "Run one node until SIGTERM or SIGINT");

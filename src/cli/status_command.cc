@@ -28,9 +28,16 @@ void print_status(const StatusArguments& arguments) {
   } else {
     print_health_table(config, nodes);
   }
+  std::fflush(stdout);
+  // The file may lack nodes, so it cannot show that all are serving.
+  if (const std::uint64_t epoch = get_latest_epoch(nodes); epoch > config.topology.epoch) {
+    throw std::runtime_error(
+        fmt::format("{0} is at epoch {1}, but the cluster is at epoch {2}: run `interlock topology "
+                    "refresh --config {0}`",
+                    arguments.config_path, config.topology.epoch, epoch));
+  }
   const auto failed_count = std::ranges::count(nodes, false, &NodeHealth::is_serving);
   if (failed_count > 0) {
-    std::fflush(stdout);
     throw std::runtime_error(
         fmt::format("{} of {} nodes are not serving", failed_count, nodes.size()));
   }

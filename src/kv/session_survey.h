@@ -11,17 +11,24 @@
 namespace interlock::kv {
 
 // A session's process id is unique in the cluster. Its decimal digits are the site, one for the
-// node, and six for a sequence number.
-inline constexpr std::uint32_t process_ids_per_node = 1'000'000;
-inline constexpr std::uint32_t process_ids_per_site = 10 * process_ids_per_node;
+// node, and six for a sequence number. From node 10 on they are 100 plus the site, two for the
+// node, and five for a sequence number.
+inline constexpr std::uint32_t process_ids_per_site = 10'000'000;
+inline constexpr std::uint32_t two_digit_node_offset = 100 * process_ids_per_site;
+
+constexpr std::uint32_t get_process_id_count(NodeId node) {
+  return node < 10 ? 1'000'000 : 100'000;
+}
 
 constexpr std::uint32_t get_first_process_id(NodeAddress node) {
-  return node.site * process_ids_per_site + node.node * process_ids_per_node;
+  return (node.node < 10 ? 0 : two_digit_node_offset) + node.site * process_ids_per_site +
+         node.node * get_process_id_count(node.node);
 }
 
 constexpr NodeAddress get_process_node(std::uint32_t process_id) {
-  return {process_id / process_ids_per_site,
-          process_id % process_ids_per_site / process_ids_per_node};
+  const NodeId first_node = process_id < two_digit_node_offset ? 1 : 10;
+  return {process_id % two_digit_node_offset / process_ids_per_site,
+          process_id % process_ids_per_site / get_process_id_count(first_node)};
 }
 
 // Returns the text of pg_stat_activity.state.

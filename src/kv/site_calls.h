@@ -39,6 +39,11 @@ inline constexpr std::string_view read_lineage = "read_lineage";
 // Cluster version 4. Returns one value: the SiteLineage.site_id of every site, in decimal between
 // commas. It is 0 for a site that the called one has not heard of.
 inline constexpr std::string_view list_site_ids = "list_site_ids";
+// Cluster version 5. Returns one value: the newest proto::Topology that the leader knows, in
+// Base64.
+inline constexpr std::string_view read_topology = "read_topology";
+// Cluster version 5. It is also a view, with one row.
+inline constexpr std::string_view list_members = "interlock_members";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

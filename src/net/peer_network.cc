@@ -99,7 +99,7 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
     if (!preamble.has_value()) return network_.reject_connection(*this, preamble.error().message);
     preamble_ = *preamble;
     if (preamble_.destination != network_.options_.address ||
-        !network_.options_.peers.contains(preamble_.source)) {
+        preamble_.source == preamble_.destination) {
       return network_.reject_connection(
           *this, fmt::format("it connects site {} node {} to site {} node {}",
                              preamble_.source.site, preamble_.source.node,
@@ -151,10 +151,10 @@ OutboundLink* PeerNetwork::open_link(NodeAddress destination, std::uint8_t strea
     const auto peer = options_.peers.find(destination);
     if (peer == options_.peers.end()) return nullptr;
     LinkOptions options{.preamble = {options_.address, destination, stream_index},
-                        .endpoint = peer->second,
+                        .endpoint = peer->second.endpoint,
                         .expected_identity = format_node_identity(options_.cluster_id, destination),
                         .is_paced = stream_index >= options_.first_paced_stream_index};
-    if (destination.site != options_.address.site) {
+    if (peer->second.is_remote) {
       options.stream.congestion_control = options_.wan_congestion_control;
     }
     link = links_

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/ids.h"
 #include "net/listener.h"
@@ -20,12 +21,20 @@ namespace interlock::net {
 
 class PeerNetwork;
 
+struct Peer {
+  Endpoint endpoint;       // Where this node connects to it.
+  bool is_remote = false;  // It is in another region.
+};
+using PeerMap = absl::btree_map<NodeAddress, Peer>;
+
 struct PeerNetworkOptions {
   std::string cluster_id;
   NodeAddress address;
   std::optional<Endpoint> listen_endpoint;
-  absl::btree_map<NodeAddress, Endpoint> peers;  // Where this node connects to each other node.
-  std::string wan_congestion_control;            // For connections to other sites.
+  // The possible destinations. Any node with a certificate of the cluster may be a source: it may
+  // have been added while this one was down.
+  PeerMap peers;
+  std::string wan_congestion_control;  // For connections to remote peers.
   // Streams from this index on yield to other traffic; see SendWindow. Use send_message() for them.
   std::uint8_t first_paced_stream_index = UINT8_MAX;
   // If set, it may return a network on another loop, which then takes that inbound connection.
@@ -69,6 +78,9 @@ class PeerNetwork {
   std::size_t get_backlog_byte_count(NodeAddress destination, std::uint8_t stream_index) const;
   LinkCounters read_link_counters(NodeAddress destination, std::uint8_t stream_index);
 
+  // A peer that has been a destination must not change.
+  void set_peers(PeerMap peers) { options_.peers = std::move(peers); }
+
   // Runs the timers that are due, and returns the next deadline.
   TimePoint run_timers(TimePoint now);
 
@@ -89,7 +101,7 @@ class PeerNetwork {
 
   EventLoop& loop_;
   const TlsContext tls_;
-  const PeerNetworkOptions options_;
+  PeerNetworkOptions options_;
   const MessageHandler on_message_;
   absl::btree_map<std::pair<NodeAddress, std::uint8_t>, std::unique_ptr<OutboundLink>> links_;
   std::list<InboundConnection> unauthenticated_;  // Oldest first.

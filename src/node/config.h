@@ -1,40 +1,17 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
-#include "net/endpoint.h"
+#include "kv/topology.h"
 #include "node/settings.h"
 
 namespace interlock::node {
 
-inline constexpr NodeId max_nodes_per_site = 9;
-
-struct NodeConfig {
-  std::string host;  // Peers and clients connect to it.
-  std::uint16_t sql_port = 0;
-  std::uint16_t peer_port = 0;
-  std::uint16_t http_port = 0;
-  // The address that the node binds, if it is not `host`. For example 0.0.0.0 behind NAT.
-  std::optional<std::string> listen_host;
-  // Where nodes of other sites connect, if it is not host:peer_port. A proxy there reads the
-  // source and destination from each connection's net::Preamble, and forwards it unchanged.
-  std::optional<net::Endpoint> wan_address;
-
-  std::string get_listen_host() const { return listen_host.value_or(host); }
-  bool operator==(const NodeConfig&) const = default;
-};
-
-struct SiteConfig {
-  std::vector<NodeConfig> nodes;  // Node N is nodes[N - 1].
-  bool operator==(const SiteConfig&) const = default;
-};
-
-// The cluster file, which is the same on every node. See docs/configuration.md.
+// The cluster file. See docs/configuration.md.
 struct ClusterConfig {
   std::string cluster_id;  // 1 to 40 letters, digits, '-' or '_'.
   std::string database = "interlock";
@@ -43,12 +20,15 @@ struct ClusterConfig {
   // See net/certificates.h. In the file, a relative path starts at the file's directory.
   std::filesystem::path certificate_directory = "certificates";
   SettingValues settings;
-  std::vector<SiteConfig> sites;  // Site S is sites[S - 1].
+  kv::Topology topology;  // The cluster may be at a later epoch.
+  // The address that a node binds, if it is not its `host`. For example 0.0.0.0 behind NAT.
+  std::map<NodeAddress, std::string> listen_hosts;
 
-  // Throws Error if the cluster has no node at `address`.
-  const NodeConfig& get_node(NodeAddress address) const;
-  // Returns every node's address, in order.
-  std::vector<NodeAddress> list_nodes() const;
+  // These throw Error if the cluster has no node at `address`, or has removed it.
+  const kv::NodeEndpoints& get_node(NodeAddress address) const;
+  std::string get_listen_host(NodeAddress address) const;
+  // Returns the address of every node that is not removed, in order.
+  std::vector<NodeAddress> list_nodes() const { return topology.list_nodes(); }
 };
 
 // Throws Error naming the first invalid field or setting.

@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <boost/crc.hpp>
 #include <sstream>
 
 #include "base/error.h"
@@ -47,13 +48,17 @@ class TableReader {
     return value.as_string()->get();
   }
 
-  std::uint16_t get_port(std::string_view key) const {
+  std::int64_t get_positive_integer(std::string_view key, std::int64_t maximum) const {
     const toml::node& value = get_value(key);
-    const std::int64_t port = value.value_exact<std::int64_t>().value_or(0);
-    if (port < 1 || port > UINT16_MAX) {
-      reject_value(value, fmt::format("{} must be an integer from 1 to {}", key, UINT16_MAX));
+    const std::int64_t number = value.value_exact<std::int64_t>().value_or(0);
+    if (number < 1 || number > maximum) {
+      reject_value(value, fmt::format("{} must be an integer from 1 to {}", key, maximum));
     }
-    return static_cast<std::uint16_t>(port);
+    return number;
+  }
+
+  std::uint16_t get_port(std::string_view key) const {
+    return static_cast<std::uint16_t>(get_positive_integer(key, UINT16_MAX));
   }
 
   const toml::array& get_array(std::string_view key) const {
@@ -89,22 +94,82 @@ void read_settings(const toml::node& node, const std::string& key, SettingValues
   }
 }
 
-NodeConfig read_node(const toml::node& value, std::int64_t number) {
-  const TableReader table(value, {"node", "host", "sql_port", "peer_port", "http_port",
-                                  "listen_host", "wan_host", "wan_port"});
-  table.check_integer("node", number);
-  NodeConfig node{table.get_string("host"), table.get_port("sql_port"), table.get_port("peer_port"),
-                  table.get_port("http_port")};
-  if (table.contains("listen_host")) node.listen_host = table.get_string("listen_host");
-  if (table.contains("wan_host") || table.contains("wan_port")) {
-    node.wan_address = {table.get_string("wan_host"), table.get_port("wan_port")};
+// Covers what only a change of the topology may alter. Hosts and ports can be edited.
+std::string compute_checksum(const kv::Topology& topology) {
+  std::string text = std::to_string(topology.epoch);
+  for (const kv::Topology::Site& site : topology.sites) {
+    text += fmt::format("\n{}", site.founding_node_count);
+    for (const kv::Topology::Node& node : site.nodes)
+      text += fmt::format(" {} {}", kv::get_state_name(node.state), node.region);
   }
-  return node;
+  boost::crc_32_type checksum;
+  checksum.process_bytes(text.data(), text.size());
+  return fmt::format("{:08x}", checksum.checksum());
+}
+
+kv::NodeState read_node_state(const TableReader& table) {
+  using enum kv::NodeState;
+  if (!table.contains("state")) return active;
+  for (const kv::NodeState state : {joining, active, leaving, removed}) {
+    if (kv::get_state_name(state) == table.get_string("state")) return state;
+  }
+  reject_value(table.get_value("state"), "unknown state " + table.get_string("state"));
+}
+
+// Appends a node to the last site of `config`.
+void read_node(const toml::node& value, ClusterConfig& config) {
+  const TableReader table(value, {"node", "state", "region", "host", "sql_port", "peer_port",
+                                  "http_port", "listen_host", "wan_host", "wan_port"});
+  std::vector<kv::Topology::Node>& nodes = config.topology.sites.back().nodes;
+  const NodeAddress address{config.topology.sites.size(), nodes.size() + 1};
+  table.check_integer("node", address.node);
+  kv::Topology::Node& node = nodes.emplace_back();
+  node.state = read_node_state(table);
+  node.region = table.contains("region") ? table.get_positive_integer("region", kv::max_region_id)
+                                         : std::int64_t{address.site};
+  node.endpoints = {table.get_string("host"), table.get_port("sql_port"),
+                    table.get_port("peer_port"), table.get_port("http_port")};
+  if (table.contains("listen_host")) config.listen_hosts[address] = table.get_string("listen_host");
+  if (table.contains("wan_host") || table.contains("wan_port")) {
+    node.endpoints.wan_host = table.get_string("wan_host");
+    node.endpoints.wan_port = table.get_port("wan_port");
+  }
+}
+
+// A file without the table `topology` is at epoch 0. The data directories check its counts.
+void read_topology(const TableReader& root, ClusterConfig& config) {
+  kv::Topology& topology = config.topology;
+  bool is_founding = true;
+  for (const toml::node& value : root.get_array("sites")) {
+    const TableReader table(value, {"site", "founding_node_count", "nodes"});
+    kv::Topology::Site& site = topology.sites.emplace_back();
+    table.check_integer("site", std::ssize(topology.sites));
+    for (const toml::node& node : table.get_array("nodes")) read_node(node, config);
+    site.founding_node_count =
+        table.contains("founding_node_count")
+            ? table.get_positive_integer("founding_node_count", kv::max_node_id)
+            : std::ssize(site.nodes);
+    is_founding = is_founding && site.founding_node_count == site.nodes.size() &&
+                  std::ranges::all_of(site.nodes, [](const kv::Topology::Node& node) {
+                    return node.state == kv::NodeState::active;
+                  });
+  }
+  bool is_unedited = is_founding;
+  if (root.contains("topology")) {
+    const TableReader table(root.get_value("topology"), {"epoch", "checksum"});
+    topology.epoch = table.get_positive_integer("epoch", INT64_MAX);
+    is_unedited = table.get_string("checksum") == compute_checksum(topology);
+  }
+  if (is_unedited) return;
+  throw Error(error_code::invalid_parameter_value,
+              "its sites, nodes, regions or epoch were edited by hand. Undo the edit, and use "
+              "`interlock topology` to change the cluster");
 }
 
 ClusterConfig read_cluster(const toml::table& document) {
-  const TableReader root(document, {"format_version", "cluster_id", "database",
-                                    "certificate_directory", "administrator", "settings", "sites"});
+  const TableReader root(document,
+                         {"format_version", "cluster_id", "database", "certificate_directory",
+                          "administrator", "settings", "topology", "sites"});
   root.check_integer("format_version", format_version);
   const TableReader administrator(root.get_value("administrator"), {"name", "verifier"});
   ClusterConfig config{.cluster_id = root.get_string("cluster_id"),
@@ -113,14 +178,7 @@ ClusterConfig read_cluster(const toml::table& document) {
                        .administrator_verifier = administrator.get_string("verifier"),
                        .certificate_directory = root.get_string("certificate_directory")};
   if (root.contains("settings")) read_settings(root.get_value("settings"), "", config.settings);
-  for (const toml::node& value : root.get_array("sites")) {
-    const TableReader site(value, {"site", "nodes"});
-    site.check_integer("site", std::ssize(config.sites) + 1);
-    std::vector<NodeConfig>& nodes = config.sites.emplace_back().nodes;
-    for (const toml::node& node : site.get_array("nodes")) {
-      nodes.push_back(read_node(node, std::ssize(nodes) + 1));
-    }
-  }
+  read_topology(root, config);
   return config;
 }
 
@@ -130,16 +188,44 @@ std::string quote_string(const std::string& text) {
   return quoted.str();
 }
 
-std::string format_node(const NodeConfig& node, NodeId number) {
-  std::string text =
-      fmt::format("  {{ node = {}, host = {}, sql_port = {}, peer_port = {}, http_port = {}",
-                  number, quote_string(node.host), node.sql_port, node.peer_port, node.http_port);
-  if (node.listen_host) text += ", listen_host = " + quote_string(*node.listen_host);
-  if (node.wan_address) {
-    text += fmt::format(", wan_host = {}, wan_port = {}", quote_string(node.wan_address->host),
-                        node.wan_address->port);
+std::string format_node(const ClusterConfig& config, NodeAddress address) {
+  const auto& [state, region, endpoints] = *config.topology.find_node(address);
+  std::string text = fmt::format("  {{ node = {}", address.node);
+  if (state != kv::NodeState::active)
+    text += fmt::format(", state = \"{}\"", kv::get_state_name(state));
+  if (region.get_value() != address.site) text += fmt::format(", region = {}", region);
+  text += fmt::format(", host = {}, sql_port = {}, peer_port = {}, http_port = {}",
+                      quote_string(endpoints.host), endpoints.sql_port, endpoints.peer_port,
+                      endpoints.http_port);
+  if (config.listen_hosts.contains(address))
+    text += ", listen_host = " + quote_string(config.listen_hosts.at(address));
+  if (endpoints.wan_port != 0) {
+    text += fmt::format(", wan_host = {}, wan_port = {}", quote_string(endpoints.wan_host),
+                        endpoints.wan_port);
   }
   return text + " },\n";
+}
+
+std::string format_topology(const ClusterConfig& config) {
+  const kv::Topology& topology = config.topology;
+  std::string text;
+  if (topology.epoch != 0) {
+    text += fmt::format(
+        "\n# `interlock topology` writes the rest. Only hosts and ports may be edited.\n"
+        "[topology]\nepoch = {}\nchecksum = \"{}\"\n",
+        topology.epoch, compute_checksum(topology));
+  }
+  for (const SiteId id : topology.get_sites()) {
+    const kv::Topology::Site& site = topology.get_site(id);
+    text += fmt::format("\n[[sites]]\nsite = {}\n", id);
+    if (site.founding_node_count != site.nodes.size())
+      text += fmt::format("founding_node_count = {}\n", site.founding_node_count);
+    text += "nodes = [\n";
+    for (const NodeId node : NodeSet::from_count(site.nodes.size()))
+      text += format_node(config, {id, node});
+    text += "]\n";
+  }
+  return text;
 }
 
 }  // namespace
@@ -175,14 +261,7 @@ void save_config(const ClusterConfig& config, const std::filesystem::path& path)
   for (const auto& [key, value] : config.settings) {
     text += fmt::format("{} = {}\n", quote_string(key), quote_string(value));
   }
-  for (SiteId site = 1; site <= config.sites.size(); ++site) {
-    text += fmt::format("\n[[sites]]\nsite = {}\nnodes = [\n", site);
-    for (NodeId node = 1; node <= config.sites[site - 1].nodes.size(); ++node) {
-      text += format_node(config.get_node({site, node}), node);
-    }
-    text += "]\n";
-  }
-  storage::replace_file(path, text);
+  storage::replace_file(path, text + format_topology(config));
 }
 
 }  // namespace interlock::node

@@ -8,14 +8,15 @@ LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const N
       index_(replica.add_gateway(
           loop, [this](proto::GatewayReply reply) { gateway_->receive_reply(std::move(reply)); })),
       requests_(replica.create_request_channel()) {
-  gateway_ = txn::create_gateway({.address = options.address,
-                                  .site_count = static_cast<SiteId>(options.config.sites.size()),
-                                  .gateway_index = index_,
-                                  .seed = generate_seed(),
-                                  .mirrors = &replica.get_views(),
-                                  .executor = &replica.get_executor(),
-                                  .history = replica.get_statement_history()},
-                                 *this);
+  gateway_ =
+      txn::create_gateway({.address = options.address,
+                           .site_count = static_cast<SiteId>(options.config.topology.sites.size()),
+                           .gateway_index = index_,
+                           .seed = generate_seed(),
+                           .mirrors = &replica.get_views(),
+                           .executor = &replica.get_executor(),
+                           .history = replica.get_statement_history()},
+                          *this);
 }
 
 void LocalGateway::run_timers(TimePoint now) {

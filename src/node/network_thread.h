@@ -25,6 +25,10 @@ class NetworkThread {
 
   net::EventLoop& get_loop() { return loop_; }
   net::PeerNetwork& get_network() { return network_; }
+  // Thread-safe. It takes effect before any work that the caller posts later.
+  void set_peers(const net::PeerMap& peers) {
+    loop_.post([this, peers] { network_.set_peers(peers); });
+  }
   // Thread-safe. They are as of the last turn.
   net::PeerCounters get_counters() const;
 

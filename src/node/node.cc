@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <thread>
 #include <utility>
 
@@ -36,11 +37,11 @@ constexpr Duration isolation_poll_interval = 50ms;
 // of one site do not, because one of them does most of its work.
 Settings adapt_to_machine(Settings settings, const NodeOptions& options) {
   const std::string& host = options.config.get_node(options.address).host;
-  const std::size_t core_count =
-      std::thread::hardware_concurrency() /
-      std::ranges::count_if(options.config.sites, [&](const SiteConfig& site) {
-        return std::ranges::count(site.nodes, host, &NodeConfig::host) != 0;
-      });
+  SiteSet sharing_sites;
+  for (const NodeAddress address : options.config.list_nodes()) {
+    if (options.config.get_node(address).host == host) sharing_sites.insert(address.site);
+  }
+  const std::size_t core_count = std::thread::hardware_concurrency() / sharing_sites.size();
   if (settings.sql_thread_count == 0) {
     settings.sql_thread_count = std::clamp<std::size_t>(core_count / 2, 1, 8);
   }
@@ -58,6 +59,7 @@ class Node {
  public:
   Node(const NodeOptions& options, const Settings& settings, const net::TlsContext& tls)
       : address_(options.address),
+        data_directory_(options.data_directory),
         replica_(options, settings, tls),
         sql_server_(loop_, replica_, options, settings, tls),
         monitor_(loop_, replica_, sql_server_.get_session_directory(), options, settings, tls,
@@ -79,8 +81,8 @@ class Node {
   enum class Phase { running, draining_clients, stopping_replica };
 
   NodeReport get_report() const {
-    return {address_, replica_.get_report(), sql_server_.get_counters(), phase_ != Phase::running,
-            start_time_};
+    return {address_, replica_.get_report(), sql_server_.get_counters(),
+            phase_ != Phase::running || sql_server_.is_leaving(), start_time_};
   }
 
   void start_draining() {
@@ -92,9 +94,27 @@ class Node {
     sql_server_.shut_down_clients();
   }
 
+  void follow_topology(const ReplicaReport& report) {
+    if (report.topology->is_removed(address_)) {
+      storage::mark_node_removed(data_directory_);
+      return start_draining();
+    }
+    if (report.status.is_replaced != sql_server_.is_leaving()) {
+      spdlog::info(report.status.is_replaced
+                       ? "disconnecting clients: this node is leaving its site"
+                       : "accepting clients again");
+      sql_server_.set_leaving(report.status.is_replaced);
+    }
+    const bool is_drained =
+        sql_server_.is_leaving() && sql_server_.get_counters().open_connections == 0;
+    if (std::exchange(is_drained_, is_drained) != is_drained) replica_.set_has_clients(!is_drained);
+  }
+
   TimePoint finish_turn() {
     const TimePoint now = net::read_clock();
-    const bool is_isolated = replica_.get_report().status.is_isolated;
+    const ReplicaReport report = replica_.get_report();
+    if (phase_ == Phase::running) follow_topology(report);
+    const bool is_isolated = report.status.is_isolated;
     if (std::exchange(is_isolated_, is_isolated) != is_isolated)
       sql_server_.set_isolated(is_isolated);
     const TimePoint deadline =
@@ -109,6 +129,7 @@ class Node {
   }
 
   const NodeAddress address_;
+  const std::filesystem::path data_directory_;
   const WallTime start_time_ = net::read_wall_clock();
   net::EventLoop loop_;
   ReplicaThread replica_;
@@ -118,34 +139,63 @@ class Node {
   Phase phase_ = Phase::running;
   TimePoint drain_deadline_;
   bool is_isolated_ = false;
+  bool is_drained_ = false;
 };
+
+int report_removal(NodeAddress address) {
+  spdlog::error(
+      "exiting: site {} node {} was removed from the cluster. It cannot return, and its data "
+      "directory can be deleted",
+      address.site, address.node);
+  return removed_exit_status;
+}
 
 }  // namespace
 
 storage::NodeIdentity make_identity(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
   config.get_node(options.address);
-  return {config.cluster_id, options.address, static_cast<SiteId>(config.sites.size()),
-          config.sites[options.address.site - 1].nodes.size()};
+  const kv::Topology::Site& site = config.topology.get_site(options.address.site);
+  storage::NodeIdentity identity{config.cluster_id, options.address, config.topology.sites.size(),
+                                 site.founding_node_count};
+  const NodeSet voters = site.get_nodes(kv::NodeState::active, kv::NodeState::leaving);
+  if (voters != NodeSet::from_count(site.founding_node_count)) identity.restored_voters = voters;
+  return identity;
 }
 
 void initialize_data_directory(const NodeOptions& options) {
-  storage::initialize_data_directory(options.data_directory, make_identity(options));
+  const storage::NodeIdentity identity = make_identity(options);
+  if (options.config.topology.epoch != 0) {
+    throw Error(error_code::object_not_in_prerequisite_state,
+                "the cluster has already been bootstrapped, because its topology has changed. "
+                "Start the node with an empty data directory: it copies its site's data");
+  }
+  storage::initialize_data_directory(options.data_directory, identity);
 }
 
-void run_node(const NodeOptions& options) {
+int run_node(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
-  const NodeConfig& self = config.get_node(options.address);
   umask(S_IRWXG | S_IRWXO);
   configure_logging(options.address);
+  if (config.topology.is_removed(options.address)) return report_removal(options.address);
+  const kv::NodeEndpoints& self = config.get_node(options.address);
+  if (storage::is_node_marked_removed(options.data_directory)) {
+    spdlog::error("exiting: the node of data directory \"{}\" was removed from the cluster",
+                  options.data_directory.native());
+    return removed_exit_status;
+  }
   const net::TlsContext tls(config.certificate_directory, config.cluster_id, options.address);
   Node node(options,
             adapt_to_machine(resolve_settings(config.settings, options.address.site), options),
             tls);
-  spdlog::info("listening on {}: sql_port={} peer_port={} http_port={}", self.get_listen_host(),
-               self.sql_port, self.peer_port, self.http_port);
+  spdlog::info("listening on {}: sql_port={} peer_port={} http_port={}",
+               config.get_listen_host(options.address), self.sql_port, self.peer_port,
+               self.http_port);
   node.run();
+  if (storage::is_node_marked_removed(options.data_directory))
+    return report_removal(options.address);
   spdlog::info("stopped");
+  return EXIT_SUCCESS;
 }
 
 }  // namespace interlock::node

@@ -16,28 +16,35 @@ constexpr std::size_t serialization_thread_count = 4;
 constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::control);
 constexpr auto bulk_stream = static_cast<std::uint8_t>(site::StreamKind::bulk);
 
-net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
-  net::PeerNetworkOptions result{
-      .cluster_id = options.config.cluster_id,
-      .address = options.address,
-      .wan_congestion_control = settings.wan_congestion_control,
-      .first_paced_stream_index = static_cast<std::uint8_t>(site::StreamKind::changes)};
-  for (const NodeAddress address : options.config.list_nodes()) {
-    if (address == options.address) continue;
-    const NodeConfig& peer = options.config.get_node(address);
-    const bool uses_wan_address = peer.wan_address && address.site != options.address.site;
-    result.peers[address] =
-        uses_wan_address ? *peer.wan_address : net::Endpoint{peer.host, peer.peer_port};
+// A removed node is a peer too: it must be told of its removal.
+net::PeerMap list_peers(const kv::Topology& topology, NodeAddress own_address) {
+  net::PeerMap peers;
+  for (const NodeAddress address :
+       topology.list_nodes(kv::NodeState::joining, kv::NodeState::removed)) {
+    if (address == own_address) continue;
+    const kv::NodeEndpoints& peer = topology.find_node(address)->endpoints;
+    const bool is_remote = topology.are_in_different_regions(own_address, address);
+    peers[address] = {is_remote && peer.wan_port != 0 ? net::Endpoint{peer.wan_host, peer.wan_port}
+                                                      : net::Endpoint{peer.host, peer.peer_port},
+                      is_remote};
   }
-  return result;
+  return peers;
+}
+
+net::PeerNetworkOptions make_network_options(const NodeOptions& options, const Settings& settings) {
+  return {.cluster_id = options.config.cluster_id,
+          .address = options.address,
+          .peers = list_peers(options.config.topology, options.address),
+          .wan_congestion_control = settings.wan_congestion_control,
+          .first_paced_stream_index = static_cast<std::uint8_t>(site::StreamKind::changes)};
 }
 
 net::PeerNetworkOptions make_listening_options(
     const NodeOptions& options, const Settings& settings,
     std::function<net::PeerNetwork*(const net::Preamble&)> find_receiver) {
-  const NodeConfig& self = options.config.get_node(options.address);
+  const kv::NodeEndpoints& self = options.config.get_node(options.address);
   net::PeerNetworkOptions result = make_network_options(options, settings);
-  result.listen_endpoint = {self.get_listen_host(), self.peer_port};
+  result.listen_endpoint = {options.config.get_listen_host(options.address), self.peer_port};
   result.find_receiver = std::move(find_receiver);
   return result;
 }
@@ -46,6 +53,7 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
                                           mirror::MirrorSet& views,
                                           mirror::MirrorService& mirrors) {
   site::ReplicaOptions result{.address = options.address,
+                              .topology = options.config.topology,
                               .raft = settings.raft,
                               .tuner = settings.tuner,
                               .contention = settings.contention,
@@ -55,9 +63,6 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
                               .worker_thread_count = settings.worker_thread_count,
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;
-  for (const SiteConfig& site : options.config.sites) {
-    result.node_counts.push_back(static_cast<NodeId>(site.nodes.size()));
-  }
   return result;
 }
 
@@ -78,6 +83,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
     : address_(options.address),
       settings_(settings),
       is_link_cut_(options.is_link_cut),
+      topology_(std::make_shared<const kv::Topology>(options.config.topology)),
       pacer_(settings.turn_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       log_store_(directory_.open_log(options.is_recovery_forced, make_post_function(loop_))),
@@ -85,11 +91,11 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(sql::create_operation_executor(query_resources_, address_.site)),
-      views_(address_.site, options.config.sites.size()),
+      views_(address_.site, options.config.topology.sites.size()),
       mirror_thread_(
           {tls, make_network_options(options, settings),
-           static_cast<SiteId>(options.config.sites.size()), directory_.get_mirrors_path(), views_,
-           std::bind_front(&ReplicaThread::post_stream_message, this)},
+           static_cast<SiteId>(options.config.topology.sites.size()), directory_.get_mirrors_path(),
+           views_, std::bind_front(&ReplicaThread::post_stream_message, this)},
           settings),
       publisher_thread_(tls, make_network_options(options, settings), nullptr),
       wan_thread_(
@@ -151,6 +157,10 @@ void ReplicaThread::start() {
   thread_ = start_thread("replica", [this] { loop_.run([this] { return finish_turn(); }); });
 }
 
+void ReplicaThread::set_has_clients(bool has_clients) {
+  loop_.post([this, has_clients] { replica_->set_has_clients(has_clients); });
+}
+
 void ReplicaThread::stop_gracefully(std::function<void()> on_stopped) {
   loop_.post([this, on_stopped = std::move(on_stopped)] {
     // Deferring it puts it behind the replies of the same turn.
@@ -185,6 +195,7 @@ void ReplicaThread::read_recent_rows(std::function<void(const kv::RowReader*)> r
 ReplicaReport ReplicaThread::get_report() const {
   const std::lock_guard lock(report_mutex_);
   ReplicaReport report = report_;
+  report.topology = topology_;
   report.peer_counters += mirror_thread_.get_thread().get_counters();
   report.peer_counters += publisher_thread_.get_counters();
   if (wan_thread_) report.peer_counters += wan_thread_->get_thread().get_counters();
@@ -193,8 +204,7 @@ ReplicaReport ReplicaThread::get_report() const {
 
 void ReplicaThread::send_message(NodeAddress destination, site::StreamKind stream_kind,
                                  proto::PeerMessage message) {
-  if (stream_kind == site::StreamKind::control && wan_thread_ &&
-      destination.site != address_.site) {
+  if (stream_kind == site::StreamKind::control && wan_thread_ && is_remote(destination)) {
     return wan_thread_->send_message(destination, std::move(message));
   }
   if (stream_kind == site::StreamKind::control)
@@ -228,8 +238,7 @@ std::size_t ReplicaThread::get_bulk_backlog_bytes(NodeAddress destination) const
 }
 
 LinkCounters ReplicaThread::read_link_counters(NodeAddress destination) {
-  if (wan_thread_ && destination.site != address_.site)
-    return wan_thread_->read_link_counters(destination);
+  if (wan_thread_ && is_remote(destination)) return wan_thread_->read_link_counters(destination);
   return network_.read_link_counters(destination, control_stream);
 }
 
@@ -257,22 +266,31 @@ void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> 
   });
 }
 
+void ReplicaThread::set_topology(std::shared_ptr<const kv::Topology> topology) {
+  const net::PeerMap peers = list_peers(*topology, address_);
+  network_.set_peers(peers);
+  mirror_thread_.get_thread().set_peers(peers);
+  publisher_thread_.set_peers(peers);
+  if (wan_thread_) wan_thread_->get_thread().set_peers(peers);
+  const std::lock_guard lock(report_mutex_);
+  topology_ = std::move(topology);
+}
+
 void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
 
 net::PeerNetwork* ReplicaThread::find_receiver(const net::Preamble& preamble) {
   if (preamble.stream_index == bulk_stream) return nullptr;
   if (preamble.stream_index != control_stream) return &mirror_thread_.get_thread().get_network();
-  return wan_thread_ && preamble.source.site != address_.site
-             ? &wan_thread_->get_thread().get_network()
-             : nullptr;
+  return wan_thread_ && is_remote(preamble.source) ? &wan_thread_->get_thread().get_network()
+                                                   : nullptr;
 }
 
 void ReplicaThread::receive_message(WanThread::Envelope envelope) {
   auto& [source, message] = envelope;
-  if (is_link_cut_ && is_link_cut_(source)) return;
-  if (message.has_session()) return session_handler_(source, std::move(*message.mutable_session()));
-  if (!message.has_node_report() && !message.has_stream())
-    pacer_.record_event(source.site != address_.site);
+  if (is_link_cut_ && !is_remote(source) && is_link_cut_(source)) return;
+  if (message.has_session() && topology_->is_connected(source))
+    return session_handler_(source, std::move(*message.mutable_session()));
+  if (!message.has_node_report() && !message.has_stream()) pacer_.record_event(is_remote(source));
   replica_->receive_message(source, std::move(message));
 }
 

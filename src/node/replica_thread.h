@@ -26,6 +26,7 @@ namespace interlock::node {
 struct ReplicaReport {
   site::ReplicaStatus status;
   net::PeerCounters peer_counters;
+  std::shared_ptr<const kv::Topology> topology;  // The newest that this node knows.
 };
 
 // The thread that runs a node's site::Replica, with its stores and its peer connections.
@@ -49,6 +50,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
                     proto::PeerMessage message);
 
   void start();
+  // Thread-safe. As in site::Replica.
+  void set_has_clients(bool has_clients);
   // Thread-safe. `on_stopped` runs on the replica thread, which goes on until stop().
   void stop_gracefully(std::function<void()> on_stopped);
   // Ends the thread and waits for it.
@@ -84,8 +87,12 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   void send_gateway_reply(proto::GatewayReply reply) override;
   void run_in_background(txn::WorkKind kind, std::function<void()> work,
                          std::function<void()> on_done) override;
+  void set_topology(std::shared_ptr<const kv::Topology> topology) override;
   void log_event(std::string_view message) override;
 
+  bool is_remote(NodeAddress peer) const {
+    return topology_->are_in_different_regions(address_, peer);
+  }
   net::PeerNetwork* find_receiver(const net::Preamble& preamble);
   void receive_message(WanThread::Envelope envelope);
   // Thread-safe.
@@ -96,6 +103,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const NodeAddress address_;
   const Settings settings_;
   const std::function<bool(NodeAddress)> is_link_cut_;
+  // Written under report_mutex_. The replica thread, its only writer, reads it without.
+  std::shared_ptr<const kv::Topology> topology_;
   SessionHandler session_handler_;
   net::EventLoop loop_;
   TurnPacer pacer_;

@@ -14,7 +14,8 @@ constexpr Duration call_timeout = 2s;
 // A dead node must not delay every call by call_timeout.
 constexpr Duration suspected_node_timeout = 300ms;
 
-static_assert(max_nodes_per_site < kv::process_ids_per_site / kv::process_ids_per_node);
+static_assert(kv::get_process_node(kv::get_first_process_id({max_site_count, kv::max_node_id})) ==
+              NodeAddress{max_site_count, kv::max_node_id});
 
 }  // namespace
 
@@ -22,7 +23,6 @@ SessionDirectory::SessionDirectory(net::EventLoop& loop, ReplicaThread& replica,
                                    const NodeOptions& options, LocalHandler serve_request)
     : replica_(replica),
       address_(options.address),
-      nodes_(options.config.list_nodes()),
       serve_request_(std::move(serve_request)),
       next_call_id_(generate_seed()) {
   replica.set_session_handler([this, &loop](NodeAddress source, proto::SessionMessage message) {
@@ -37,7 +37,7 @@ void SessionDirectory::survey_sessions(const proto::SessionRequest& request,
   *message.mutable_request() = request;
   Call& call = calls_[message.call_id()] = {net::read_clock(), {}, std::move(on_survey)};
   const bool can_ask_peers = replica_.get_report().status.cluster_version >= ClusterVersion::v3;
-  for (const NodeAddress node : nodes_) {
+  for (const NodeAddress node : replica_.get_report().topology->list_nodes()) {
     if (request.process_id() != 0 && kv::get_process_node(request.process_id()) != node) continue;
     call.survey.silent_nodes.push_back(node);
     if (can_ask_peers || node == address_) {

@@ -45,7 +45,6 @@ class SessionDirectory {
 
   ReplicaThread& replica_;
   const NodeAddress address_;
-  const std::vector<NodeAddress> nodes_;
   const LocalHandler serve_request_;
   std::uint64_t next_call_id_;
   absl::btree_map<std::uint64_t, Call> calls_;

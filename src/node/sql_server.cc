@@ -39,7 +39,7 @@ std::size_t get_max_socket_count(const NodeOptions& options, const Settings& set
   }
   // Each socket needs a process id, and finding a free one must stay quick.
   return std::min({socket_count, settings.max_connection_count + max_excess_socket_count,
-                   std::size_t{kv::process_ids_per_node} * 9 / 10});
+                   std::size_t{kv::get_process_id_count(options.address.node)} * 9 / 10});
 }
 
 }  // namespace
@@ -53,8 +53,9 @@ SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOpt
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
       session_directory_(loop, replica, options,
                          std::bind_front(&SqlServer::serve_session_request, this)) {
-  const NodeConfig& self = options.config.get_node(options.address);
-  listener_.emplace(loop, net::Endpoint{self.get_listen_host(), self.sql_port},
+  const kv::NodeEndpoints& self = options.config.get_node(options.address);
+  listener_.emplace(loop,
+                    net::Endpoint{options.config.get_listen_host(options.address), self.sql_port},
                     std::bind_front(&SqlServer::accept_client, this));
   const auto broadcast_cancel = [this](pgwire::CancelKey key) {
     for (const auto& thread : threads_) thread->cancel_request(key);
@@ -81,6 +82,12 @@ void SqlServer::start() {
 
 void SqlServer::shut_down_clients() {
   listener_.reset();
+  for (const auto& thread : threads_) thread->shut_down_clients();
+}
+
+void SqlServer::set_leaving(bool is_leaving) {
+  is_leaving_ = is_leaving;
+  if (!is_leaving) return;
   for (const auto& thread : threads_) thread->shut_down_clients();
 }
 
@@ -130,6 +137,7 @@ void SqlServer::accept_client(const net::AcceptedSocket& socket) {
                       {.is_tls_available = true,
                        .is_tls_required = !socket.is_loopback || is_tls_required_on_loopback_,
                        .is_over_connection_limit = connection_limiter_.refuse_if_full(),
+                       .is_node_leaving = is_leaving_,
                        .client_host = socket.remote_host,
                        .client_port = socket.remote_port}});
 }

@@ -30,6 +30,9 @@ class SqlServer {
   void start();
   // Closes the port, and each connection as soon as it is outside a transaction.
   void shut_down_clients();
+  // While it is set, connections close as in shut_down_clients(), and new ones get 57P03.
+  void set_leaving(bool is_leaving);
+  bool is_leaving() const { return is_leaving_; }
   // See pgwire::Server::set_isolated().
   void set_isolated(bool is_isolated);
   // Ends the SQL threads and waits for them.
@@ -50,6 +53,7 @@ class SqlServer {
   SessionDirectory session_directory_;
   std::vector<std::unique_ptr<SqlThread>> threads_;
   std::optional<net::Listener> listener_;
+  bool is_leaving_ = false;
 };
 
 }  // namespace interlock::node

@@ -11,7 +11,7 @@
 
 namespace interlock::node {
 
-// Carries the control streams to and from other sites for the replica thread: their sockets, TLS
+// Carries the control streams to and from other regions for the replica thread: their sockets, TLS
 // and encoding. Its methods belong to the replica thread.
 class WanThread {
  public:

@@ -87,6 +87,7 @@ struct ConnectionOptions {
   // Refuses the start-up with 53300, before authentication. A CancelRequest is still served.
   bool is_over_connection_limit = false;
   bool is_node_isolated = false;  // The server sets it; see Server::set_isolated().
+  bool is_node_leaving = false;   // Refuses the start-up with 57P03.
   std::string client_host;
   std::uint16_t client_port = 0;
 };

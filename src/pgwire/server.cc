@@ -49,7 +49,10 @@ class GatewayServer final : public Server, private sql::EngineEnvironment {
     CancelKey key;
     environment_.fill_secure_random({reinterpret_cast<char*>(&key.secret), sizeof(key.secret)});
     do {
-      last_sequence_ = last_sequence_ % (kv::process_ids_per_node / options_.gateway_count - 1) + 1;
+      last_sequence_ =
+          last_sequence_ %
+              (kv::get_process_id_count(options_.address.node) / options_.gateway_count - 1) +
+          1;
       key.process_id = kv::get_first_process_id(options_.address) +
                        last_sequence_ * options_.gateway_count + options_.gateway_index;
     } while (!connections_.try_emplace(key.process_id, &connection).second);

@@ -259,6 +259,10 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   if (context.connection_options.is_over_connection_limit) throw_too_many_connections();
   if (context.connection_options.is_node_isolated)
     throw make_isolation_error(error_code::cannot_connect_now);
+  if (context.connection_options.is_node_leaving) {
+    throw Error(error_code::cannot_connect_now,
+                "this node is leaving its site: connect to another node of the site");
+  }
   const ServerOptions& options = context.server_options;
   sql::User user{.is_administrator = true};
   if (options.is_authentication_enabled) {

@@ -85,7 +85,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     resources.row_store,
                     resources.mirror_controller,
                     exporter_,
-                    resources.state} {
+                    resources.state,
+                    resources.topology,
+                    resources.membership} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version
@@ -126,8 +128,7 @@ void Leader::renew_clock_bound() {
 // A site of one node syncs twice for each write of its log, and has no node with a faster disk to
 // elect. A larger site keeps the fixed lead, from which ChangePublisher detects a deposed leader.
 void Leader::adjust_clock_bound_lead(Duration log_latency) {
-  const bool is_slow =
-      resources_.options.node_counts[context_.site - 1] == 1 && log_latency > slow_log_latency;
+  const bool is_slow = get_site_nodes(context_.site).size() == 1 && log_latency > slow_log_latency;
   // The next bound may wait for one write of the log, and then for its own.
   extra_clock_bound_lead_ = is_slow ? std::min(2 * log_latency, max_extra_clock_bound_lead) : 0us;
 }
@@ -389,7 +390,7 @@ void Leader::abort_node_transactions(NodeId node) {
 
 // Results travel to the leader of another site, and to any node of this one.
 bool Leader::is_congested(SiteId home_site) const {
-  for (NodeId node = 1; node <= resources_.options.node_counts[home_site - 1]; ++node) {
+  for (const NodeId node : get_site_nodes(home_site)) {
     if (resources_.environment.get_bulk_backlog_bytes({home_site, node}) > max_bulk_backlog_bytes)
       return true;
   }
@@ -440,7 +441,7 @@ void Leader::send_heartbeat(SiteId site) {
       to_integer(resources_.supported_versions.get_site_version()));
   context_.round_trip_times.stamp_heartbeat(site, context_.now, *message.mutable_heartbeat());
   *context_.outbox.get_message(site).mutable_heartbeat() = message.heartbeat();
-  for (NodeId node = 1; node <= resources_.options.node_counts[site - 1]; ++node) {
+  for (const NodeId node : get_site_nodes(site)) {
     if (node != context_.failure_detector.get_leader(site)) {
       send_to_node({site, node}, StreamKind::control, message);
     }
@@ -465,6 +466,7 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
   resources_.lineage_guard.stamp_message(destination.site, envelope);
+  resources_.topology.stamp_message(envelope);
   envelope.set_supported_version(to_integer(resources_.options.supported_version));
   resources_.environment.send_message(destination, stream_kind, std::move(envelope));
 }

@@ -11,6 +11,7 @@
 #include "site/leader_log.h"
 #include "site/lineage_guard.h"
 #include "site/log_exporter.h"
+#include "site/membership_controller.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
 #include "site/replica.h"
@@ -35,6 +36,8 @@ struct LeaderResources {
   kv::RowStore& row_store;
   kv::OperationExecutor& executor;
   txn::FailureDetector& failure_detector;
+  const TopologyTracker& topology;
+  const MembershipController& membership;
   const NodeMonitor& node_monitor;
   const SupportedVersions& supported_versions;
   LineageGuard& lineage_guard;
@@ -87,6 +90,9 @@ class Leader {
   void receive_call(SiteId source, const proto::RemoteCall& call);
   void answer_position_request(const proto::GatewayRequest& request);
   void sweep_timeouts();
+  NodeSet get_site_nodes(SiteId site) const {
+    return resources_.topology.get_known()->get_site(site).get_connected_nodes();
+  }
   bool is_congested(SiteId home_site) const;
   void update_site_health();
   void advance_tuner();

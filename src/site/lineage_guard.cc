@@ -122,11 +122,11 @@ bool LineageGuard::is_from_other_branch(const proto::LineageStamp& stamp) const 
   return stamp.has_old_disks() && refusing_sites_ == 0 && !options_.is_recovery_forced;
 }
 
-// Until copies have had a leader, Raft protects a site of which any node has its original files.
-void LineageGuard::compare_copy_state(const proto::LineageStamp& stamp,
+// Until copies have had a leader, Raft protects a site of which any voter has its original files.
+void LineageGuard::compare_copy_state(NodeId source, const proto::LineageStamp& stamp,
                                       const raft::Status& status) {
   if (has_original_data(stamp)) {
-    if (is_copy() || copy_state_.branch_id == 0)
+    if (is_copy() ? status.voters.contains(source) : copy_state_.branch_id == 0)
       set_copy_state({CopyKind::original, stamp.branch_id()});
     return;
   }
@@ -220,7 +220,7 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
     return false;
   }
   if (conflict == proto::CONFLICT_NONE) {
-    compare_copy_state(stamp, status);
+    compare_copy_state(source.node, stamp, status);
     return true;
   }
   const bool is_count =

@@ -29,7 +29,7 @@ class LineageGuard {
   struct Options {
     NodeAddress address;
     SiteId site_count = 0;
-    NodeId node_count = 0;
+    NodeId node_count = 0;  // The founding count, which is the same in every topology.
     std::uint64_t seed = 0;
     CopyState copy_state;  // These two are as in ReplicaOptions.
     std::function<void(CopyState)> on_copy_state_changed;
@@ -49,6 +49,9 @@ class LineageGuard {
   // While this node leads: the term of the site's last forced recovery. 0 if there was none, or if
   // an earlier release, which records no repair, has served since.
   Term get_repair_term() const;
+
+  // Identifies the bootstrap or backup that this node's data came from. 0 if it has none.
+  std::uint64_t get_origin() const;
 
   void stamp_message(SiteId destination, proto::PeerMessage& message) const;
   // Returns false if `message` must be dropped. `status` is this node's.
@@ -96,7 +99,6 @@ class LineageGuard {
     LogIndex old_term_index;
   };
 
-  std::uint64_t get_origin() const;
   proto::LineageConflict find_node_conflict(const proto::LineageStamp& stamp) const;
   proto::LineageConflict find_site_conflict(Peer& peer, const proto::LineageStamp& stamp,
                                             TimePoint now) const;
@@ -106,7 +108,8 @@ class LineageGuard {
   bool is_copy() const { return copy_state_.kind != CopyKind::original; }
   bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
   bool is_from_other_branch(const proto::LineageStamp& stamp) const;
-  void compare_copy_state(const proto::LineageStamp& stamp, const raft::Status& status);
+  void compare_copy_state(NodeId source, const proto::LineageStamp& stamp,
+                          const raft::Status& status);
   void set_copy_state(CopyState state);
   void set_copy_kind(CopyKind kind) { set_copy_state({kind, copy_state_.branch_id}); }
   void merge_logged_position(SiteId site);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/id_set.h"
 #include "kv/text_table.h"
 
 namespace interlock::site {
@@ -35,13 +36,27 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader,
   if (!has_demand(now)) {
     configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
   }
-  const bool follows_sources = is_leader || has_mirrors_on_followers;
-  for (SiteId site = 1; follows_sources && site <= detector.get_site_count(); ++site) {
+  follows_sources_ = is_leader || has_mirrors_on_followers;
+  for (SiteId site = 1; follows_sources_ && site <= detector.get_site_count(); ++site) {
     if (detector.get_health(site) != txn::SiteHealth::unreachable) {
       configuration.source_nodes[site] = detector.get_leader(site);
     }
   }
   resources_.mirrors->configure_mirrors(std::move(configuration));
+}
+
+bool MirrorController::is_building_mirrors() const {
+  if (resources_.mirrors == nullptr) return false;
+  if (!catalog_version_) return true;
+  const SiteSet sources =
+      SiteSet::from_mask(resources_.failure_detector.get_sites(txn::SiteHealth::healthy)) -
+      SiteSet{resources_.site};
+  return follows_sources_ && !key_spaces_.empty() &&
+         std::ranges::any_of(sources, [this](SiteId site) {
+           const mirror::MirrorStatus status = resources_.views.get_status(site);
+           return !status.is_ready() ||
+                  !std::ranges::includes(*status.ready_key_spaces, key_spaces_);
+         });
 }
 
 void MirrorController::publish_own_view(const mvcc::VersionStore& versions) const {

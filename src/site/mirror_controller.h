@@ -33,6 +33,8 @@ class MirrorController {
   void update_mirrors(TimePoint now, bool is_leader, bool has_mirrors_on_followers);
   // True if this node's clients have recently read its views.
   bool has_demand(TimePoint now) const { return now < demand_end_time_; }
+  // True until this node has a complete copy of each healthy site that it follows.
+  bool is_building_mirrors() const;
   // Call it after each change of `versions`, which are the own site's.
   void publish_own_view(const mvcc::VersionStore& versions) const;
   // Returns the rows of the view interlock_mirrors.
@@ -42,6 +44,7 @@ class MirrorController {
   const Resources resources_;
   TimePoint next_update_time_;
   TimePoint demand_end_time_;
+  bool follows_sources_ = false;
   std::optional<std::string> catalog_version_;
   std::vector<kv::MirroredTable> tables_;
   kv::KeySpaceSet key_spaces_;  // Of all the tables.

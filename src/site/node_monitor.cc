@@ -3,9 +3,9 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
+#include "raft/configuration.h"
 #include "txn/protocol.h"
 
 namespace interlock::site {
@@ -33,7 +33,7 @@ constexpr NodeMask get_node_bit(NodeId node) { return NodeMask{1} << node; }
 
 }  // namespace
 
-NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
+NodeMonitor::NodeMonitor(NodeAddress address, const kv::Topology& topology,
                          std::uint32_t incarnation, Duration election_timeout,
                          const txn::FailureDetector& failure_detector, Callbacks callbacks)
     : address_(address),
@@ -42,36 +42,53 @@ NodeMonitor::NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_co
       callbacks_(std::move(callbacks)),
       now_(lossy_timeout_factor * base_peer_timeout_),  // So that no initial time is recent.
       start_time_(now_),
-      members_(node_counts[address.site - 1]),
-      remote_sites_(node_counts.size()),
       leader_contact_time_(now_) {
-  for (const NodeId node_count : node_counts) heard_times_.emplace_back(node_count);
   report_.set_incarnation(incarnation);
-  for (std::size_t index = 0; index < members_.size(); ++index) report_.add_node_links();
-  for (std::size_t index = 0; index < remote_sites_.size(); ++index) report_.add_site_links();
+  set_topology(topology);
+}
+
+void NodeMonitor::set_topology(const kv::Topology& topology) {
+  members_.resize(topology.get_site(address_.site).nodes.size());
+  remote_sites_.resize(topology.sites.size());
+  heard_times_.resize(topology.sites.size());
+  site_nodes_.clear();
+  for (const SiteId site : topology.get_sites()) {
+    heard_times_[site - 1].resize(topology.get_site(site).nodes.size());
+    site_nodes_.push_back(topology.get_site(site).get_connected_nodes());
+  }
+  add_missing_links(report_);
+  for (Member& member : members_) {
+    if (member.report) add_missing_links(*member.report);
+  }
+}
+
+// The sender may know an earlier topology.
+void NodeMonitor::add_missing_links(proto::NodeReport& report) const {
+  while (std::cmp_less(report.node_links_size(), members_.size())) report.add_node_links();
+  while (std::cmp_less(report.site_links_size(), remote_sites_.size())) report.add_site_links();
 }
 
 bool NodeMonitor::is_recent(TimePoint time) const { return now_ - time < get_peer_timeout(); }
 
 bool NodeMonitor::is_majority(NodeMask nodes) const {
-  return std::cmp_greater(2 * std::popcount(nodes), members_.size());
+  return raft::has_majority(NodeSet::from_mask(nodes), voters_);
 }
 
 NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
   NodeMask nodes = site == address_.site ? get_node_bit(address_.node) : 0;
-  for (NodeId node = 1; node <= heard_times_[site - 1].size(); ++node) {
+  for (const NodeId node : site_nodes_[site - 1]) {
     if (is_recent(heard_times_[site - 1][node - 1])) nodes |= get_node_bit(node);
   }
   return nodes;
 }
 
 NodeMask NodeMonitor::get_silent_nodes() const {
-  return ((get_node_bit(members_.size()) - 1) << 1) & ~get_heard_nodes(address_.site);
+  return get_own_nodes().get_mask() & ~get_heard_nodes(address_.site);
 }
 
 NodeMask NodeMonitor::get_recovering_nodes() const {
   NodeMask nodes = 0;
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     const proto::NodeReport* report = find_report(node);
     if (report != nullptr && report->commit_index() == 0) nodes |= get_node_bit(node);
   }
@@ -81,7 +98,7 @@ NodeMask NodeMonitor::get_recovering_nodes() const {
 std::vector<NodeId> NodeMonitor::list_unavailable_nodes() const {
   const NodeMask unavailable_nodes = get_silent_nodes() | get_recovering_nodes();
   std::vector<NodeId> nodes;
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     if (node != address_.node && (unavailable_nodes & get_node_bit(node)) != 0)
       nodes.push_back(node);
   }
@@ -90,7 +107,7 @@ std::vector<NodeId> NodeMonitor::list_unavailable_nodes() const {
 
 std::vector<NodeId> NodeMonitor::list_disconnected_nodes() const {
   std::vector<NodeId> nodes;
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     const proto::NodeReport* report = find_report(node);
     if (report != nullptr && report->commit_index() != 0 &&
         (report_.connected_sites() & ~report->connected_sites()) != 0)
@@ -108,7 +125,9 @@ LogIndex NodeMonitor::get_commit_index(NodeId node) const {
 const proto::NodeReport* NodeMonitor::find_report(NodeId node) const {
   if (node == address_.node) return &report_;
   const Member& member = members_[node - 1];
-  return member.report && is_recent(member.report_time) ? &*member.report : nullptr;
+  return member.report && is_recent(member.report_time) && get_own_nodes().contains(node)
+             ? &*member.report
+             : nullptr;
 }
 
 bool NodeMonitor::is_connected(SiteId site, bool is_leader) const {
@@ -137,10 +156,7 @@ void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
       remote_sites_[source.site - 1].probe_time = now_;
     return;
   }
-  if (report.node_links_size() != report_.node_links_size() ||
-      report.site_links_size() != report_.site_links_size()) {
-    return;
-  }
+  add_missing_links(report);
   Member& member = members_[source.node - 1];
   const bool has_restarted = member.report && member.report->incarnation() != report.incarnation();
   if (has_restarted && !member.is_lost && selector_) callbacks_.on_node_lost(source.node);
@@ -158,6 +174,7 @@ void NodeMonitor::receive_heartbeat(SiteId source, const proto::Heartbeat& heart
 void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
   now_ += std::clamp(now - last_call_time_.value_or(now), Duration::zero(), 2 * sample_interval);
   last_call_time_ = now;
+  voters_ = status.voters;
   if (status.role != raft::Role::leader) selector_.reset();
   const bool is_sample_due = now_ >= next_sample_time_;
   if (is_sample_due) {
@@ -186,7 +203,7 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
   const NodeMask own_bit = get_node_bit(address_.node);
   // The nodes that this one hears, and that have not said that they do not hear it.
   NodeMask linked_nodes = get_heard_nodes(address_.site);
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     const proto::NodeReport* report = find_report(node);
     if (node != address_.node && report != nullptr && (report->heard_nodes() & own_bit) == 0) {
       linked_nodes &= ~get_node_bit(node);
@@ -210,10 +227,9 @@ void NodeMonitor::update_leader_contact(const raft::Status& status) {
 // If the whole site has no leader, its clients have no better node to go to, and keep their
 // connections and their pending outcomes.
 bool NodeMonitor::can_others_serve() const {
-  const NodeMask other_nodes =
-      ((get_node_bit(members_.size()) - 1) << 1) & ~get_node_bit(address_.node);
+  const NodeMask other_nodes = get_own_nodes().get_mask() & ~get_node_bit(address_.node);
   if (!is_majority(other_nodes)) return false;
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     const proto::NodeReport* report = find_report(node);
     if (report != nullptr && report->has_leader_contact()) return true;
   }
@@ -238,7 +254,7 @@ void NodeMonitor::update_report(const raft::Status& status) {
   report_.set_mean_sync_us(
       (mean_sync + (callbacks_.get_sync_duration() - mean_sync) / sync_sample_divisor).count());
 
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     if (node == address_.node) continue;
     LinkLossMeter& loss = members_[node - 1].loss;
     loss.record_sample(callbacks_.read_link_counters({address_.site, node}),
@@ -277,12 +293,12 @@ void NodeMonitor::update_site_loss(NodeId leader) {
 
 Duration NodeMonitor::get_site_sync_duration() const {
   absl::InlinedVector<std::uint64_t, 5> durations_us;
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : voters_& get_own_nodes()) {
     if (const proto::NodeReport* report = find_report(node))
       durations_us.push_back(report->mean_sync_us());
   }
   std::ranges::sort(durations_us);
-  const std::size_t index = members_.size() / 2;
+  const std::size_t index = voters_.size() / 2;
   return Duration(std::max<std::uint64_t>(report_.mean_sync_us(),
                                           index < durations_us.size() ? durations_us[index] : 0));
 }
@@ -292,16 +308,16 @@ int NodeMonitor::get_timeout_factor() const {
 }
 
 void NodeMonitor::check_leadership() {
-  if (!selector_) selector_.emplace(address_, members_.size());
+  if (!selector_) selector_.emplace(address_);
   std::vector<const proto::NodeReport*> reports;
-  for (NodeId node = 1; node <= members_.size(); ++node) {
-    reports.push_back(find_report(node));
+  for (const NodeId node : NodeSet::from_count(members_.size())) {
+    reports.push_back(voters_.contains(node) ? find_report(node) : nullptr);
     const bool is_lost = (report_.heard_nodes() & get_node_bit(node)) == 0;
     if (!std::exchange(members_[node - 1].is_lost, is_lost) && is_lost)
       callbacks_.on_node_lost(node);
   }
   const std::optional<Successor> successor =
-      selector_->select_successor(reports, callbacks_.get_sync_duration(), now_);
+      selector_->select_successor(reports, voters_, callbacks_.get_sync_duration(), now_);
   if (!successor || now_ < next_transfer_time_) return;
   if (!successor->is_for_speed && !has_lost_site_of(*reports[successor->node - 1])) return;
   if (!callbacks_.transfer_leadership(*successor)) return;
@@ -314,7 +330,7 @@ void NodeMonitor::check_leadership() {
 }
 
 void NodeMonitor::send_reports(bool includes_probes) {
-  for (NodeId node = 1; node <= members_.size(); ++node) {
+  for (const NodeId node : get_own_nodes()) {
     if (node != address_.node) callbacks_.send_report({address_.site, node}, report_);
   }
   if (!includes_probes) return;
@@ -328,7 +344,7 @@ void NodeMonitor::send_reports(bool includes_probes) {
     const bool probes_all_nodes =
         now_ - remote_sites_[site - 1].two_way_time >= 2 * get_peer_timeout() &&
         now_ - start_time_ >= 2 * get_peer_timeout();
-    for (NodeId node = 1; node <= heard_times_[site - 1].size(); ++node) {
+    for (const NodeId node : site_nodes_[site - 1]) {
       if (probes_all_nodes || node == failure_detector_.get_leader(site))
         callbacks_.send_report({site, node}, probe);
     }

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/link_counters.h"
 #include "base/time.h"
+#include "kv/topology.h"
 #include "proto/health.pb.h"
 #include "proto/site.pb.h"
 #include "raft/status.h"
@@ -37,9 +38,15 @@ class NodeMonitor {
   };
 
   // `failure_detector` must outlive the monitor. `incarnation` must differ after every restart.
-  NodeMonitor(NodeAddress address, const std::vector<NodeId>& node_counts,
-              std::uint32_t incarnation, Duration election_timeout,
-              const txn::FailureDetector& failure_detector, Callbacks callbacks);
+  NodeMonitor(NodeAddress address, const kv::Topology& topology, std::uint32_t incarnation,
+              Duration election_timeout, const txn::FailureDetector& failure_detector,
+              Callbacks callbacks);
+
+  // Call it for each newer topology.
+  void set_topology(const kv::Topology& topology);
+  // For the next report; see proto::NodeReport.
+  void set_building_mirrors(bool is_building) { report_.set_is_building_mirrors(is_building); }
+  void set_drained(bool is_drained) { report_.set_is_drained(is_drained); }
 
   // Call it for every message. These take the time of the last advance_time().
   void record_message(NodeAddress source) { heard_times_[source.site - 1][source.node - 1] = now_; }
@@ -60,6 +67,8 @@ class NodeMonitor {
   NodeMask get_recovering_nodes() const;
   // Returns the available nodes of this site that lack a link to a site which this node reaches.
   std::vector<NodeId> list_disconnected_nodes() const;
+  // Returns the recent report of `node`, which the topology has in this site, or null.
+  const proto::NodeReport* find_report(NodeId node) const;
   // Returns the commit index that `node` has recently reported, or 0.
   LogIndex get_commit_index(NodeId node) const;
   // Returns the mean duration of a log sync on this node, or on the slowest of the fastest
@@ -92,8 +101,9 @@ class NodeMonitor {
   // A node that has been silent for this long counts as not heard.
   Duration get_peer_timeout() const { return get_timeout_factor() * base_peer_timeout_; }
   bool is_recent(TimePoint time) const;
+  NodeSet get_own_nodes() const { return site_nodes_[address_.site - 1]; }
   bool is_majority(NodeMask nodes) const;
-  const proto::NodeReport* find_report(NodeId node) const;
+  void add_missing_links(proto::NodeReport& report) const;
   bool is_connected(SiteId site, bool is_leader) const;
   bool has_lost_site_of(const proto::NodeReport& follower) const;
 
@@ -120,6 +130,8 @@ class NodeMonitor {
   std::vector<std::vector<TimePoint>> heard_times_;  // From site 1 and node 1.
   std::vector<Member> members_;                      // From node 1.
   std::vector<RemoteSite> remote_sites_;             // From site 1.
+  std::vector<NodeSet> site_nodes_;                  // From site 1, without the removed nodes.
+  NodeSet voters_;                                   // In this node's log.
   proto::NodeReport report_;
 
   TimePoint site_loss_end_time_;

@@ -16,6 +16,7 @@
 #include "site/commit_reply_cache.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
+#include "site/membership_controller.h"
 #include "site/mirror_controller.h"
 #include "site/mirror_reads.h"
 #include "site/reader_registry.h"
@@ -49,6 +50,10 @@ bool starts_data_access(const proto::GatewayRequest& request) {
   return request.round().round_number() == 1 || !request.snapshot().reads().empty();
 }
 
+NodeId get_founding_node_count(const ReplicaOptions& options) {
+  return options.topology.get_site(options.address.site).founding_node_count;
+}
+
 class ReplicaImpl final : public Replica, private raft::StateMachine {
  public:
   ReplicaImpl(const ReplicaOptions& options, raft::LogStore& log_store, kv::RowStore& row_store,
@@ -59,18 +64,32 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         executor_(executor),
         random_(options.seed),
         state_(row_store, options.versions),
-        failure_detector_(options.address.site, options.node_counts.size()),
-        supported_versions_(options.address, options.node_counts[options.address.site - 1],
-                            options.node_counts.size(), options.supported_version),
-        lineage_guard_(
-            {options.address, static_cast<SiteId>(options.node_counts.size()),
-             options.node_counts[options.address.site - 1], options.seed, options.copy_state,
-             options.on_copy_state_changed, options.raft.force_recovery},
-            state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
+        topology_(options.address, options.topology, row_store,
+                  {.get_origin = [this] { return lineage_guard_.get_origin(); },
+                   .get_heard_nodes =
+                       [this](SiteId site) {
+                         return NodeSet::from_mask(node_monitor_.get_heard_nodes(site));
+                       },
+                   .send_message =
+                       [this](NodeAddress destination, proto::PeerMessage message) {
+                         environment_.send_message(destination, StreamKind::control,
+                                                   std::move(message));
+                       },
+                   .on_known_changed =
+                       [this] {
+                         follow_topology();
+                         environment_.set_topology(topology_.get_known());
+                       }}),
+        failure_detector_(options.address.site, options.topology.sites.size()),
+        supported_versions_(options.address, get_founding_node_count(options),
+                            options.topology.sites.size(), options.supported_version),
+        lineage_guard_({options.address, static_cast<SiteId>(options.topology.sites.size()),
+                        get_founding_node_count(options), options.seed, options.copy_state,
+                        options.on_copy_state_changed, options.raft.force_recovery},
+                       state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
             options.raft,
-            {options.address.node,
-             NodeSet::from_count(options.node_counts[options.address.site - 1])},
+            {options.address.node, NodeSet::from_count(get_founding_node_count(options))},
             random_.draw_bits(), log_store, row_store, *this,
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
                proto::PeerMessage envelope;
@@ -81,7 +100,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
              },
              [this](std::string_view message) { environment_.log_event(message); }})),
         node_monitor_(
-            options.address, options.node_counts, static_cast<std::uint32_t>(random_.draw_bits()),
+            options.address, options.topology, static_cast<std::uint32_t>(random_.draw_bits()),
             options.raft.election_timeout, failure_detector_,
             {.send_report = std::bind_front(&ReplicaImpl::send_node_report, this),
              .read_link_counters =
@@ -91,9 +110,12 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                  [this](NodeId node) {
                    if (leader_) leader_->abort_node_transactions(node);
                  },
-             .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {}
+             .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {
+    follow_topology();
+  }
 
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
+    if (!topology_.admit_message(source, message, environment_.get_time())) return;
     node_monitor_.record_message(source);
     if ((message.has_raft() || message.has_site()) &&
         !lineage_guard_.admit_message(source, message, raft_log_->get_status(),
@@ -125,11 +147,17 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void receive_gateway_request(proto::GatewayRequest request) override {
+    if (topology_.is_own_node_removed()) return;
     gateway_incarnations_[request.gateway().index()] = request.gateway().incarnation();
     if (!mirror_reads_.take_reads(request)) send_to_leader(std::move(request));
   }
 
   void process_pending_work() override {
+    if (environment_.get_time() >= membership_.get_next_deadline()) update_membership();
+    if (topology_.is_own_node_removed()) {
+      if (on_stopped_) std::exchange(on_stopped_, nullptr)();  // It has nothing to hand over.
+      return;
+    }
     update_node_monitor();
     if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
@@ -149,7 +177,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   TimePoint get_next_deadline() const override {
+    if (topology_.is_own_node_removed()) return TimePoint::max();
     return std::min({raft_log_->get_next_deadline(), node_monitor_.get_next_deadline(),
+                     membership_.get_next_deadline(),
                      leader_ ? leader_->get_next_deadline() : TimePoint::max()});
   }
 
@@ -157,10 +187,12 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     raft_log_->set_flush_interval(interval);
   }
 
+  void set_has_clients(bool has_clients) override { has_clients_ = has_clients; }
+
   void stop_gracefully(std::function<void()> on_stopped) override {
     on_stopped_ = std::move(on_stopped);
     stop_time_ = environment_.get_time();
-    continue_stop();
+    if (!topology_.is_own_node_removed()) continue_stop();
   }
 
   const mvcc::VersionStore& get_versions() const override { return state_.get_versions(); }
@@ -173,7 +205,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const raft::Status status = raft_log_->get_status();
     const bool has_leader =
         status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
-    const bool is_isolated = node_monitor_.is_isolated();
+    const bool is_isolated = node_monitor_.is_isolated() || topology_.is_own_node_removed();
     const bool is_serving = has_leader && !status.is_recovering && !is_isolated &&
                             !lineage_guard_.is_site_refused() &&
                             !lineage_guard_.is_awaiting_acceptance(environment_.get_time());
@@ -184,7 +216,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             is_serving ? "" : lineage_guard_.get_problem(),
             node_monitor_.get_silent_nodes(),
             node_monitor_.get_recovering_nodes(),
-            lineage_guard_.get_repair_term()};
+            lineage_guard_.get_repair_term(),
+            membership_.is_own_node_replaced()};
   }
 
  private:
@@ -239,6 +272,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
+    update_membership();  // An earlier term may have changed the topology.
     unrepaired_term_ = lineage_guard_.get_repair_term();
     repair_deadline_ = environment_.get_time() + kv::repair_timeout;
     state_.get_versions().start_history(environment_.get_time());
@@ -250,6 +284,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     row_store_,
                                     executor_,
                                     failure_detector_,
+                                    topology_,
+                                    membership_,
                                     node_monitor_,
                                     supported_versions_,
                                     lineage_guard_,
@@ -276,6 +312,19 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void on_leadership_confirmed(std::uint64_t sequence) override {
     if (leader_) leader_->on_leadership_confirmed(sequence);
+  }
+
+  void follow_topology() {
+    const kv::Topology::Site& site = topology_.get_known()->get_site(options_.address.site);
+    raft_log_->set_known_voters(site.get_nodes(kv::NodeState::active));
+    supported_versions_.set_nodes(site.get_connected_nodes());
+    node_monitor_.set_topology(*topology_.get_known());
+  }
+
+  void update_membership() {
+    node_monitor_.set_building_mirrors(mirror_controller_.is_building_mirrors());
+    membership_.update_target(environment_.get_time());
+    node_monitor_.set_drained(membership_.is_own_node_replaced() && !has_clients_);
   }
 
   void send_to_leader(proto::GatewayRequest request) {
@@ -455,6 +504,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void send_within_site(NodeId node, StreamKind stream_kind, proto::PeerMessage message) {
     message.set_supported_version(to_integer(options_.supported_version));
+    topology_.stamp_message(message);
     environment_.send_message({options_.address.site, node}, stream_kind, std::move(message));
   }
 
@@ -472,6 +522,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void send_node_report(NodeAddress destination, const proto::NodeReport& report) {
     proto::PeerMessage envelope;
     *envelope.mutable_node_report() = report;
+    topology_.stamp_message(envelope);
     environment_.send_message(destination, StreamKind::control, std::move(envelope));
   }
 
@@ -508,6 +559,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   Random random_;
   ReplicatedState state_;
   std::vector<char> arena_block_ = std::vector<char>(arena_block_bytes);  // Reused for each entry.
+  TopologyTracker topology_;
   txn::FailureDetector failure_detector_;
   SupportedVersions supported_versions_;
   absl::btree_set<NodeAddress> incompatible_nodes_;  // Each is reported once.
@@ -523,6 +575,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   TimePoint next_collection_time_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;
+  MembershipController membership_{options_.address, topology_, *raft_log_, node_monitor_};
+  bool has_clients_ = true;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;
   Term unrepaired_term_ = 0;  // See awaits_repair().

@@ -16,6 +16,7 @@
 #include "base/time.h"
 #include "kv/operation_executor.h"
 #include "kv/row_store.h"
+#include "kv/topology.h"
 #include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "proto/peer.pb.h"
@@ -36,7 +37,7 @@ using MessageSender =
 
 struct ReplicaOptions {
   NodeAddress address;
-  std::vector<NodeId> node_counts;  // For each site, in site order.
+  kv::Topology topology;  // That of the cluster file, which may be outdated. It has this node.
   raft::Options raft;
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
@@ -78,6 +79,9 @@ class ReplicaEnvironment {
   // Runs `work` on a worker thread, then `on_done` on the replica thread.
   virtual void run_in_background(txn::WorkKind kind, std::function<void()> work,
                                  std::function<void()> on_done) = 0;
+  // Reports each topology that is newer than ReplicaOptions::topology. Any of its nodes may be a
+  // destination from then on, removed ones too. If this node is removed, the replica is inert.
+  virtual void set_topology(std::shared_ptr<const kv::Topology> topology) = 0;
   // Reports a rare event, such as a change of leader, to the operator.
   virtual void log_event(std::string_view message) = 0;
 };
@@ -94,6 +98,7 @@ struct ReplicaStatus {
   std::uint64_t recovering_nodes = 0;
   // While it leads: the term of the forced recovery that the site must have repaired, or 0.
   Term repair_term = 0;
+  bool is_replaced = false;  // It is leaving, and the remaining nodes are ready for its clients.
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the
@@ -113,6 +118,9 @@ class Replica {
 
   // Replaces raft::Options::flush_interval.
   virtual void set_log_flush_interval(Duration interval) = 0;
+
+  // While ReplicaStatus::is_replaced, this lets the site remove the node without further delay.
+  virtual void set_has_clients(bool has_clients) = 0;
 
   // Finishes running transactions and hands over leadership, then calls `on_stopped`. Takes a few
   // seconds at most.

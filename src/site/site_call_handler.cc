@@ -1,5 +1,6 @@
 #include "site/site_call_handler.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -62,6 +63,7 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   const txn::ContentionStatistics& statistics = rounds.get_waits().get_statistics();
   const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
   if (name == "interlock_sites") return get_site_rows(handler);
+  if (name == kv::site_call::list_members) return handler.membership.get_member_rows();
   if (name == "interlock_lock_waits") return rounds.get_waits().get_lock_wait_rows();
   if (name == kv::site_call::list_locks || name == kv::site_call::list_waiting_locks) {
     return rounds.get_waits().get_lock_rows(name == kv::site_call::list_locks);
@@ -212,6 +214,9 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
     return on_result(read_prepared_writes(*this, call));
   if (call.name() == kv::site_call::read_lineage)
     return on_result(make_value_table(serialize_message(state.get_lineage())));
+  if (call.name() == kv::site_call::read_topology)
+    return on_result(
+        make_value_table(absl::Base64Escape(serialize_message(topology.encode_known()))));
   if (call.name() == kv::site_call::list_site_ids)
     return on_result(make_value_table(format_site_ids(state.get_lineage(), context.site)));
   if (call.name() == kv::site_call::get_next_backup_id) {

@@ -7,6 +7,7 @@
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
 #include "site/log_exporter.h"
+#include "site/membership_controller.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
 #include "site/replicated_state.h"
@@ -35,6 +36,8 @@ struct SiteCallHandler {
   const MirrorController& mirror_controller;
   LogExporter& exporter;
   const ReplicatedState& state;
+  const TopologyTracker& topology;
+  const MembershipController& membership;
 };
 
 }  // namespace interlock::site

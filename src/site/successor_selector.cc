@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "raft/configuration.h"
 #include "txn/protocol.h"
 
 namespace interlock::site {
@@ -50,10 +51,12 @@ float get_loss_rate(const proto::LinkLoss& link) {
 
 }  // namespace
 
-std::optional<Successor> SuccessorSelector::select_successor(Reports reports,
+std::optional<Successor> SuccessorSelector::select_successor(Reports reports, NodeSet voters,
                                                              Duration sync_duration,
                                                              TimePoint now) {
   const proto::NodeReport& own = *reports[leader_.node - 1];
+  voters_ = voters;
+  candidates_.resize(reports.size());
   if (now >= next_commit_sample_time_) {
     next_commit_sample_time_ = now + commit_sample_interval;
     older_commit_index_ = std::exchange(newer_commit_index_, own.commit_index());
@@ -101,7 +104,7 @@ bool SuccessorSelector::is_eligible(NodeId node, Reports reports) const {
   const proto::NodeReport* report = reports[node - 1];
   return report != nullptr && report->commit_index() > 0 &&
          report->commit_index() >= older_commit_index_ &&
-         std::cmp_greater(2 * std::popcount(report->heard_nodes()), reports.size());
+         raft::has_majority(NodeSet::from_mask(report->heard_nodes()), voters_);
 }
 
 bool SuccessorSelector::has_better_connections(NodeId node, Reports reports, TimePoint now) {
@@ -127,7 +130,7 @@ void SuccessorSelector::update_disk_score(Reports reports, Duration sync_duratio
     return report != nullptr && report->commit_index() > 0 &&
            is_much_slower(own, get_mean_sync(*report));
   });
-  const bool is_slow = std::cmp_greater(2 * faster_count, reports.size());
+  const bool is_slow = std::cmp_greater(2 * faster_count, voters_.size());
   slow_disk_score_ = std::clamp(slow_disk_score_ + (is_slow ? 1 : -2), 0, max_slow_disk_score);
 }
 

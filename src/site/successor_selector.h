@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/health.pb.h"
@@ -29,13 +30,13 @@ struct Successor {
 // impaired. It exists for one term. See docs/partial_failures.md.
 class SuccessorSelector {
  public:
-  SuccessorSelector(NodeAddress leader, std::size_t node_count)
-      : leader_(leader), candidates_(node_count) {}
+  explicit SuccessorSelector(NodeAddress leader) : leader_(leader) {}
 
   // Call it every 100 ms. `reports` has the latest report of each node from node 1, the leader's
-  // included, or null for a node that is not heard. `sync_duration` is the leader's latest.
+  // included, or null for a node that is not heard or not one of `voters`. `sync_duration` is the
+  // leader's latest.
   std::optional<Successor> select_successor(std::span<const proto::NodeReport* const> reports,
-                                            Duration sync_duration, TimePoint now);
+                                            NodeSet voters, Duration sync_duration, TimePoint now);
 
   // True while a link of the leader is lossy.
   bool needs_probes() const { return loss_start_time_.has_value(); }
@@ -54,6 +55,7 @@ class SuccessorSelector {
   bool has_better_links(NodeId node, Reports reports) const;
 
   NodeAddress leader_;
+  NodeSet voters_;
   std::vector<Candidate> candidates_;  // From node 1.
   int slow_disk_score_ = 0;
   std::optional<TimePoint> loss_start_time_;

@@ -6,6 +6,7 @@
 
 #include "base/cluster_version.h"
 #include "base/ids.h"
+#include "kv/topology.h"
 
 namespace interlock::site {
 
@@ -15,12 +16,15 @@ class SupportedVersions {
  public:
   SupportedVersions(NodeAddress own_address, std::size_t node_count, std::size_t site_count,
                     ClusterVersion own_version)
-      : by_node_(node_count, min_active_cluster_version),
+      : nodes_(NodeSet::from_count(node_count)),
+        by_node_(kv::max_node_id, min_active_cluster_version),
         by_site_(site_count, min_active_cluster_version) {
     record_node_version(own_address.node, own_version);
     record_site_version(own_address.site, own_version);
   }
 
+  // Replaces the nodes of this site, which are at first those from 1 to `node_count`.
+  void set_nodes(NodeSet nodes) { nodes_ = nodes; }
   // For a node of this site.
   void record_node_version(NodeId node, ClusterVersion version) {
     if (node >= 1 && node <= by_node_.size()) by_node_[node - 1] = version;
@@ -29,12 +33,17 @@ class SupportedVersions {
   void record_site_version(SiteId site, ClusterVersion version) { by_site_[site - 1] = version; }
 
   // Return the newest version that all nodes of this site, and of the cluster, support.
-  ClusterVersion get_site_version() const { return std::ranges::min(by_node_); }
+  ClusterVersion get_site_version() const {
+    ClusterVersion version = latest_cluster_version;
+    for (const NodeId node : nodes_) version = std::min(version, by_node_[node - 1]);
+    return version;
+  }
   ClusterVersion get_cluster_version() const {
     return std::min(get_site_version(), std::ranges::min(by_site_));
   }
 
  private:
+  NodeSet nodes_;
   std::vector<ClusterVersion> by_node_;
   std::vector<ClusterVersion> by_site_;
 };

@@ -30,6 +30,7 @@ constexpr std::string_view inode_name = "inode";
 constexpr std::string_view diverged_mark = "diverged\n";
 constexpr char branch_prefix[] = "branch_id=";
 constexpr std::string_view incomplete_marker_name = "incomplete";
+constexpr std::string_view removed_marker_name = "removed";
 constexpr std::string_view version_prefix = "format_version=";
 
 bool has_node_data(const fs::path& path) { return fs::exists(path / identity_name); }
@@ -88,10 +89,11 @@ void check_topology(const fs::path& directory, const NodeIdentity& identity, boo
                   "data directory \"{}\" was created with {}, but the cluster file has {} for site "
                   "{}. Use the original cluster file. {}",
                   directory.native(), actual, expected, identity.address.site,
-                  is_growth ? "To add nodes to this site of one node, start them with empty data "
-                              "directories, and this node once with --force-recovery"
-                            : "To change a site's nodes, restore a backup into a new cluster; the "
-                              "number of sites is fixed");
+                  is_growth
+                      ? "To add nodes to this site of one node, start them with empty data "
+                        "directories, and this node once with --force-recovery"
+                      : "To change a site's nodes, run `interlock topology change-nodes`; the "
+                        "number of sites is fixed");
     }
   }
   replace_file(path, expected + "\n");
@@ -103,7 +105,8 @@ bool is_only_voter(const NodeIdentity& identity, const kv::Checkpoint& checkpoin
 }
 
 // Returns the index of the store's checkpoint.
-LogIndex install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot) {
+LogIndex install_snapshot(const fs::path& rows_path, const InitialSnapshot& snapshot,
+                          std::optional<NodeSet> voters) {
   CallbackQueue callbacks;
   const auto store = open_row_store(rows_path, {}, callbacks.get_post_function());
   const auto writer = store->receive_snapshot();
@@ -116,8 +119,14 @@ LogIndex install_snapshot(const fs::path& rows_path, const InitialSnapshot& snap
     callbacks.wait_for_callback(
         [&](auto on_durable) { store->save_checkpoint(checkpoint, std::move(on_durable)); });
   };
-  save_checkpoint(
-      snapshot.complete_rows(*store, [&] { save_checkpoint(store->get_checkpoint()); }));
+  kv::Checkpoint checkpoint =
+      snapshot.complete_rows(*store, [&] { save_checkpoint(store->get_checkpoint()); });
+  if (voters) {
+    checkpoint.encode_state();
+    checkpoint.state.insert(
+        0, raft::encode_configuration({.voters = *voters, .index = checkpoint.index}));
+  }
+  save_checkpoint(checkpoint);
   return store->get_checkpoint().index;
 }
 
@@ -160,12 +169,18 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
   }
   check_no_stores(path);
   replace_file(marker_path, "");
-  const LogIndex index = snapshot ? install_snapshot(path / rows_name, *snapshot) : LogIndex{0};
+  const LogIndex index =
+      snapshot ? install_snapshot(path / rows_name, *snapshot, identity.restored_voters)
+               : LogIndex{0};
   create_initialized_log(path / log_name, index + 1);
   write_identity(path, identity);
   fs::remove(marker_path);
   sync_directory(path);
 }
+
+void mark_node_removed(const fs::path& path) { replace_file(path / removed_marker_name, ""); }
+
+bool is_node_marked_removed(const fs::path& path) { return fs::exists(path / removed_marker_name); }
 
 DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool allows_growth)
     : path_(std::move(path)), identity_(identity), lock_file_(lock_directory(path_)) {

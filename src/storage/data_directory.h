@@ -19,9 +19,11 @@ namespace interlock::storage {
 struct NodeIdentity {
   std::string cluster_id;  // One line of text.
   NodeAddress address;
-  // A quorum depends on `node_count`, and which rows exist on `site_count`. Neither can change.
+  // The founding counts. They never change, so a cluster file with others was edited by hand.
   SiteId site_count = 1;
   NodeId node_count = 1;  // Of the node's site.
+  // The voters with which a restored site starts, if they are not the founding nodes.
+  std::optional<NodeSet> restored_voters;
 };
 
 using ChunkConsumer = std::function<void(std::string chunk)>;
@@ -40,6 +42,11 @@ struct InitialSnapshot {
 // node's data. If it fails or is interrupted, no node opens `path`, and it can be repeated.
 void initialize_data_directory(const std::filesystem::path& path, const NodeIdentity& identity,
                                const std::optional<InitialSnapshot>& snapshot = {});
+
+// Marks `path` as the directory of a removed node, which must never run again: its log names
+// earlier voters, with which it could elect a leader if their disks are old or empty. Throws Error.
+void mark_node_removed(const std::filesystem::path& path);
+bool is_node_marked_removed(const std::filesystem::path& path);
 
 // Exclusive use of one node's data directory, for the lifetime of the object. Files and
 // directories other than the store's own (docs/formats.md) are left alone.

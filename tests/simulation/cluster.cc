@@ -18,10 +18,12 @@ Cluster::Cluster(Context& context, const Scenario& scenario)
         const std::unique_ptr<Process>& process = nodes_.at(link.second).process;
         if (process) process->receive_message(link.first, std::move(message));
       }) {
+  const kv::Topology topology = kv::Topology::make_founding(scenario.node_counts);
   for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
     for (NodeAddress address{site, 1}; address.node <= scenario.node_counts[site - 1];
          ++address.node) {
       Node& node = nodes_.emplace(address, Node{{address, Clock(context)}}).first->second;
+      node.machine.cluster_file = topology;
       node.machine.disk.log.hard_state.is_initialized = true;
       if (scenario.has_upgrade) node.machine.supported_version = min_active_cluster_version;
       start_node(node);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/cluster_version.h"
+#include "kv/topology.h"
 #include "simulation/context.h"
 #include "support/memory_log_store.h"
 #include "support/memory_row_store.h"
@@ -52,6 +53,7 @@ struct Disk {
   support::LogContents log;
   support::RowContents rows;
   std::map<SiteId, support::RowContents> mirrors;
+  bool has_removal_marker = false;  // Its node has learned of its removal, and never starts again.
 };
 
 // The hardware of one node, which outlives its processes.
@@ -59,6 +61,7 @@ struct Machine {
   NodeAddress address;
   Clock clock;
   ClusterVersion supported_version = latest_cluster_version;  // Of the installed release.
+  kv::Topology cluster_file;                                  // It may be outdated.
   Disk disk;
   TimePoint slow_disk_end_time;
   Duration min_slow_disk_latency{};

@@ -65,7 +65,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
   replica_ = site::create_replica(
       {.address = machine.address,
-       .node_counts = scenario.node_counts,
+       .topology = machine.cluster_file,
        .raft = scenario.raft,
        .tuner = tuner_options,
        .contention = scenario.contention,
@@ -114,7 +114,7 @@ Process::ConnectionId Process::accept_connection(std::shared_ptr<ClientSocket> s
   transports_[id] = std::make_unique<ClientTransport>(*this, id, std::move(socket));
   schedule_task(client_latency, [this, id] {
     ClientTransport& transport = *transports_.at(id);
-    transport.connection = server_->accept_connection(transport, {});
+    transport.connection = server_->accept_connection(transport, {.is_node_leaving = is_leaving_});
   });
   return id;
 }
@@ -140,16 +140,27 @@ void Process::pause_until(TimePoint end_time) {
 void Process::stop_gracefully(std::function<void()> on_stopped) {
   is_stopping_ = true;
   schedule_task(Duration(0), [this, on_stopped = std::move(on_stopped)] {
-    for (const auto& [id, transport] : transports_) {
-      if (transport->connection) transport->connection->shut_down();
-    }
+    shut_down_clients();
     replica_->stop_gracefully(on_stopped);
   });
 }
 
+void Process::shut_down_clients() {
+  for (const auto& [id, transport] : transports_) {
+    if (transport->connection) transport->connection->shut_down();
+  }
+}
+
+void Process::follow_replacement() {
+  const bool was_leaving = std::exchange(is_leaving_, replica_->get_status().is_replaced);
+  if (is_leaving_ && !was_leaving) shut_down_clients();
+  replica_->set_has_clients(!transports_.empty());
+}
+
 void Process::send_message(NodeAddress destination, site::StreamKind stream_kind,
                            proto::PeerMessage message) {
-  if (*is_alive_) network_.send_message({machine_.address, destination}, stream_kind, message);
+  if (!*is_alive_ || topology_->find_node(destination) == nullptr) return;  // It has no address.
+  network_.send_message({machine_.address, destination}, stream_kind, message);
 }
 
 void Process::send_stream_message(NodeAddress destination, proto::StreamMessage message) {
@@ -283,6 +294,7 @@ void Process::run_turn() {
   check_invariants();
   gateway_->set_isolated(replica_->get_status().is_isolated);
   server_->set_isolated(replica_->get_status().is_isolated);
+  follow_replacement();
   on_progress_();
 
   const TimePoint now = get_time();

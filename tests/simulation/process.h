@@ -51,6 +51,7 @@ class Process final : site::ReplicaEnvironment,
   void notify_clock_changed() { schedule_turn(Duration(0)); }
 
   site::ReplicaStatus get_status() const { return replica_->get_status(); }
+  const kv::Topology& get_topology() const { return *topology_; }
   bool is_log_synced() const { return log_store_.is_synced(); }
   const support::RowMap& get_rows() const { return row_store_.get_rows(); }
   const kv::RowReader& get_row_store() const { return row_store_; }
@@ -76,6 +77,9 @@ class Process final : site::ReplicaEnvironment,
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override {
     run_in_background(txn::WorkKind::snapshot, std::move(work), std::move(on_done));
   }
+  void set_topology(std::shared_ptr<const kv::Topology> topology) override {
+    topology_ = std::move(topology);
+  }
   void log_event(std::string_view message) override;
   void send_request(proto::GatewayRequest request) override;
   WallTime get_wall_time() const override;
@@ -99,6 +103,8 @@ class Process final : site::ReplicaEnvironment,
   // A turn runs the timers and pending work of every component.
   void schedule_turn(Duration delay);
   void run_turn();
+  void shut_down_clients();
+  void follow_replacement();
   Duration draw_disk_latency();
 
   Context& context_;
@@ -108,7 +114,10 @@ class Process final : site::ReplicaEnvironment,
   std::function<void()> on_progress_;
   const Duration thread_latency_;  // From one thread of the node to another.
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  std::shared_ptr<const kv::Topology> topology_ =
+      std::make_shared<const kv::Topology>(machine_.cluster_file);
   bool is_stopping_ = false;
+  bool is_leaving_ = false;
   TimePoint pause_end_time_;
   std::vector<std::function<void()>> ready_tasks_;
   TimePoint next_turn_time_ = TimePoint::max();

@@ -1,5 +1,6 @@
 #include "cli/common/address_parser.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <limits>
@@ -17,6 +18,23 @@ net::Endpoint parse_endpoint(const std::string& text, std::optional<std::uint16_
     }
   }
   throw std::invalid_argument(fmt::format("invalid address \"{}\": expected HOST:PORT", text));
+}
+
+std::vector<kv::NodeEndpoints> parse_nodes(const std::string& text) {
+  constexpr std::uint16_t default_sql_port = 6400;
+  std::vector<kv::NodeEndpoints> nodes;
+  for (const auto address : absl::StrSplit(text, ',')) {
+    const net::Endpoint endpoint = parse_endpoint(std::string(address), default_sql_port);
+    if (endpoint.port > UINT16_MAX - 2) {
+      throw std::invalid_argument(fmt::format(
+          "port {} of host {} is too high: a node needs 3 ports", endpoint.port, endpoint.host));
+    }
+    nodes.push_back({.host = endpoint.host,
+                     .sql_port = endpoint.port,
+                     .peer_port = static_cast<std::uint16_t>(endpoint.port + 2),
+                     .http_port = static_cast<std::uint16_t>(endpoint.port + 1)});
+  }
+  return nodes;
 }
 
 }  // namespace interlock::cli

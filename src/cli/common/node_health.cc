@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <nlohmann/json.hpp>
 
@@ -13,7 +14,7 @@ namespace {
 
 constexpr Duration request_timeout = 2s;
 
-void fetch_node_health(const node::NodeConfig& node, NodeHealth& health) {
+void fetch_node_health(const kv::NodeEndpoints& node, NodeHealth& health) {
   boost::asio::ip::tcp::iostream stream;
   stream.expires_after(request_timeout);
   stream.connect(node.host, std::to_string(node.http_port));
@@ -24,6 +25,8 @@ void fetch_node_health(const node::NodeConfig& node, NodeHealth& health) {
   if (!body.is_object()) return;
   health.role = body.value("role", health.role);
   health.is_serving = body.value("is_serving", false);
+  health.state = body.value("state", health.state);
+  health.epoch = body.value("epoch", health.epoch);
   health.problem = body.value("problem", "");
 }
 
@@ -34,29 +37,43 @@ std::vector<NodeHealth> fetch_health(const node::ClusterConfig& config,
   std::vector<NodeHealth> results(addresses.size());
   run_in_parallel(addresses.size(), [&](std::size_t index) {
     results[index].address = addresses[index];
+    results[index].state = kv::get_state_name(config.topology.find_node(addresses[index])->state);
     fetch_node_health(config.get_node(addresses[index]), results[index]);
   });
   return results;
 }
 
+std::uint64_t get_latest_epoch(const std::vector<NodeHealth>& nodes) {
+  return std::ranges::max(nodes, {}, &NodeHealth::epoch).epoch;
+}
+
 nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config,
                                        const NodeHealth& health) {
-  const node::NodeConfig& node = config.get_node(health.address);
-  return {{"site", health.address.site}, {"node", health.address.node},
-          {"role", health.role},         {"is_serving", health.is_serving},
-          {"host", node.host},           {"sql_port", node.sql_port},
-          {"http_port", node.http_port}, {"problem", health.problem}};
+  const kv::NodeEndpoints& node = config.get_node(health.address);
+  return {{"site", health.address.site},
+          {"node", health.address.node},
+          {"region", config.topology.find_node(health.address)->region},
+          {"state", health.state},
+          {"role", health.role},
+          {"is_serving", health.is_serving},
+          {"host", node.host},
+          {"sql_port", node.sql_port},
+          {"http_port", node.http_port},
+          {"problem", health.problem}};
 }
 
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes) {
   constexpr const char* row_format = "{:>4} {:>4}  {:<13} {:<7} {:>8} {:>9}  {}\n";
   fmt::print(row_format, "site", "node", "role", "serving", "sql_port", "http_port", "host");
   for (const NodeHealth& health : nodes) {
-    const node::NodeConfig& node = config.get_node(health.address);
+    const kv::NodeEndpoints& node = config.get_node(health.address);
     fmt::print(row_format, health.address.site, health.address.node, health.role,
                health.is_serving ? "yes" : "no", node.sql_port, node.http_port, node.host);
   }
   for (const NodeHealth& health : nodes) {
+    if (health.state != "active")
+      fmt::print("Site {} node {} is {}.\n", health.address.site, health.address.node,
+                 health.state);
     if (health.problem.empty()) continue;
     fmt::print("Site {} node {}: {}.\n", health.address.site, health.address.node, health.problem);
   }

@@ -12,6 +12,8 @@ struct NodeHealth {
   NodeAddress address;
   std::string role = "unreachable";  // Otherwise the role that the node reports.
   bool is_serving = false;
+  std::string state = "active";  // A kv::NodeState, as the node knows it.
+  std::uint64_t epoch = 0;
   std::string problem;  // The operator's mistake that keeps it from serving, if any.
 
   bool is_reachable() const { return role != "unreachable"; }
@@ -21,6 +23,9 @@ struct NodeHealth {
 // Requests GET /health from the nodes at `addresses` in parallel. The result has the same order.
 std::vector<NodeHealth> fetch_health(const node::ClusterConfig& config,
                                      const std::vector<NodeAddress>& addresses);
+
+// Returns the newest epoch of the topology that any of `nodes` knows.
+std::uint64_t get_latest_epoch(const std::vector<NodeHealth>& nodes);
 
 nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config, const NodeHealth& health);
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes);

@@ -7,7 +7,7 @@ namespace interlock::cli {
 
 void print_connection_help(const LocalCluster& cluster) {
   const node::ClusterConfig& config = cluster.get_config();
-  const node::NodeConfig& node = config.get_node({1, 1});
+  const kv::NodeEndpoints& node = config.get_node(config.list_nodes().front());
   const std::string password_path =
       absl::StrReplaceAll(cluster.get_directory().get_password_path().string(), {{"'", R"('\'')"}});
   fmt::print(
@@ -16,7 +16,7 @@ void print_connection_help(const LocalCluster& cluster) {
       "  psql:     PGPASSWORD=$(cat '{password_path}') psql -h {host} -p {sql_port} -U {user} "
       "{database}\n"
       "  web page: http://{host}:{http_port}/ (same user and password)\n",
-      fmt::arg("site_count", config.sites.size()),
+      fmt::arg("site_count", config.topology.sites.size()),
       fmt::arg("node_count", config.list_nodes().size()),
       fmt::arg("range", format_round_trip_range(cluster.read_round_trip_range())),
       fmt::arg("password_path", password_path), fmt::arg("host", node.host),

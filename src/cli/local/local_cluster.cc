@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <csignal>
+#include <mutex>
 #include <stdexcept>
 #include <thread>
 
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
+#include "cli/common/directory_lock.h"
 #include "cli/common/parallel.h"
 #include "cli/common/sql_connection.h"
 #include "cli/proxy/wan_proxy.h"
@@ -26,6 +28,7 @@ constexpr NodeId default_nodes_per_site = 3;
 constexpr std::uint16_t default_base_port = 6400;
 constexpr Duration start_timeout = 180s;
 constexpr Duration stop_timeout = 20s;
+constexpr Duration removal_exit_timeout = 3s;
 constexpr Duration poll_interval = 50ms;
 
 // Written last when a cluster is created, so it also marks the directory as complete.
@@ -61,6 +64,16 @@ void check_links(const std::string& connection_string) {
   }
 }
 
+// Returns `current` while the cluster file is invalid, as it may be during an edit.
+kv::Topology reload_topology(const ClusterDirectory& directory, const kv::Topology& current) {
+  try {
+    return node::load_config(directory.get_config_path()).topology;
+  } catch (const Error& error) {
+    fmt::print(stderr, "cannot reload the topology: {}\n", error.message);
+    return current;
+  }
+}
+
 void check_unchanged(std::string_view option, std::optional<unsigned> requested, unsigned current) {
   if (requested.value_or(current) == current) return;
   throw std::runtime_error(
@@ -93,9 +106,9 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
   if (backup) verify_backup(*backup, site_count);
   const std::optional<RecoveryTarget> target = options.recovery.find_target(site_count);
   node::ClusterConfig config;
-  config.sites =
-      make_local_sites(site_count, options.nodes_per_site.value_or(default_nodes_per_site),
-                       options.base_port.value_or(default_base_port));
+  config.topology = kv::Topology::make_founding(
+      std::vector<NodeId>(site_count, options.nodes_per_site.value_or(default_nodes_per_site)));
+  assign_local_endpoints(config.topology, options.base_port.value_or(default_base_port));
   assign_settings(config, options.settings);
   directory.create(config);
   config = node::load_config(directory.get_config_path());
@@ -109,18 +122,16 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
 }
 
 void LocalCluster::reconfigure(const LocalClusterOptions& options) {
-  const auto site_count = static_cast<SiteId>(config_.sites.size());
-  const auto nodes_per_site = static_cast<NodeId>(config_.sites.front().nodes.size());
-  check_unchanged("--sites", options.site_count, site_count);
-  check_unchanged("--nodes-per-site", options.nodes_per_site, nodes_per_site);
+  const kv::Topology::Site& first_site = config_.topology.sites.front();
+  check_unchanged("--sites", options.site_count, config_.topology.sites.size());
+  check_unchanged("--nodes-per-site", options.nodes_per_site, first_site.founding_node_count);
 
   node::ClusterConfig config = config_;
-  if (options.base_port) {
-    config.sites = make_local_sites(site_count, nodes_per_site, *options.base_port);
-  }
+  if (options.base_port && *options.base_port != first_site.nodes.front().endpoints.sql_port)
+    assign_local_endpoints(config.topology, *options.base_port);
   assign_settings(config, options.settings);
   const RoundTripRange range = options.round_trip_range.value_or(read_round_trip_range());
-  if (config.sites == config_.sites && config.settings == config_.settings &&
+  if (config.topology == config_.topology && config.settings == config_.settings &&
       range == read_round_trip_range()) {
     return;
   }
@@ -137,7 +148,7 @@ void LocalCluster::reconfigure(const LocalClusterOptions& options) {
 void LocalCluster::start(bool is_restored) const {
   std::vector<NodeAddress> stopped_nodes = config_.list_nodes();
   std::erase_if(stopped_nodes, [&](NodeAddress node) { return get_node_daemon(node).find_pid(); });
-  for (const NodeAddress address : stopped_nodes) check_node_ports(address);
+  for (const NodeAddress address : stopped_nodes) check_node_ports(config_.get_node(address));
 
   std::vector<Daemon> started_daemons = get_node_daemons(stopped_nodes);
   try {
@@ -149,7 +160,9 @@ void LocalCluster::start(bool is_restored) const {
       started_daemons.push_back(proxy);
     }
     for (const NodeAddress address : stopped_nodes) start_node(address, false);
-    wait_for_nodes(config_.list_nodes(), [](const NodeHealth& node) { return node.is_serving; });
+    wait_for_nodes(config_.list_nodes(), [](const NodeHealth& node) {
+      return node.is_serving || (node.is_reachable() && node.state != "active");
+    });
     wait_for_links(is_restored);
   } catch (...) {
     Daemon::stop_all(started_daemons, SIGKILL, stop_timeout);
@@ -158,17 +171,51 @@ void LocalCluster::start(bool is_restored) const {
 }
 
 void LocalCluster::stop() const {
-  Daemon::stop_all(get_node_daemons(config_.list_nodes()), SIGTERM, stop_timeout);
+  Daemon::stop_all(
+      get_node_daemons(config_.topology.list_nodes(kv::NodeState::joining, kv::NodeState::removed)),
+      SIGTERM, stop_timeout);
   Daemon::stop_all({get_proxy_daemon()}, SIGKILL, stop_timeout);
 }
 
 std::vector<NodeAddress> LocalCluster::select_nodes(SiteId site, std::optional<NodeId> node) const {
-  config_.get_node({site, node.value_or(1)});
+  if (node || !config_.topology.get_sites().contains(site))
+    config_.get_node({site, node.value_or(1)});
   std::vector<NodeAddress> addresses = config_.list_nodes();
   std::erase_if(addresses, [&](NodeAddress address) {
     return address != NodeAddress{site, node.value_or(address.node)};
   });
   return addresses;
+}
+
+std::vector<NodeAddress> LocalCluster::select_region(kv::RegionId region) const {
+  std::vector<NodeAddress> addresses = config_.list_nodes();
+  std::erase_if(addresses,
+                [&](NodeAddress address) { return get_link_end(address).region != region; });
+  if (addresses.empty())
+    throw std::runtime_error(fmt::format("the cluster has no node in region {}", region));
+  return addresses;
+}
+
+void LocalCluster::start_nodes(const std::vector<NodeAddress>& addresses) const {
+  std::vector<NodeAddress> stopped_nodes = addresses;
+  std::erase_if(stopped_nodes, [&](NodeAddress node) { return get_node_daemon(node).find_pid(); });
+  for (const NodeAddress address : stopped_nodes) start_node(address, false);
+  wait_for_nodes(stopped_nodes, [](const NodeHealth& node) { return node.is_reachable(); });
+}
+
+void LocalCluster::wait_for_serving(const std::vector<NodeAddress>& addresses) const {
+  std::vector<NodeAddress> running_nodes = addresses;
+  std::erase_if(running_nodes, [&](NodeAddress node) {
+    const Daemon daemon = get_node_daemon(node);
+    return !daemon.find_pid() || daemon.is_paused();
+  });
+  wait_for_nodes(running_nodes, [](const NodeHealth& node) { return node.is_serving; });
+}
+
+void LocalCluster::stop_removed_nodes() const {
+  Daemon::stop_all(
+      get_node_daemons(config_.topology.list_nodes(kv::NodeState::removed, kv::NodeState::removed)),
+      SIGCONT, removal_exit_timeout);
 }
 
 void LocalCluster::kill_nodes(const std::vector<NodeAddress>& addresses) const {
@@ -187,8 +234,13 @@ void LocalCluster::signal_nodes(const std::vector<NodeAddress>& addresses,
   for (const Daemon& daemon : get_node_daemons(addresses)) daemon.send_signal(signal_number);
 }
 
+void LocalCluster::partition_region(kv::RegionId region) const {
+  select_region(region);
+  open_partitions().insert_region(region);
+}
+
 void LocalCluster::partition_site(SiteId site) const {
-  config_.get_node({site, 1});
+  select_nodes(site);
   open_partitions().insert_site(site);
 }
 
@@ -201,14 +253,19 @@ PartitionSet LocalCluster::open_partitions() const {
   return PartitionSet(directory_.get_path() / partition_file_name);
 }
 
+LinkEnd LocalCluster::get_link_end(NodeAddress address) const {
+  return {address, config_.topology.find_node(address)->region};
+}
+
 std::vector<NodeHealth> LocalCluster::get_status() const {
   std::vector<NodeHealth> nodes;
   std::vector<NodeAddress> running_nodes;
   for (const NodeAddress address : config_.list_nodes()) {
+    const std::string state(kv::get_state_name(config_.topology.find_node(address)->state));
     if (const Daemon daemon = get_node_daemon(address); !daemon.find_pid()) {
-      nodes.push_back({address, "stopped"});
+      nodes.push_back({.address = address, .role = "stopped", .state = state});
     } else if (daemon.is_paused()) {
-      nodes.push_back({address, "paused"});
+      nodes.push_back({.address = address, .role = "paused", .state = state});
     } else {
       running_nodes.push_back(address);
     }
@@ -221,7 +278,7 @@ std::vector<NodeHealth> LocalCluster::get_status() const {
 }
 
 std::vector<std::string> LocalCluster::list_connection_strings() const {
-  std::vector<std::vector<NodeAddress>> sites(config_.sites.size());
+  std::vector<std::vector<NodeAddress>> sites(config_.topology.sites.size());
   for (const NodeHealth& node : get_status()) sites[node.address.site - 1].push_back(node.address);
   std::vector<std::string> connection_strings;
   connection_strings.reserve(sites.size());
@@ -259,22 +316,28 @@ std::string LocalCluster::get_connection_string(const std::vector<NodeAddress>& 
 
 void LocalCluster::run_proxy() const {
   const RoundTripRange range = read_round_trip_range();
-  const std::vector<NodeAddress> nodes = config_.list_nodes();
+  std::mutex mutex;
+  kv::Topology topology = config_.topology;  // Guarded by mutex.
   const auto select_route = [&](std::string_view header) -> std::optional<ProxyRoute> {
     net::EncodedPreamble bytes;
     std::ranges::copy(header, bytes.begin());
     const Result<net::Preamble> preamble = net::decode_preamble(bytes);
-    if (!preamble.has_value() || !std::ranges::binary_search(nodes, preamble->source) ||
-        !std::ranges::binary_search(nodes, preamble->destination)) {
-      return std::nullopt;
-    }
-    const SiteId source_site = preamble->source.site;
-    const SiteId target_site = preamble->destination.site;
-    const node::NodeConfig& target = config_.get_node(preamble->destination);
-    return ProxyRoute{{target.host, target.peer_port},
-                      get_round_trip_time(range, config_.sites.size(), source_site, target_site),
-                      preamble->source,
-                      preamble->destination};
+    if (!preamble.has_value()) return std::nullopt;
+    const std::lock_guard lock(mutex);
+    const auto is_wan_link = [&] {
+      return topology.are_in_different_regions(preamble->source, preamble->destination);
+    };
+    if (!is_wan_link()) topology = reload_topology(directory_, topology);
+    if (!is_wan_link()) return std::nullopt;
+    const kv::RegionId source_region = topology.find_node(preamble->source)->region;
+    const kv::Topology::Node& target = *topology.find_node(preamble->destination);
+    // A further region does not change the delay between two earlier ones.
+    const auto region_count =
+        std::max<kv::RegionId>({config_.topology.sites.size(), source_region, target.region});
+    return ProxyRoute{{target.endpoints.host, target.endpoints.peer_port},
+                      get_round_trip_time(range, region_count, source_region, target.region),
+                      {preamble->source, source_region},
+                      {preamble->destination, target.region}};
   };
   run_wan_proxy({{get_proxy_address(), sizeof(net::EncodedPreamble), select_route}},
                 directory_.get_path() / partition_file_name);
@@ -292,18 +355,15 @@ std::vector<Daemon> LocalCluster::get_node_daemons(
   return daemons;
 }
 
-const net::Endpoint& LocalCluster::get_proxy_address() const {
-  return config_.get_node({1, 1}).wan_address.value();
-}
-
-void LocalCluster::check_node_ports(NodeAddress address) const {
-  const node::NodeConfig& node = config_.get_node(address);
-  for (const std::uint16_t port : {node.sql_port, node.http_port, node.peer_port}) {
-    check_port_available({node.host, port});
-  }
+net::Endpoint LocalCluster::get_proxy_address() const {
+  const kv::NodeEndpoints& node = config_.get_node(config_.list_nodes().front());
+  return {node.wan_host, node.wan_port};
 }
 
 void LocalCluster::start_node(NodeAddress address, bool is_recovery_forced) const {
+  // Two commands may follow the same change.
+  const FileDescriptor lock = lock_directory(directory_.get_path());
+  if (get_node_daemon(address).find_pid()) return;
   std::vector<std::string> arguments = {"node", "--config=" + directory_.get_config_path().string(),
                                         fmt::format("--site={}", address.site),
                                         fmt::format("--node={}", address.node),
@@ -319,7 +379,8 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
   for (;; std::this_thread::sleep_for(poll_interval)) {
     bool are_all_ready = true;
     for (const NodeHealth& health : fetch_health(config_, addresses)) {
-      if (is_ready(health)) continue;
+      if (is_ready(health) || storage::is_node_marked_removed(get_data_directory(health.address)))
+        continue;
       are_all_ready = false;
       const Daemon daemon = get_node_daemon(health.address);
       const bool is_running = daemon.find_pid().has_value();
@@ -336,7 +397,7 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
 
 void LocalCluster::wait_for_links(bool is_restored) const {
   const auto deadline = std::chrono::steady_clock::now() + start_timeout;
-  run_in_parallel(config_.sites.size(), [&](SiteId index) {
+  run_in_parallel(config_.topology.sites.size(), [&](SiteId index) {
     for (;; std::this_thread::sleep_for(poll_interval)) {
       try {
         const std::string connection_string = get_connection_string(select_nodes(index + 1));

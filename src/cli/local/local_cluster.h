@@ -12,6 +12,7 @@
 #include "cli/local/daemon.h"
 #include "cli/local/local_topology.h"
 #include "cli/proxy/partition_set.h"
+#include "net/endpoint.h"
 #include "node/config.h"
 
 namespace interlock::cli {
@@ -44,14 +45,24 @@ class LocalCluster {
 
   // Returns `node`, or all nodes of `site`. Throws if they do not exist.
   std::vector<NodeAddress> select_nodes(SiteId site, std::optional<NodeId> node = {}) const;
+  // Throws if `region` has no node.
+  std::vector<NodeAddress> select_region(kv::RegionId region) const;
+  // Starts those of `addresses` that are not running. Returns when they answer health checks.
+  void start_nodes(const std::vector<NodeAddress>& addresses) const;
+  // Returns when those of `addresses` that are running and not paused serve.
+  void wait_for_serving(const std::vector<NodeAddress>& addresses) const;
+  // Kills the removed nodes that do not exit by themselves.
+  void stop_removed_nodes() const;
   void kill_nodes(const std::vector<NodeAddress>& addresses) const;
   // Stops running nodes gracefully, then starts all. Returns when they answer health checks, which
   // may be before they have caught up.
   void restart_nodes(const std::vector<NodeAddress>& addresses, bool is_recovery_forced) const;
   void signal_nodes(const std::vector<NodeAddress>& addresses, int signal_number) const;
+  void partition_region(kv::RegionId region) const;
   void partition_site(SiteId site) const;
   void partition_node(NodeAddress address, bool is_wan_only) const;
   PartitionSet open_partitions() const;
+  LinkEnd get_link_end(NodeAddress address) const;
 
   // Sorted by site, with each site's leader first. A role can also be "stopped" or "paused".
   std::vector<NodeHealth> get_status() const;
@@ -73,10 +84,11 @@ class LocalCluster {
 
   std::string get_connection_string(const std::vector<NodeAddress>& addresses) const;
   std::vector<Daemon> get_node_daemons(const std::vector<NodeAddress>& addresses) const;
-  const net::Endpoint& get_proxy_address() const;
-  void check_node_ports(NodeAddress address) const;
+  net::Endpoint get_proxy_address() const;
+  // Does nothing if it is running.
   void start_node(NodeAddress address, bool is_recovery_forced) const;
-  // Polls until `is_ready` holds for all `addresses`. Throws if one exits, or after a timeout.
+  // Polls until `is_ready` holds for all `addresses`. Throws if one exits without
+  // being removed, or after a timeout.
   void wait_for_nodes(const std::vector<NodeAddress>& addresses,
                       bool (*is_ready)(const NodeHealth&)) const;
   // Polls until every site can reach every other. Throws after a timeout.

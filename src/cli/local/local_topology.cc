@@ -9,6 +9,8 @@
 #include <stdexcept>
 #include <tuple>
 
+#include "cli/proxy/wan_proxy.h"
+
 namespace interlock::cli {
 namespace {
 
@@ -36,16 +38,16 @@ std::string format_round_trip_range(const RoundTripRange& range) {
   return fmt::format("{}:{}", to_milliseconds(range.minimum), to_milliseconds(range.maximum));
 }
 
-Duration get_round_trip_time(const RoundTripRange& range, SiteId site_count, SiteId first,
-                             SiteId second) {
-  const auto make_sort_key = [&](SiteId low, SiteId high) {
-    return std::tuple(std::min<std::uint32_t>(high - low, site_count - (high - low)), low, high);
+Duration get_round_trip_time(const RoundTripRange& range, kv::RegionId region_count,
+                             kv::RegionId first, kv::RegionId second) {
+  const auto make_sort_key = [&](kv::RegionId low, kv::RegionId high) {
+    return std::tuple(std::min<std::uint32_t>(high - low, region_count - (high - low)), low, high);
   };
   const auto key = make_sort_key(std::min(first, second), std::max(first, second));
   int pair_count = 0;
   int rank = 0;
-  for (SiteId low = 1; low <= site_count; ++low) {
-    for (SiteId high = low + 1; high <= site_count; ++high) {
+  for (kv::RegionId low = 1; low <= region_count; ++low) {
+    for (kv::RegionId high = low + 1; high <= region_count; ++high) {
       ++pair_count;
       if (make_sort_key(low, high) < key) ++rank;
     }
@@ -54,25 +56,37 @@ Duration get_round_trip_time(const RoundTripRange& range, SiteId site_count, Sit
   return range.minimum + (range.maximum - range.minimum) * rank / (pair_count - 1);
 }
 
-std::vector<node::SiteConfig> make_local_sites(SiteId site_count, NodeId nodes_per_site,
-                                               std::uint16_t base_port) {
-  const unsigned node_count = site_count * nodes_per_site;
-  const unsigned proxy_port = base_port + 3 * node_count;
-  if (proxy_port > std::numeric_limits<std::uint16_t>::max()) {
+std::vector<kv::NodeEndpoints> make_local_endpoints(unsigned node_count, unsigned base_port,
+                                                    unsigned proxy_port) {
+  const unsigned last_port = std::max(base_port + 3 * node_count - 1, proxy_port);
+  if (last_port > std::numeric_limits<std::uint16_t>::max()) {
     throw std::invalid_argument(fmt::format("--base-port {} is too high: {} nodes need {} ports",
-                                            base_port, node_count, 3 * node_count + 1));
+                                            base_port, node_count, last_port - base_port + 1));
   }
-  std::vector<node::SiteConfig> sites(site_count);
-  for (unsigned index = 0; index < node_count; ++index) {
-    sites[index / nodes_per_site].nodes.push_back({
-        .host = loopback_host,
-        .sql_port = static_cast<std::uint16_t>(base_port + index),
-        .peer_port = static_cast<std::uint16_t>(base_port + 2 * node_count + index),
-        .http_port = static_cast<std::uint16_t>(base_port + node_count + index),
-        .wan_address = net::Endpoint{loopback_host, static_cast<std::uint16_t>(proxy_port)},
-    });
+  std::vector<kv::NodeEndpoints> nodes;
+  for (unsigned port = base_port; port < base_port + node_count; ++port) {
+    nodes.push_back({.host = loopback_host,
+                     .sql_port = static_cast<std::uint16_t>(port),
+                     .peer_port = static_cast<std::uint16_t>(port + 2 * node_count),
+                     .http_port = static_cast<std::uint16_t>(port + node_count),
+                     .wan_host = loopback_host,
+                     .wan_port = static_cast<std::uint16_t>(proxy_port)});
   }
-  return sites;
+  return nodes;
+}
+
+void assign_local_endpoints(kv::Topology& topology, std::uint16_t base_port) {
+  const std::vector<NodeAddress> addresses =
+      topology.list_nodes(kv::NodeState::joining, kv::NodeState::removed);
+  const std::vector<kv::NodeEndpoints> endpoints =
+      make_local_endpoints(addresses.size(), base_port, base_port + 3 * addresses.size());
+  for (std::size_t index = 0; const auto [site, node] : addresses)
+    topology.get_site(site).nodes[node - 1].endpoints = endpoints[index++];
+}
+
+void check_node_ports(const kv::NodeEndpoints& node) {
+  for (const std::uint16_t port : {node.sql_port, node.http_port, node.peer_port})
+    check_port_available({node.host, port});
 }
 
 }  // namespace interlock::cli

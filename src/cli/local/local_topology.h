@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "node/config.h"
+#include "kv/topology.h"
 
 namespace interlock::cli {
 
@@ -21,15 +21,19 @@ struct RoundTripRange {
 RoundTripRange parse_round_trip_range(std::string_view text);
 std::string format_round_trip_range(const RoundTripRange& range);
 
-// Returns the round-trip time between two different sites. The times of all pairs are evenly
-// spaced over `range`. They grow with the distance of the sites on a ring, so that no site is much
-// nearer to its peers than another.
-Duration get_round_trip_time(const RoundTripRange& range, SiteId site_count, SiteId first,
-                             SiteId second);
+// Returns the round-trip time between two different regions. The times of all pairs are evenly
+// spaced over `range`. They grow with the distance of the regions on a ring, so that no region is
+// much nearer to the others than another.
+Duration get_round_trip_time(const RoundTripRange& range, kv::RegionId region_count,
+                             kv::RegionId first, kv::RegionId second);
 
-// Places every node on 127.0.0.1. With N nodes in all, the ports from `base_port` are N SQL ports,
-// N HTTP ports, N peer ports and the WAN proxy's port.
-std::vector<node::SiteConfig> make_local_sites(SiteId site_count, NodeId nodes_per_site,
-                                               std::uint16_t base_port);
+// Returns the endpoints of N = `node_count` nodes on 127.0.0.1. The ports from `base_port` are N
+// SQL ports, N HTTP ports and N peer ports. Throws if a port would be too high.
+std::vector<kv::NodeEndpoints> make_local_endpoints(unsigned node_count, unsigned base_port,
+                                                    unsigned proxy_port);
+// Gives such endpoints to every node, removed ones included. The WAN proxy's port follows them.
+void assign_local_endpoints(kv::Topology& topology, std::uint16_t base_port);
+// Throws if a server could not listen on one of the ports of `node` now.
+void check_node_ports(const kv::NodeEndpoints& node);
 
 }  // namespace interlock::cli

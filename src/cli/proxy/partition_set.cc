@@ -11,13 +11,15 @@
 
 namespace interlock::cli {
 
-static_assert(max_site_count < 64, "the mask has one bit for each site");
+static_assert(max_site_count < 64 && kv::max_node_id < 64 && kv::max_region_id < 64,
+              "a mask has one bit for each");
 
 struct PartitionSet::Masks {
   std::atomic<std::uint64_t> sites;
+  std::atomic<std::uint64_t> regions;
   // By site, with one bit for each node.
-  std::array<std::atomic<std::uint16_t>, max_site_count + 1> wan_nodes;
-  std::array<std::atomic<std::uint16_t>, max_site_count + 1> isolated_nodes;
+  std::array<std::atomic<std::uint64_t>, max_site_count + 1> wan_nodes;
+  std::array<std::atomic<std::uint64_t>, max_site_count + 1> isolated_nodes;
 };
 
 PartitionSet::PartitionSet(const std::filesystem::path& file) {
@@ -34,32 +36,50 @@ PartitionSet::PartitionSet(const std::filesystem::path& file) {
 
 PartitionSet::~PartitionSet() { munmap(masks_, sizeof(Masks)); }
 
+void PartitionSet::insert_region(kv::RegionId region) {
+  masks_->regions |= std::uint64_t{1} << region;
+}
+
 void PartitionSet::insert_site(SiteId site) { masks_->sites |= std::uint64_t{1} << site; }
 
 void PartitionSet::insert_node(NodeAddress node, bool is_wan_only) {
-  const auto bit = static_cast<std::uint16_t>(1U << node.node);
+  const std::uint64_t bit = NodeSet{node.node}.get_mask();
   masks_->wan_nodes[node.site] |= bit;
   if (!is_wan_only) masks_->isolated_nodes[node.site] |= bit;
 }
 
 void PartitionSet::clear() {
-  masks_->sites = 0;
+  masks_->sites = masks_->regions = 0;
   for (auto& mask : masks_->wan_nodes) mask = 0;
   for (auto& mask : masks_->isolated_nodes) mask = 0;
 }
 
-bool PartitionSet::is_cut_from_wan(NodeAddress node) const {
-  return (masks_->sites >> node.site & 1) != 0 ||
-         (masks_->wan_nodes[node.site] >> node.node & 1) != 0;
+bool PartitionSet::has_region(kv::RegionId region) const {
+  return IdSet<kv::RegionId>::from_mask(masks_->regions).contains(region);
 }
 
-bool PartitionSet::is_cut_from_site(NodeAddress node) const {
-  return (masks_->isolated_nodes[node.site] >> node.node & 1) != 0;
+bool PartitionSet::has_site(SiteId site) const {
+  return SiteSet::from_mask(masks_->sites).contains(site);
 }
 
-bool PartitionSet::is_link_cut(NodeAddress first, NodeAddress second) const {
-  return first.site == second.site ? is_cut_from_site(first) || is_cut_from_site(second)
-                                   : is_cut_from_wan(first) || is_cut_from_wan(second);
+bool PartitionSet::is_cut_from_wan(LinkEnd node) const {
+  return has_region(node.region) || has_site(node.address.site) ||
+         NodeSet::from_mask(masks_->wan_nodes[node.address.site]).contains(node.address.node);
+}
+
+bool PartitionSet::is_isolated(NodeAddress node) const {
+  return NodeSet::from_mask(masks_->isolated_nodes[node.site]).contains(node.node);
+}
+
+bool PartitionSet::is_link_cut(LinkEnd first, LinkEnd second) const {
+  const auto is_end_cut = [&](LinkEnd end) {
+    const auto [site, node] = end.address;
+    return is_isolated(end.address) ||
+           (first.address.site != second.address.site && has_site(site)) ||
+           (first.region != second.region &&
+            (has_region(end.region) || NodeSet::from_mask(masks_->wan_nodes[site]).contains(node)));
+  };
+  return is_end_cut(first) || is_end_cut(second);
 }
 
 }  // namespace interlock::cli

@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/ids.h"
 #include "base/time.h"
+#include "cli/proxy/partition_set.h"
 #include "net/endpoint.h"
 
 namespace interlock::cli {
@@ -16,8 +16,8 @@ namespace interlock::cli {
 struct ProxyRoute {
   net::Endpoint target;        // The host is an IP address.
   Duration round_trip_time{};  // Half is added in each direction.
-  NodeAddress source_node;     // Site 0 if the route is never partitioned.
-  NodeAddress target_node;
+  LinkEnd source_node;         // Site 0 if the route is never partitioned.
+  LinkEnd target_node;
 };
 
 struct ProxyListener {

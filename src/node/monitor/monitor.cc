@@ -55,8 +55,8 @@ std::optional<StatusQuery> parse_status_query(const std::string& text) {
 }
 
 net::Endpoint get_http_endpoint(const NodeOptions& options) {
-  const NodeConfig& self = options.config.get_node(options.address);
-  return {self.get_listen_host(), self.http_port};
+  const kv::NodeEndpoints& self = options.config.get_node(options.address);
+  return {options.config.get_listen_host(options.address), self.http_port};
 }
 
 }  // namespace
@@ -71,7 +71,7 @@ Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, SessionDirectory&
       gateway_(loop, replica, options),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
       sessions_(sessions),
-      histories_(options.config.sites.size()),
+      histories_(options.config.topology.sites.size()),
       server_(loop, get_http_endpoint(options), tls,
               std::bind_front(&Monitor::handle_request, this)),
       next_sample_time_(net::read_clock() + background_sample_interval) {}

@@ -65,9 +65,7 @@ Json convert_history(const SiteHistory& history, WallTime since) {
 
 Json list_nodes(std::uint64_t node_mask) {
   Json nodes = Json::array();
-  for (NodeId node = 1; node <= max_nodes_per_site; ++node) {
-    if ((node_mask >> node & 1) != 0) nodes.push_back(node);
-  }
+  for (const NodeId node : NodeSet::from_mask(node_mask)) nodes.push_back(node);
   return nodes;
 }
 
@@ -131,6 +129,10 @@ Json make_health(const NodeReport& report) {
                  {"node", report.address.node},
                  {"role", report.get_role()},
                  {"is_serving", report.is_serving()}};
+  if (const kv::Topology& topology = *report.replica.topology; topology.epoch != 0) {
+    health["state"] = kv::get_state_name(topology.find_node(report.address)->state);
+    health["epoch"] = topology.epoch;
+  }
   if (!report.replica.status.problem.empty()) health["problem"] = report.replica.status.problem;
   return health;
 }

@@ -8,19 +8,19 @@ namespace interlock::cli {
 namespace {
 
 TEST(LocalTopologyTest, SpreadsRoundTripTimesEvenlyAndFairly) {
-  constexpr SiteId site_count = 8;
+  constexpr kv::RegionId region_count = 8;
   const RoundTripRange range{80ms, 107ms};  // 28 pairs, 1 ms apart.
   std::set<Duration> times;
-  for (SiteId site = 1; site <= site_count; ++site) {
+  for (kv::RegionId region = 1; region <= region_count; ++region) {
     Duration total{};
-    for (SiteId other = 1; other <= site_count; ++other) {
-      if (other == site) continue;
-      const Duration time = get_round_trip_time(range, site_count, site, other);
-      EXPECT_EQ(time, get_round_trip_time(range, site_count, other, site));
+    for (kv::RegionId other = 1; other <= region_count; ++other) {
+      if (other == region) continue;
+      const Duration time = get_round_trip_time(range, region_count, region, other);
+      EXPECT_EQ(time, get_round_trip_time(range, region_count, other, region));
       times.insert(time);
       total += time;
     }
-    EXPECT_NEAR(to_milliseconds(total) / (site_count - 1), 93.5, 3) << "site " << site;
+    EXPECT_NEAR(to_milliseconds(total) / (region_count - 1), 93.5, 3) << "region " << region;
   }
   std::set<Duration> expected;
   for (Duration time = range.minimum; time <= range.maximum; time += 1ms) expected.insert(time);
@@ -37,15 +37,16 @@ TEST(LocalTopologyTest, ParsesRoundTripRanges) {
 
 TEST(LocalTopologyTest, UsesConsecutivePorts) {
   std::set<int> ports;
-  for (const node::SiteConfig& site : make_local_sites(8, 3, 6400)) {
-    for (const node::NodeConfig& node : site.nodes) {
-      ports.insert({node.sql_port, node.http_port, node.peer_port, node.wan_address->port});
-    }
+  kv::Topology topology = kv::Topology::make_founding(std::vector<NodeId>(8, 3));
+  assign_local_endpoints(topology, 6400);
+  for (const NodeAddress address : topology.list_nodes()) {
+    const kv::NodeEndpoints& node = topology.find_node(address)->endpoints;
+    ports.insert({node.sql_port, node.http_port, node.peer_port, node.wan_port});
   }
   EXPECT_EQ(ports.size(), 73);
   EXPECT_EQ(*ports.begin(), 6400);
   EXPECT_EQ(*ports.rbegin(), 6472);
-  EXPECT_THROW(make_local_sites(8, 3, 65500), std::invalid_argument);
+  EXPECT_THROW(assign_local_endpoints(topology, 65500), std::invalid_argument);
 }
 
 }  // namespace

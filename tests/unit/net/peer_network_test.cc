@@ -41,7 +41,7 @@ class PeerNetworkTest : public NetworkFixture {
                    PeerNetworkOptions{cluster_id,
                                       first_node,
                                       Endpoint{loopback, 0},
-                                      {{second_node, {loopback, proxy.get_port()}}}},
+                                      {{second_node, {{loopback, proxy.get_port()}}}}},
                    nullptr);
   }
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "kv/topology_change.h"
 #include "storage/io/file.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -72,13 +73,48 @@ TEST_F(ConfigFile, SurvivesSavingAndMoving) {
   const ClusterConfig config = load_config(directory / "moved" / "cluster.toml");
   EXPECT_EQ(config.database, expected.database);
   EXPECT_EQ(config.settings, expected.settings);
-  EXPECT_EQ(config.sites, expected.sites);
+  EXPECT_EQ(config.topology, expected.topology);
+  EXPECT_EQ(config.get_listen_host({2, 1}), "0.0.0.0");
   EXPECT_EQ(config.certificate_directory, directory / "moved" / "certificates");
 }
 
 TEST_F(ConfigFile, AcceptsAByteOrderMarkAndCarriageReturns) {
-  EXPECT_EQ(load_text("\xef\xbb\xbf" + absl::StrReplaceAll(valid_file, {{"\n", "\r\n"}})).sites,
-            load_text(valid_file).sites);
+  EXPECT_EQ(load_text("\xef\xbb\xbf" + absl::StrReplaceAll(valid_file, {{"\n", "\r\n"}})).topology,
+            load_text(valid_file).topology);
+}
+
+TEST_F(ConfigFile, PlacesASiteInTheRegionOfItsNumberByDefault) {
+  EXPECT_TRUE(load_text(valid_file).topology.are_in_different_regions({1, 1}, {2, 1}));
+  save_config(load_text(std::string(valid_file) + "region = 1\n"), directory / "cluster.toml");
+  const kv::Topology topology = load_config(directory / "cluster.toml").topology;
+  EXPECT_EQ(topology.find_node({2, 1})->region, 1);
+  EXPECT_FALSE(topology.are_in_different_regions({1, 1}, {2, 1}));
+  EXPECT_THAT(get_error("wan_port = 4", "wan_port = 4\nregion = 64"), HasSubstr("from 1 to 63"));
+  EXPECT_THAT(
+      get_error(
+          "3 }]",
+          "3 }, { node = 2, region = 2, host = 'c', sql_port = 1, peer_port = 2, http_port = 3 }]"),
+      HasSubstr("site 1 has node 1 in region 1 and node 2 in region 2"));
+}
+
+TEST_F(ConfigFile, KeepsAChangedTopologyAndRefusesEditsOfIt) {
+  ClusterConfig config = load_text(valid_file);
+  const std::vector<kv::NewNode> added_nodes = {{{"c", 1, 2, 3}}};
+  config.topology = kv::advance_change(kv::change_nodes(config.topology, 1, added_nodes, {1}));
+  save_config(config, directory / "cluster.toml");
+  const std::string text = storage::read_file(directory / "cluster.toml");
+  EXPECT_EQ(load_text(text).topology, config.topology);
+  EXPECT_EQ(load_text(absl::StrReplaceAll(text, {{"\"c\"", "\"d\""}})).get_node({1, 2}).host, "d");
+  for (const auto& edit : {std::pair{"state = \"removed\", ", ""},
+                           {"epoch = 2", "epoch = 3"},
+                           {"founding_node_count = 1", ""},
+                           {"node = 2,", "node = 2, region = 2,"}}) {
+    EXPECT_THAT(get_error_message(
+                    [&] { load_text(absl::StrReplaceAll(text, {{edit.first, edit.second}})); }),
+                HasSubstr("edited by hand"));
+  }
+  EXPECT_THAT(get_error("wan_port = 4", "wan_port = 4\nstate = 'joining'"),
+              HasSubstr("edited by hand"));
 }
 
 TEST_F(ConfigFile, NamesTheCauseOfAnError) {

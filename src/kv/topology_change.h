@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "kv/topology.h"
+
+// The transitions between topologies. Each returns the next epoch, or throws an Error that names
+// why the change is refused. They check nothing that depends on rows or on running nodes.
+namespace interlock::kv {
+
+struct NewNode {
+  NodeEndpoints endpoints;
+  std::optional<RegionId> region;  // By default that of its site's first active node.
+};
+
+// Starts to give `site` the `added_nodes`, with the next numbers, and then to remove others.
+Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> added_nodes,
+                      NodeSet removed_nodes);
+
+// Takes the running change to its next state.
+Topology advance_change(Topology topology);
+// Reverses the running change. The reversal is itself a running change.
+Topology cancel_change(Topology topology);
+
+}  // namespace interlock::kv
