@@ -17,13 +17,18 @@ EXECUTABLE = Path(os.environ.get("INTERLOCK_EXECUTABLE", REPOSITORY / "build" / 
 T = TypeVar("T")
 
 
-def wait_until(condition: Callable[[], T | None], timeout_seconds: float = 60) -> T:
-    """Polls `condition` and returns its first true result. Raises TimeoutError."""
+def poll_until(condition: Callable[[], T], timeout_seconds: float) -> T:
+    """Returns the first true result of `condition`, or its last one after `timeout_seconds`."""
     deadline = time.monotonic() + timeout_seconds
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{condition} is still false after {timeout_seconds} s")
+    while not (result := condition()) and time.monotonic() < deadline:
         time.sleep(0.05)
+    return result
+
+
+def wait_until(condition: Callable[[], T | None], timeout_seconds: float = 60) -> T:
+    """Returns the first true result of `condition`. Raises TimeoutError."""
+    if not (result := poll_until(condition, timeout_seconds)):
+        raise TimeoutError(f"{condition} is still false after {timeout_seconds} s")
     return result
 
 
@@ -80,9 +85,9 @@ class LocalCluster:
         status: dict[str, Any] = json.loads(self.run_command("status", "--json"))
         return status
 
-    def get_nodes(self, site: int) -> list[dict[str, Any]]:
-        """Returns the status of the nodes of `site`, with the leader first."""
-        return [node for node in self.get_status()["nodes"] if node["site"] == site]
+    def get_nodes(self, site: int | None = None) -> list[dict[str, Any]]:
+        """Returns the status of the nodes of `site`, or of all sites, with each leader first."""
+        return [node for node in self.get_status()["nodes"] if site in (None, node["site"])]
 
     def wait_for_leader(self, site: int) -> dict[str, Any]:
         return wait_until(lambda: next((node for node in self.get_nodes(site)

@@ -11,4 +11,4 @@ The row of a function that returns a table of one column was a scalar.
 
 **Cost.** None.
 
-**Tests.** `tests/cluster/sql/statements/row_type.sql`, and `test_minor_sql_differences.py`.
+**Tests.** `tests/cluster/sql/statements/row_type.sql`, and `test_edge_cases.py`.

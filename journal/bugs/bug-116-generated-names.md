@@ -10,4 +10,4 @@
 
 **Cost.** Such new objects get other names than in 0.3.0. With `pg_catalog` first in the path, `CREATE TABLE` without a schema gets 42501, as in PostgreSQL.
 
-**Tests.** `tests/cluster/sql/statements/generated_name.sql`, and `test_minor_sql_differences.py`.
+**Tests.** `tests/cluster/sql/statements/generated_name.sql`, and `test_edge_cases.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It has that rule. Only calls that were ambiguous change.
 
-**Test.** `test_unknown_operand_of_time_is_an_interval` in `tests/cluster/sql/test_minor_sql_differences.py`.
+**Test.** `test_unknown_operand_of_time_is_an_interval` in `tests/cluster/sql/test_edge_cases.py`.

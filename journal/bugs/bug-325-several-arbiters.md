@@ -15,4 +15,4 @@ If none covers the others, the program lists them all, and the first with a conf
 **A regression of that fix.** The gateway checks for a row that is written twice if the statement writes row by row, or has another write of the table. It knew which arbiter has the first conflict only for global keys. If the statement had written a row with the proposed key in a later arbiter,
 it gave 21000 where PostgreSQL updates another row through an earlier one. It now reads the keys of the earlier arbiters before it fails. Only such a row costs that round, and starts a new batch.
 
-**Tests.** `test_arbiter_covers_the_rows_of_other_inferred_indexes` in `test_minor_sql_differences.py`, and `test_several_arbiters.py`. `test_first_local_arbiter_decides_beside_a_written_row` there shows the regression.
+**Tests.** `test_arbiter_covers_the_rows_of_other_inferred_indexes` in `test_edge_cases.py`, and `test_several_arbiters.py`. `test_first_local_arbiter_decides_beside_a_written_row` there shows the regression.

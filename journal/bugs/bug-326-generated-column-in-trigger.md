@@ -8,4 +8,4 @@
 
 **Fix.** Each such trigger gets NULL for the generated columns, and what it returns for them is ignored.
 
-**Test.** `test_before_update_trigger_sees_null_in_generated_column` in `test_minor_sql_differences.py`.
+**Test.** `test_before_update_trigger_sees_null_in_generated_column` in `test_edge_cases.py`.

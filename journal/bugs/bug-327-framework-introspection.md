@@ -9,4 +9,4 @@
 
 Constants in other expressions keep the style `postgres`, and timestamps are printed in UTC with their offset. Both denote the same values.
 
-**Test.** `test_regtype_accepts_the_name_of_an_enum_array` and `test_constant_default_follows_interval_style` in `test_minor_sql_differences.py`. They send SQL, and do not run the frameworks.
+**Test.** `test_regtype_accepts_the_name_of_an_enum_array` and `test_constant_default_follows_interval_style` in `test_edge_cases.py`. They send SQL, and do not run the frameworks.

@@ -8,4 +8,4 @@
 
 **Not fixed.** Both are new features, and neither was attempted. `docs/frameworks.md` names the limit.
 
-**Test.** `sequelize_find_or_create` in `test_open_sql_differences.py` is expected to fail.
+**Test.** `sequelize_find_or_create` in `test_temporary_routines.py` is expected to fail.

@@ -11,4 +11,4 @@ Left open, the two statements also gave a superuser's `CREATE TABLE` 40P01.
 
 **Cost.** An owner's `DROP OWNED` gets 40P01 behind an open writer that has read `pg_catalog`, and another change can abort it.
 
-**Tests.** `test_user_without_privileges_aborts_nobody` in `tests/cluster/schema/test_catalog_queue_defects.py`, and `test_change_aborts_the_holder` in `test_catalog_preemption.py`.
+**Tests.** `test_user_without_privileges_aborts_nobody` in `tests/cluster/schema/test_catalog_lock_queue.py`, and `test_change_aborts_the_holder` in `test_catalog_preemption.py`.

@@ -9,4 +9,4 @@
 **Fix.** If the object is gone and the pinned catalog permits the statement, `Authorization::check_plan()` reports 40001. It cannot permit the statement, because a `REVOKE` may have preceded the drop.
 A user who lacked a privilege in the pinned catalog still gets 42501. The dropped routine of `test_long_read_privileges.py` is refused as before, but now with 40001.
 
-**Tests.** `test_replaced_table_is_not_denied` and `test_dropped_table_is_denied_only_without_privilege` in `tests/cluster/schema/test_catalog_queue_defects.py`.
+**Tests.** `test_replaced_table_is_not_denied` and `test_dropped_table_is_denied_only_without_privilege` in `tests/cluster/schema/test_catalog_lock_queue.py`.

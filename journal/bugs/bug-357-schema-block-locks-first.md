@@ -14,4 +14,4 @@ Only a batch that is being repeated locks first, so that it cannot starve. The a
 
 **Cost.** In a transaction that has returned a result, a block with such effects before its first change gets 40001 behind another change, where it succeeded. If that repeats, [it locks first](bug-385-block-starves-beside-changes.md).
 
-**Tests.** `test_block_without_change_takes_no_lock` and `test_advisory_lock_holder_can_migrate` in `tests/cluster/schema/test_catalog_queue_defects.py`, and `test_outdated_block_repeats_no_side_effect` in `test_concurrent_schema_changes.py`.
+**Tests.** `test_block_without_change_takes_no_lock` and `test_advisory_lock_holder_can_migrate` in `tests/cluster/schema/test_catalog_lock_queue.py`, and `test_outdated_block_repeats_no_side_effect` in `test_concurrent_schema_changes.py`.

@@ -14,4 +14,4 @@
 
 **Cost.** A queued change waits for the revocations that have waited 2 s behind a user who is no superuser. Other transactions keep their order and their timeouts.
 
-**Test.** `test_revocation_passes_queued_holders` in `tests/cluster/schema/test_catalog_queue_defects.py`, and `ChangeCommitsBesideAQueueOfRevocations` in `tests/unit/simulation/schema_starvation_test.cc`.
+**Test.** `test_revocation_passes_queued_holders` in `tests/cluster/schema/test_catalog_lock_queue.py`, and `ChangeCommitsBesideAQueueOfRevocations` in `tests/unit/simulation/schema_starvation_test.cc`.

@@ -24,4 +24,4 @@ One row and up to eight point reads for every 5,000 rows. It needs cluster versi
 
 ## Tests
 
-`test_index_is_complete_after_a_forced_recovery_during_its_build` in tests/cluster/recovery/test_recovery_gaps.py.
+`test_index_is_complete_after_a_forced_recovery_during_its_build` in tests/cluster/replication/test_reply_after_snapshot.py.

@@ -12,4 +12,4 @@ Its current disks then returned one at a time, and were refused. After the force
 - Treating every directory without the file as a copy.
 - Comparing the change and modification times of `identity`. An earlier `chown` separates them too, and `cp -r` does not.
 
-**Test.** `test_copy_from_before_the_upgrade_serves_no_old_rows` in `tests/cluster/recovery/test_open_operator_defects.py`, expected to fail.
+**Test.** `test_copy_from_before_the_upgrade_serves_no_old_rows` in `tests/cluster/recovery/test_old_disks.py`, expected to fail.

@@ -6,4 +6,4 @@
 
 **Likely cause.** `recorded_order` sorts chunks by the line numbers of different runs. No fix was tried.
 
-**Test.** `test_import_accepts_rows_added_twice_around_similar_rows` in `tests/cluster/recovery/test_open_operator_defects.py`, expected to fail.
+**Test.** `test_import_accepts_rows_added_twice_around_similar_rows` in `tests/cluster/imports/test_import_progress.py`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Such an output joins the trigger's dropped values, which another column evaluates.
 
-**Test.** `test_assignment_to_generated_column_can_fail` in `tests/cluster/sql/test_minor_sql_differences.py`.
+**Test.** `test_assignment_to_generated_column_can_fail` in `tests/cluster/sql/test_edge_cases.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** As in PostgreSQL, an expression without a name is `expr`, and a repeated name gets a number. Existing indexes keep their names.
 
-**Test.** `test_generated_name_of_expression_index` in `tests/cluster/sql/test_minor_sql_differences.py`.
+**Test.** `test_generated_name_of_expression_index` in `tests/cluster/sql/test_edge_cases.py`.

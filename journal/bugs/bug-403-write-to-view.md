@@ -6,4 +6,4 @@
 
 **Fix.** `INSERT`, `UPDATE` and `DELETE` report the missing feature.
 
-**Test.** `test_write_to_view_is_not_supported` in `tests/cluster/sql/test_minor_sql_differences.py`.
+**Test.** `test_write_to_view_is_not_supported` in `tests/cluster/sql/test_edge_cases.py`.

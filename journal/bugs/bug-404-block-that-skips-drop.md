@@ -13,4 +13,4 @@
 **Open.** A skipped change locks nothing if the writes are other statements of its transaction, so that `BEGIN; DROP TABLE IF EXISTS saved; INSERT ...` has the same anomaly.
 Reading the version for each skipped change would make two migrations deadlock when both go on to change the schema. It was not tried.
 
-**Tests.** `test_block_that_skips_drop_is_serializable` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_known_sql_differences.py` shows the remainder.
+**Tests.** `test_block_that_skips_drop_is_serializable` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_statement_semantics.py` shows the remainder.

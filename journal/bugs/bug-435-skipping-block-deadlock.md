@@ -12,4 +12,4 @@
 
 **Cost.** In a longer transaction, a block has the anomaly of BUG-404 again, as in 0.3.0 and like a plain `DROP ... IF EXISTS`.
 
-**Tests.** `test_skipping_block_does_not_block_other_migration` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_known_sql_differences.py` shows the remainder.
+**Tests.** `test_skipping_block_does_not_block_other_migration` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_statement_semantics.py` shows the remainder.

@@ -46,4 +46,4 @@ during an upgrade, text that such a site computes has the old style.
 | `test_inferred_parameter_is_exact_match` | Open, not tried. `int4($1)` is a cast although an earlier use has given `$1` its type |
 | `test_row_limit_skips_later_rows` | Open, not tried. With a row limit of 1, a later term of `UNION ALL` can fail. A set-returning SQL function likewise calls `nextval()` for all its rows |
 
-**Tests.** `tests/cluster/sql/test_known_sql_differences.py`, `test_minor_sql_differences.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.
+**Tests.** `tests/cluster/sql/test_statement_semantics.py`, `test_edge_cases.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.

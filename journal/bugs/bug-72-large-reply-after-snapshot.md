@@ -11,4 +11,4 @@ Every node keeps them, so a failover loses none. If the node that answers has al
 
 **Cost.** Each node copies large results too. It holds 8 MiB for each other node, and up to 512 MiB for one that is silent.
 
-**Tests.** `test_commit_is_answered_after_its_node_installs_a_snapshot` in `tests/cluster/recovery/test_recovery_gaps.py`.
+**Tests.** `test_commit_is_answered_after_its_node_installs_a_snapshot` in `tests/cluster/replication/test_reply_after_snapshot.py`.

@@ -1,6 +1,6 @@
 """Faults on a local cluster. Each lasts for a `with` block, and is repaired at its end."""
 import contextlib
-import dataclasses
+import copy
 import os
 import shutil
 from collections.abc import Callable, Iterator
@@ -39,7 +39,8 @@ class Injector:
         def run_for_node(node: Node) -> None:
             cluster = self.cluster
             if get_endpoint(node) in self._upgraded_endpoints:
-                cluster = dataclasses.replace(cluster, executable=EXECUTABLE)
+                cluster = copy.copy(cluster)
+                cluster.executable = EXECUTABLE
             cluster.run_command(command, site=node["site"], node=node["node"])
 
         with ThreadPoolExecutor(len(nodes)) as executor:

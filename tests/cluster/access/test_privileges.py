@@ -5,15 +5,16 @@ import psycopg
 import pytest
 from psycopg import errors
 
+from comparison import Comparison
 from local_cluster import wait_until
-from servers import PLACEMENT, run_postgresql
-from test_sql_statements import Comparison
+from servers import run_postgresql
+from support import BY_SITE
 
 
 @pytest.fixture
 def table(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer PRIMARY KEY, amount integer "
-                    f"CHECK (amount >= 0), secret text) {PLACEMENT}; "
+                    f"CHECK (amount >= 0), secret text) {BY_SITE}; "
                     f"INSERT INTO {table_name} VALUES (1, 0, 'hidden'), (2, 0, 'hidden')")
     return table_name
 
@@ -26,8 +27,8 @@ def login(cluster, table_name):
 
 
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
-def test_script_has_the_results_of_postgresql(create_cluster, is_simple):
-    with (create_cluster(nodes_per_site=1, rtt_ms="1:2").connect() as actual,
+def test_script_has_the_results_of_postgresql(start_cluster, is_simple):
+    with (start_cluster(3, rtt_ms="1:2", uses_driver_defaults=True).connect() as actual,
           run_postgresql() as postgresql, postgresql.connect() as expected):
         comparison = Comparison(actual, expected)
         comparison.run_script("privilege.sql", is_simple)
@@ -55,8 +56,8 @@ def test_change_applies_at_once_to_prepared_statements_of_every_node(cluster, ta
                     connection.execute(query, prepare=True)
 
 
-def test_node_that_misses_the_notification_of_a_revoke_still_applies_it(create_cluster):
-    cluster = create_cluster(site_count=2)
+def test_node_that_misses_the_notification_of_a_revoke_still_applies_it(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (id integer); CREATE USER clerk PASSWORD 'secret'; "
                     "GRANT SELECT ON items TO clerk", site=2)
     node = cluster.get_nodes(2)[1]["node"]
@@ -131,8 +132,8 @@ def test_no_way_of_changing_a_setting_takes_another_role(cluster, table, login, 
     check_refused()
 
 
-def test_login_needs_connect_and_a_valid_password(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_login_needs_connect_and_a_valid_password(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
     database = cluster.get_status()["database"]
     login = {"user": "clerk", "password": "secret"}
     cluster.execute(f"CREATE USER clerk PASSWORD 'secret'; CREATE ROLE staff ROLE clerk; "

@@ -3,7 +3,8 @@
 import psycopg
 import pytest
 
-from support import SUCCESS, fetch_value, try_statement, wait_until
+from local_cluster import wait_until
+from support import SUCCESS, fetch_value, try_statement
 
 
 def connect_user(cluster, administrator, name):
@@ -22,7 +23,7 @@ def test_aborted_schema_change_keeps_no_privileges(start_cluster, statement):
     process_id = fetch_value(clerk, "SELECT pg_backend_pid()")
     user.execute("BEGIN; ALTER USER app PASSWORD 'secret'")
     revocation = "REVOKE ALL ON ticket_ids FROM app; REVOKE pg_signal_backend FROM app"
-    assert wait_until(lambda: try_statement(administrator, revocation) == SUCCESS, 60)
+    wait_until(lambda: try_statement(administrator, revocation) == SUCCESS, 60)
 
     assert try_statement(user, statement.format(process_id=process_id)) == "40001"
     assert try_statement(clerk, "SELECT 1") == SUCCESS

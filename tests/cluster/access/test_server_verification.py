@@ -2,7 +2,7 @@
 
 import shutil
 
-from support import run_interlock
+from servers import run_interlock
 
 
 def test_commands_refuse_a_server_of_another_authority(start_cluster, tmp_path):

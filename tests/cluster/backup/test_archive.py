@@ -9,16 +9,16 @@ from fault_support import execute_with_retries
 from local_cluster import wait_until
 from log_readers import (create_backup, follow_changes, read_clock, restore_cluster, run_archive,
                          run_until_exit, wait_for_archive)
-from servers import PLACEMENT
+from support import BY_SITE
 
 # The log is truncated as soon as nothing needs it.
 SHORT_LOG = ["raft.checkpoint_entries=100", "raft.retained_log_mib=0"]
 
 
-def create_pair_cluster(create_cluster, **options):
-    cluster = create_cluster(**{"site_count": 2, "nodes_per_site": 1} | options)
+def create_pair_cluster(start_cluster, **options):
+    cluster = start_cluster(**{"site_count": 2, "rtt_ms": "4:8"} | options)
     execute_with_retries(
-        cluster, f"CREATE TABLE pairs (site int, id int, PRIMARY KEY (site, id)) {PLACEMENT}")
+        cluster, f"CREATE TABLE pairs (site int, id int, PRIMARY KEY (site, id)) {BY_SITE}")
     return cluster
 
 
@@ -49,14 +49,14 @@ def assert_readers_are_refused(cluster, directory, cursor):
     assert files == {path: path.read_bytes() for path in directory.glob("archive/site2/*")}
 
 
-def test_restored_and_other_clusters_refuse_the_readers(create_cluster, tmp_path):
-    cluster = create_pair_cluster(create_cluster)
+def test_restored_and_other_clusters_refuse_the_readers(start_cluster, tmp_path):
+    cluster = create_pair_cluster(start_cluster)
     with run_archive(cluster, tmp_path), follow_changes(cluster) as feed:
         create_backup(cluster, tmp_path)
         insert_pairs(cluster, range(3))
         wait_for_archive(cluster)
-    restored, _ = restore_cluster(create_cluster, tmp_path, "latest")
-    for other in (restored, create_pair_cluster(create_cluster)):
+    restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
+    for other in (restored, create_pair_cluster(start_cluster)):
         insert_pairs(other, range(10, 30))
         assert_readers_are_refused(other, tmp_path, feed.cursor)
 
@@ -67,12 +67,12 @@ def test_restored_and_other_clusters_refuse_the_readers(create_cluster, tmp_path
     shutil.rmtree(tmp_path / "archive" / "site2")
     shutil.copytree(tmp_path / "later" / "archive" / "site2", tmp_path / "archive" / "site2")
     with pytest.raises(RuntimeError, match="another history of site 2"):
-        restore_cluster(create_cluster, tmp_path, "latest")
+        restore_cluster(start_cluster, tmp_path, "latest")
 
 
-def test_cluster_on_old_disks_refuses_the_readers(create_cluster, tmp_path):
+def test_cluster_on_old_disks_refuses_the_readers(start_cluster, tmp_path):
     """Both histories have the same ids and terms, and the second has the longer log."""
-    cluster = create_pair_cluster(create_cluster)
+    cluster = create_pair_cluster(start_cluster)
     cluster.stop()
     data_directories = [cluster.directory / f"site{site}-node1" for site in cluster.sites]
     for directory in data_directories:
@@ -93,9 +93,9 @@ def test_cluster_on_old_disks_refuses_the_readers(create_cluster, tmp_path):
     assert_readers_are_refused(cluster, tmp_path, feed.cursor)
 
 
-def test_restore_has_exactly_the_commits_before_the_time(create_cluster, tmp_path):
+def test_restore_has_exactly_the_commits_before_the_time(start_cluster, tmp_path):
     """The archiver receives all of them long after that time."""
-    cluster = create_pair_cluster(create_cluster)
+    cluster = create_pair_cluster(start_cluster)
     with run_archive(cluster, tmp_path):
         create_backup(cluster, tmp_path)
     times = []
@@ -106,16 +106,16 @@ def test_restore_has_exactly_the_commits_before_the_time(create_cluster, tmp_pat
         wait_for_archive(cluster)
     cluster.stop()
     for pair_id in (1, 2):
-        restored, printed_time = restore_cluster(create_cluster, tmp_path, times[pair_id])
+        restored, printed_time = restore_cluster(start_cluster, tmp_path, times[pair_id])
         assert (read_pair_ids(restored), printed_time) == (list(range(pair_id + 1)), times[pair_id])
     with pytest.raises(RuntimeError, match="ends at"):
-        restore_cluster(create_cluster, tmp_path, read_clock() + datetime.timedelta(seconds=1))
+        restore_cluster(start_cluster, tmp_path, read_clock() + datetime.timedelta(seconds=1))
 
 
-def test_printed_time_precedes_a_commit_that_a_restarted_site_has_not_closed(create_cluster,
+def test_printed_time_precedes_a_commit_that_a_restarted_site_has_not_closed(start_cluster,
                                                                              tmp_path):
     """The logical clock of site 2 omits its downtime until it hears site 1."""
-    cluster = create_pair_cluster(create_cluster)
+    cluster = create_pair_cluster(start_cluster)
     with run_archive(cluster, tmp_path):
         create_backup(cluster, tmp_path)
         insert_pairs(cluster, [1])
@@ -128,13 +128,13 @@ def test_printed_time_precedes_a_commit_that_a_restarted_site_has_not_closed(cre
         cluster.run_command("restart", site=2)
         for site in cluster.sites:
             wait_for_archive(cluster, [site])
-    restored, printed_time = restore_cluster(create_cluster, tmp_path, "latest")
+    restored, printed_time = restore_cluster(start_cluster, tmp_path, "latest")
     has_commit = restored.execute("SELECT count(*) FROM pairs WHERE id = 2") == [(1,)]
     assert has_commit == (printed_time > commit_time)
 
 
-def test_restore_of_latest_names_the_site_whose_archive_ends_early(create_cluster, tmp_path):
-    cluster = create_pair_cluster(create_cluster)
+def test_restore_of_latest_names_the_site_whose_archive_ends_early(start_cluster, tmp_path):
+    cluster = create_pair_cluster(start_cluster)
     with run_archive(cluster, tmp_path):
         wait_for_archive(cluster)
     shutil.copytree(tmp_path / "archive" / "site2", tmp_path / "early")
@@ -145,11 +145,11 @@ def test_restore_of_latest_names_the_site_whose_archive_ends_early(create_cluste
     shutil.rmtree(tmp_path / "archive" / "site2")
     shutil.move(tmp_path / "early", tmp_path / "archive" / "site2")
     with pytest.raises(RuntimeError, match="of site 2 ends before the backup of site 1"):
-        restore_cluster(create_cluster, tmp_path, "latest")
+        restore_cluster(start_cluster, tmp_path, "latest")
 
 
-def test_damage_is_refused_and_an_interrupted_write_is_not(create_cluster, tmp_path):
-    cluster = create_pair_cluster(create_cluster)
+def test_damage_is_refused_and_an_interrupted_write_is_not(start_cluster, tmp_path):
+    cluster = create_pair_cluster(start_cluster)
     with run_archive(cluster, tmp_path):
         create_backup(cluster, tmp_path)
         insert_pairs(cluster, range(5))
@@ -169,14 +169,14 @@ def test_damage_is_refused_and_an_interrupted_write_is_not(create_cluster, tmp_p
                     content[:middle] + bytes(16) + content[middle + 16:]]:
         path.write_bytes(damaged)
         with pytest.raises(RuntimeError, match="is corrupt at byte"):
-            restore_cluster(create_cluster, tmp_path, "latest")
+            restore_cluster(start_cluster, tmp_path, "latest")
     for tail in (content[last:last + 21], content[last:last + 21] + bytes(4096)):
         path.write_bytes(content + tail)
-        assert read_pair_ids(restore_cluster(create_cluster, tmp_path, "latest")[0]) == [*range(5)]
+        assert read_pair_ids(restore_cluster(start_cluster, tmp_path, "latest")[0]) == [*range(5)]
 
 
-def test_every_replica_keeps_the_log_for_stopped_readers(create_cluster, tmp_path):
-    cluster = create_pair_cluster(create_cluster, nodes_per_site=3, settings=SHORT_LOG)
+def test_every_replica_keeps_the_log_for_stopped_readers(start_cluster, tmp_path):
+    cluster = create_pair_cluster(start_cluster, nodes_per_site=3, settings=SHORT_LOG)
     cluster.wait_until_serving()
     with run_archive(cluster, tmp_path), follow_changes(cluster) as feed:
         create_backup(cluster, tmp_path)
@@ -191,14 +191,14 @@ def test_every_replica_keeps_the_log_for_stopped_readers(create_cluster, tmp_pat
         assert [int(feed.read_changes()[0]["row"]["id"]) for _ in range(400)] == [*range(400)]
         wait_for_archive(cluster)
     assert cluster.execute("SELECT count(*) FROM interlock_log_readers WHERE site = 1") == [(3,)]
-    restored, _ = restore_cluster(create_cluster, tmp_path, "latest")
+    restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
     assert restored.execute("SELECT count(*) FROM pairs") == [(400,)]
 
 
 @pytest.mark.parametrize("is_dropped", [False, True], ids=["over_the_limit", "dropped"])
-def test_reader_that_fell_behind_is_told_so(create_cluster, is_dropped):
+def test_reader_that_fell_behind_is_told_so(start_cluster, is_dropped):
     cluster = create_pair_cluster(
-        create_cluster, settings=SHORT_LOG + ([] if is_dropped else ["raft.reader_log_mib=0"]))
+        start_cluster, settings=SHORT_LOG + ([] if is_dropped else ["raft.reader_log_mib=0"]))
     with follow_changes(cluster) as feed:
         pass
     if is_dropped:
@@ -211,8 +211,8 @@ def test_reader_that_fell_behind_is_told_so(create_cluster, is_dropped):
     assert "fell too far behind" in run_until_exit(cluster, "changes", "--cursor", feed.cursor)
 
 
-def test_readers_leave_a_paused_node(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=1)
+def test_readers_leave_a_paused_node(start_cluster, tmp_path):
+    cluster = start_cluster(1, 3)
     nodes = cluster.get_nodes(1)
     parameters = cluster.get_connection_parameters() | {
         "host": ",".join(node["host"] for node in nodes),

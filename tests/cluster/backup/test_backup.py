@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import EXECUTABLE, wait_until
-from servers import RETRYABLE_ERRORS
+from support import RETRYABLE_ERRORS
 
 ACCOUNTS_PER_SITE = 20000
 CLIENT_COUNT = 24
@@ -44,8 +44,8 @@ def run_transfers(cluster, client, acknowledged_ids, stop_event):
                 pass
 
 
-def test_backup_under_load_restores_whole_transactions(create_cluster, tmp_path):
-    cluster = create_cluster(rtt_ms="10:60")
+def test_backup_under_load_restores_whole_transactions(start_cluster, tmp_path):
+    cluster = start_cluster(3, 3, rtt_ms="10:60")
     cluster.execute("""
         CREATE TABLE accounts (site int, id int, sent bigint, received bigint, last_id bigint,
                                PRIMARY KEY (site, id)) WITH (site_column = 'site');
@@ -68,7 +68,7 @@ def test_backup_under_load_restores_whole_transactions(create_cluster, tmp_path)
         for client in clients:
             client.result()
 
-    restored = create_cluster(start=False)
+    restored = start_cluster(3, 3, rtt_ms="4:8", is_started=False)
     restore_backup(restored, tmp_path / "second")
     wait_until(lambda: restored.execute(
         "SELECT sum(prepared_transactions) FROM interlock_sites") == [(0,)])
@@ -78,8 +78,8 @@ def test_backup_under_load_restores_whole_transactions(create_cluster, tmp_path)
         (3 * ACCOUNTS_PER_SITE, len(restored_ids), len(restored_ids))]
 
 
-def test_backup_takes_a_new_cut_after_a_failed_backup(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_backup_takes_a_new_cut_after_a_failed_backup(start_cluster, tmp_path):
+    cluster = start_cluster(2, rtt_ms="4:8")
     cluster.execute("CREATE TABLE items (id integer)", site=2)
     cluster.run_command("partition", site=2)
     cluster.execute("SELECT interlock_call_site(2, 'read_backup_page', '1', '0')", site=2)
@@ -87,13 +87,13 @@ def test_backup_takes_a_new_cut_after_a_failed_backup(create_cluster, tmp_path):
     cluster.run_command("heal")
     cluster.start()
     run_backup(cluster, tmp_path / "backup")
-    restored = create_cluster(site_count=2, start=False)
+    restored = start_cluster(2, 3, rtt_ms="4:8", is_started=False)
     restore_backup(restored, tmp_path / "backup")
     assert restored.execute("SELECT id FROM items") == [(7,)]
 
 
-def test_backup_survives_the_death_of_a_leader(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=2, rtt_ms="300")
+def test_backup_survives_the_death_of_a_leader(start_cluster, tmp_path):
+    cluster = start_cluster(2, 3, rtt_ms="300")
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, body text)", site=2)
     cluster.execute("INSERT INTO items SELECT n, gen_random_uuid()::text "
                     "FROM generate_series(1, 200000) n", site=2)
@@ -107,7 +107,7 @@ def test_backup_survives_the_death_of_a_leader(create_cluster, tmp_path):
         cluster.run_command("kill", site=2, node=leader)
         assert "starts again" in backup.stderr.read()
     assert backup.returncode == 0
-    restored = create_cluster(site_count=2, start=False)
+    restored = start_cluster(2, 3, rtt_ms="4:8", is_started=False)
     restore_backup(restored, tmp_path / "backup")
     assert restored.execute("SELECT count(*) FROM items") == [(200000,)]
 
@@ -123,9 +123,9 @@ def raise_version(directory):
     (directory / "manifest.json").write_text(json.dumps(manifest | {"format_version": 99}))
 
 
-def test_damaged_backup_is_refused(create_cluster, tmp_path):
-    run_backup(create_cluster(nodes_per_site=1), tmp_path / "intact")
-    restored = create_cluster(start=False)
+def test_damaged_backup_is_refused(start_cluster, tmp_path):
+    run_backup(start_cluster(3, rtt_ms="4:8"), tmp_path / "intact")
+    restored = start_cluster(3, 3, rtt_ms="4:8", is_started=False)
     damages = {
         "is corrupt": flip_byte,
         "format_version=99": raise_version,

@@ -14,17 +14,17 @@ import pytest
 from fault_support import connect_to_site, execute_with_retries, run_process
 from local_cluster import REPOSITORY, wait_until
 from log_readers import follow_changes, make_command, run_until_exit
-from servers import PLACEMENT
+from support import BY_SITE
 
 Replica = runpy.run_path(REPOSITORY / "examples" / "replicate.py")["Replica"]
 
 SCHEMA = [
     "CREATE TABLE accounts (site int, id int, balance numeric(12, 2), transfer_count int, "
-    f"last_client int, PRIMARY KEY (site, id)) {PLACEMENT}",
+    f"last_client int, PRIMARY KEY (site, id)) {BY_SITE}",
     "INSERT INTO accounts SELECT site, id, 0, 0 FROM generate_series(1, 3) site, "
     "generate_series(1, 2) id",
     "CREATE TABLE items (site int, weight numeric(6, 2), code char(4), note text, stops int[], "
-    f"PRIMARY KEY (site, weight, code)) {PLACEMENT}",
+    f"PRIMARY KEY (site, weight, code)) {BY_SITE}",
     "CREATE INDEX ON items (note)",
     "CREATE TABLE wagons (id int NOT NULL, load int)",
     "CREATE TABLE front (id int PRIMARY KEY)",
@@ -33,8 +33,8 @@ TABLES = ["accounts", "items", "wagons", "front", "back"]
 
 
 @pytest.fixture
-def small_cluster(create_cluster):
-    return create_cluster(site_count=2, nodes_per_site=1)
+def small_cluster(start_cluster):
+    return start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
 
 
 def summarize_changes(changes):
@@ -233,8 +233,9 @@ def replay_feed(cluster, connection, is_finished):
 
 
 @pytest.mark.parametrize("seed", [1, 2])
-def test_copy_in_postgresql_equals_its_source(create_cluster, postgresql, table_name, seed):
-    cluster, generator = create_cluster(rtt_ms="10:60"), random.Random(seed)
+def test_copy_in_postgresql_equals_its_source(start_cluster, postgresql, table_name, seed):
+    cluster = start_cluster(3, 3, rtt_ms="10:60", uses_driver_defaults=True)
+    generator = random.Random(seed)
     for sql in SCHEMA:
         execute_with_retries(cluster, sql)
     postgresql.execute(f"CREATE SCHEMA {table_name}")

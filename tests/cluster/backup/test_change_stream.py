@@ -19,8 +19,8 @@ CLIENT_COUNT = 9
 
 
 @pytest.fixture
-def cluster(create_cluster):
-    cluster = create_cluster(rtt_ms="10:60")
+def cluster(start_cluster):
+    cluster = start_cluster(3, 3, rtt_ms="10:60")
     for sql in (
             "CREATE TABLE accounts (site int, id int, balance numeric(12, 2), "
             "PRIMARY KEY (site, id)) WITH (site_column = 'site')",

@@ -42,8 +42,8 @@ def is_refused(command, success_prefix):
         return True
 
 
-def test_damaged_cursor_is_refused_or_valid(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_damaged_cursor_is_refused_or_valid(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8")
     with follow_changes(cluster) as feed:
         cluster.execute("CREATE TABLE items (id integer PRIMARY KEY)")
         feed.read_transaction()
@@ -56,8 +56,8 @@ def test_damaged_cursor_is_refused_or_valid(create_cluster):
     assert refusal_count > MUTATION_COUNT / 2
 
 
-def test_damaged_archive_manifest_is_refused_or_valid(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_damaged_archive_manifest_is_refused_or_valid(start_cluster, tmp_path):
+    cluster = start_cluster(2, rtt_ms="4:8")
     path = tmp_path / "archive" / "archive.json"
     with run_archive(cluster, tmp_path):
         manifest = path.read_bytes()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from test_feed_resume import fetch_cursor, follow_changes
+from feed_cursors import fetch_cursor, read_feed_lines
 
 
 @pytest.mark.parametrize("statement", [
@@ -18,7 +18,7 @@ def test_view_definition_follows_renames(start_cluster, statement):
     connection.execute("CREATE TABLE slots (price int); INSERT INTO slots VALUES (7)")
     connection.execute("CREATE VIEW prices AS SELECT price FROM slots")
     connection.execute(statement)
-    with follow_changes(cluster, "--initial-scan") as lines:
+    with read_feed_lines(cluster, "--initial-scan") as lines:
         definition, = next(lines)["definitions"]
     query = f"SELECT * FROM {definition['name']}"
     assert connection.execute(query).fetchall() == [(7,)]
@@ -35,14 +35,14 @@ def test_resumed_feed_prints_definitions_of_objects_that_were_dropped_later(star
         CREATE TABLE yard.slots (price int, state yard.state);
         CREATE VIEW yard.offers AS SELECT * FROM yard.slots"""
     connection.execute(schema)
-    with follow_changes(cluster) as lines:
+    with read_feed_lines(cluster) as lines:
         cursor = next(lines)["cursor"]
         connection.execute("""
             CREATE VIEW yard.prices AS SELECT price FROM yard.offers;
             CREATE FUNCTION yard.count_slots(s yard.state) RETURNS bigint
               RETURN (SELECT count(*) FROM yard.slots WHERE state = s)""")
     connection.execute("DROP SCHEMA yard CASCADE")
-    with follow_changes(cluster, "--cursor", cursor) as lines:
+    with read_feed_lines(cluster, "--cursor", cursor) as lines:
         definitions = next(line["definitions"] for line in lines if "definitions" in line)
     connection.execute(schema)
     for definition in definitions:
@@ -59,7 +59,7 @@ def test_resumed_feed_follows_rename_in_schema_that_was_dropped_later(start_clus
     cursor = fetch_cursor(cluster)
     connection.execute("ALTER VIEW yard.prices RENAME TO tariffs")
     connection.execute("DROP SCHEMA yard CASCADE")
-    with follow_changes(cluster, "--cursor", cursor) as lines:
+    with read_feed_lines(cluster, "--cursor", cursor) as lines:
         definitions = next(line["definitions"] for line in lines if "definitions" in line)
     assert any("tariffs" in definition.get("sql", "") for definition in definitions)
 
@@ -85,7 +85,7 @@ def test_resumed_feed_prints_what_an_uninterrupted_one_prints(start_cluster):
                 return definitions
         pytest.fail("the feed ended before the last definition")
 
-    with follow_changes(cluster) as lines:
+    with read_feed_lines(cluster) as lines:
         cursor = next(lines)["cursor"]
         for statement in ["ALTER TABLE yard.slots RENAME price TO cost",
                           "ALTER TABLE yard.slots RENAME TO berths",
@@ -94,5 +94,5 @@ def test_resumed_feed_prints_what_an_uninterrupted_one_prints(start_cluster):
                           "CREATE VIEW last AS SELECT 1"]:
             connection.execute(statement)
         expected = collect_definitions(lines)
-    with follow_changes(cluster, "--cursor", cursor) as lines:
+    with read_feed_lines(cluster, "--cursor", cursor) as lines:
         assert collect_definitions(lines) == expected

@@ -1,43 +1,18 @@
 """A change feed that resumes at a cursor prints what an uninterrupted one prints."""
 
-import contextlib
-import json
-import subprocess
-
 import pytest
 
-import support
-from local_cluster import REPOSITORY
+from feed_cursors import fetch_cursor, fetch_first_changes
+from forced_recovery import force_recovery, is_repaired
+from local_cluster import REPOSITORY, wait_until
 from log_readers import run_until_exit
-from support import BY_SITE, fetch_value, wait_until
-from test_forced_recovery_repair import force_recovery, is_repaired
-from test_stored_releases import open_data_directories
-
-
-@contextlib.contextmanager
-def follow_changes(cluster, *options):
-    """Yields an iterator over the feed's lines, which ends after at most 30 s."""
-    with subprocess.Popen(["timeout", "30", support.EXECUTABLE, "changes", "--data-dir",
-                           cluster.directory, *options], stdout=subprocess.PIPE) as process:
-        try:
-            yield map(json.loads, process.stdout)
-        finally:
-            process.terminate()
-
-
-def fetch_cursor(cluster):
-    with follow_changes(cluster) as lines:
-        return next(lines)["cursor"]
-
-
-def fetch_first_changes(cluster, cursor):
-    with follow_changes(cluster, "--cursor", cursor) as lines:
-        return next((line["changes"] for line in lines if "changes" in line), [])
+from stored_releases import open_data_directories
+from support import BY_SITE, fetch_value
 
 
 def test_feed_has_whole_transaction_whose_decision_was_lost(start_cluster):
     cluster = start_cluster(2, 3, rtt_ms="700:700")
-    connection = cluster.connect()
+    connection = cluster.connect(1, 1)
     connection.execute(f"CREATE TABLE wagons (site int PRIMARY KEY) {BY_SITE}")
     survivor = cluster.find_node("follower", 2)
     cursor = fetch_cursor(cluster)
@@ -47,7 +22,7 @@ def test_feed_has_whole_transaction_whose_decision_was_lost(start_cluster):
     assert len(fetch_first_changes(cluster, cursor)) == 2
     connection.execute("TABLE wagons")  # Its round trip brings the acknowledgement to site 1.
     force_recovery(cluster, survivor)
-    assert wait_until(lambda: is_repaired(cluster), 60)
+    wait_until(lambda: is_repaired(cluster), 60)
     assert fetch_value(connection, "SELECT count(*) FROM wagons") == 2
     assert [change["site"] for change in fetch_first_changes(cluster, cursor)] == [1, 2]
 
@@ -67,18 +42,18 @@ def test_feed_resumes_after_more_changes_than_the_catalog_history_has(start_clus
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="BUG-91: cluster version 2 stored no earlier definitions")
-def test_feed_resumes_across_a_truncation_at_cluster_version_2(create_cluster):
+def test_feed_resumes_across_a_truncation_at_cluster_version_2(start_cluster):
     """`tools/write_release_fixture truncated_feed/0.3.0-e16a5e8` wrote the fixture."""
     fixture = REPOSITORY / "tests" / "fixtures" / "truncated_feed" / "0.3.0-e16a5e8"
-    cluster = open_data_directories(create_cluster, fixture)
+    cluster = open_data_directories(start_cluster, fixture)
     if not fetch_first_changes(cluster, (fixture / "cursor.txt").read_text().strip()):
         pytest.fail("the feed ends before the truncation")
 
 
-def test_feed_prints_no_row_with_names_of_a_later_change(create_cluster):
+def test_feed_prints_no_row_with_names_of_a_later_change(start_cluster):
     """`tools/write_release_fixture renamed_feed/0.3.0-e16a5e8` wrote the fixture."""
     fixture = REPOSITORY / "tests" / "fixtures" / "renamed_feed" / "0.3.0-e16a5e8"
-    cluster = open_data_directories(create_cluster, fixture)
+    cluster = open_data_directories(start_cluster, fixture)
     cursor = (fixture / "cursor.txt").read_text().strip()
     assert "--initial-scan" in run_until_exit(cluster, "changes", "--cursor", cursor)
 

@@ -5,12 +5,13 @@ import subprocess
 
 import pytest
 
-from support import EXECUTABLE, SUCCESS, try_statement, wait_until
-from test_feed_resume import fetch_cursor, fetch_first_changes
+from feed_cursors import fetch_cursor, fetch_first_changes
+from local_cluster import EXECUTABLE, wait_until
+from support import SUCCESS, try_statement
 
 
 def is_serving(cluster, node):
-    return any(status["node"] == node and status["is_serving"] for status in cluster.list_nodes())
+    return any(status["node"] == node and status["is_serving"] for status in cluster.get_nodes())
 
 
 def update_archive(cluster, directory):
@@ -22,7 +23,7 @@ def update_archive(cluster, directory):
     with subprocess.Popen([EXECUTABLE, "archive", "--data-dir", cluster.directory,
                            "--output-dir", directory]) as process:
         try:
-            assert wait_until(lambda: process.poll() is not None or count_bytes() > byte_count, 60)
+            wait_until(lambda: process.poll() is not None or count_bytes() > byte_count, 60)
             assert process.poll() is None
         finally:
             process.terminate()
@@ -32,24 +33,24 @@ def update_archive(cluster, directory):
 def test_readers_resume_after_each_node_restarts(start_cluster, tmp_path, replaces_disks):
     cluster = start_cluster(1, 3,
                             settings=["raft.checkpoint_entries=100", "raft.retained_log_mib=0"])
-    connection = cluster.connect()
+    connection = cluster.connect(1, 1)
     connection.execute("CREATE TABLE wagons (id integer PRIMARY KEY)")
 
     def insert_rows(row_ids):
         for row_id in row_ids:
             sql = f"INSERT INTO wagons VALUES ({row_id}) ON CONFLICT DO NOTHING"
-            assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
+            wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
 
     insert_rows(range(400))  # The log loses its start, so an empty node needs a snapshot.
     update_archive(cluster, tmp_path / "archive")
     cursor = fetch_cursor(cluster)
     insert_rows(range(400, 800))
     for node in (1, 2, 3):
-        cluster.run_local("kill", "--site", 1, "--node", node)
+        cluster.run_command("kill", site=1, node=node)
         if replaces_disks:
             shutil.rmtree(cluster.directory / f"site1-node{node}")
-        cluster.run_local("restart", "--site", 1, "--node", node)
-        assert wait_until(lambda: is_serving(cluster, node), 60)
+        cluster.run_command("restart", site=1, node=node)
+        wait_until(lambda: is_serving(cluster, node), 60)
     changes = fetch_first_changes(cluster, cursor)
     assert [change["key"] for change in changes] == [{"id": "400"}]
     update_archive(cluster, tmp_path / "archive")

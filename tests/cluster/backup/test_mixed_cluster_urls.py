@@ -4,11 +4,13 @@ import subprocess
 
 import pytest
 
-from support import BY_SITE, EXECUTABLE, fetch_value, run_interlock
+from local_cluster import EXECUTABLE
+from servers import run_interlock
+from support import BY_SITE, fetch_value
 
 
 def restore_cluster(start_cluster, backup):
-    cluster = start_cluster(2, is_manual=True, is_bootstrapped=False)
+    cluster = start_cluster(2, is_manual=True, is_started=False)
     for site in (1, 2):
         cluster.create_node(site, backup=backup)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)

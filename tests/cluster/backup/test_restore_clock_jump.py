@@ -6,8 +6,9 @@ import subprocess
 
 import pytest
 
-from support import EXECUTABLE, run_interlock, wait_until
-from test_advisory_lock_clocks import CLOCK_SOURCE
+from local_cluster import EXECUTABLE, wait_until
+from servers import run_interlock
+from shifted_clock import CLOCK_SOURCE
 
 
 def wait_for_archive(cluster):
@@ -18,7 +19,7 @@ def wait_for_archive(cluster):
                 AND now() - lag_ms * interval '1 ms' > timestamptz '{start_time}' + interval '0.5 s'
              """
     connection = cluster.connect()
-    assert wait_until(lambda: connection.execute(query).rowcount, 60)
+    wait_until(lambda: connection.execute(query).rowcount, 60)
 
 
 @pytest.mark.parametrize("clock_offset_s", [0, 3600], ids=["control", "clock_ahead"])
@@ -46,7 +47,7 @@ def test_restore_has_commits_after_clock_correction(start_cluster, tmp_path, clo
         finally:
             archiver.kill()
 
-    restored = start_cluster(is_manual=True, is_bootstrapped=False)
+    restored = start_cluster(is_manual=True, is_started=False)
     result = run_interlock("restore", "--backup", tmp_path / "backup", "--archive",
                            tmp_path / "archive", "--to-time", to_time.isoformat(),
                            *restored.get_node_options(1, 1))

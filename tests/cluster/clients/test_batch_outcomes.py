@@ -78,5 +78,5 @@ def test_read_on_isolated_node_is_not_reported_as_canceled(start_cluster):
     follower = cluster.find_node("follower")
     connection = cluster.connect(1, follower)
     connection.execute("CREATE TABLE bookings (id integer)")
-    cluster.run_local("partition", "--site", 1, "--node", follower)
+    cluster.run_command("partition", site=1, node=follower)
     assert try_statement(connection, "TABLE bookings") in ("40001", "57P01", CONNECTION_FAILURE)

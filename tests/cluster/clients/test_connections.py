@@ -12,8 +12,6 @@ import pytest
 from http_client import fetch_path, get_authority_path, get_credentials
 from local_cluster import wait_until
 
-SINGLE_NODE = {"site_count": 1, "nodes_per_site": 1}
-
 
 def try_connecting(cluster):
     with contextlib.suppress(psycopg.OperationalError):
@@ -51,8 +49,8 @@ def test_asynchronous_libpq_client_receives_the_end_of_a_large_result_over_tls(c
             assert row_counts == [8]
 
 
-def test_plain_text_is_refused_where_tls_is_required(create_cluster):
-    cluster = create_cluster(**SINGLE_NODE, settings=["tls.required_on_loopback=true"])
+def test_plain_text_is_refused_where_tls_is_required(start_cluster):
+    cluster = start_cluster(settings=["tls.required_on_loopback=true"], uses_driver_defaults=True)
     with pytest.raises(psycopg.OperationalError, match="TLS|SSL"):
         cluster.connect(sslmode="disable")
     cluster.connect(sslmode="require").close()
@@ -61,9 +59,9 @@ def test_plain_text_is_refused_where_tls_is_required(create_cluster):
     assert fetch_path(cluster, node, "/metrics", credentials, use_tls=True)[0] == 200
 
 
-def test_connection_limit(create_cluster):
-    cluster = create_cluster(**SINGLE_NODE,
-                             settings=["sql.max_connections=3", "node.gateway_threads=2"])
+def test_connection_limit(start_cluster):
+    cluster = start_cluster(settings=["sql.max_connections=3", "node.gateway_threads=2"],
+                            uses_driver_defaults=True)
     with contextlib.ExitStack() as stack:
         connections = [stack.enter_context(cluster.connect()) for _ in range(3)]
         with pytest.raises(psycopg.OperationalError, match="too many"):
@@ -72,8 +70,8 @@ def test_connection_limit(create_cluster):
         wait_until(lambda: try_connecting(cluster))
 
 
-def test_idle_sockets_expire_and_do_not_disturb_a_client(create_cluster):
-    cluster = create_cluster(**SINGLE_NODE, settings=["sql.max_connections=50"])
+def test_idle_sockets_expire_and_do_not_disturb_a_client(start_cluster):
+    cluster = start_cluster(settings=["sql.max_connections=50"], uses_driver_defaults=True)
     node = cluster.wait_for_leader(1)
     with cluster.connect() as connection, contextlib.ExitStack() as stack:
         sockets = [stack.enter_context(socket.create_connection((node["host"], port), timeout=60))
@@ -86,8 +84,8 @@ def test_idle_sockets_expire_and_do_not_disturb_a_client(create_cluster):
         wait_until(lambda: try_connecting(cluster))
 
 
-def test_client_that_never_reads_is_held_back(create_cluster):
-    cluster = create_cluster(**SINGLE_NODE)
+def test_client_that_never_reads_is_held_back(start_cluster):
+    cluster = start_cluster(uses_driver_defaults=True)
     node = cluster.wait_for_leader(1)
     query = b"SELECT '" + b"x" * 1000 + b"'\0"
     messages = (b"Q" + struct.pack("!i", 4 + len(query)) + query) * 1000
@@ -102,8 +100,8 @@ def test_client_that_never_reads_is_held_back(create_cluster):
         assert cluster.execute("SELECT 1") == [(1,)]
 
 
-def test_stop_signal_lets_an_open_transaction_commit(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_stop_signal_lets_an_open_transaction_commit(start_cluster):
+    cluster = start_cluster(1, 3, uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY)")
     leader = cluster.wait_for_leader(1)
     with (contextlib.closing(cluster.connect(node=leader["node"])) as busy,

@@ -52,9 +52,8 @@ JDBC_CASES = {
 
 
 @pytest.fixture(params=["interlock", "control"])
-def connection(request, start_cluster):
-    server = (start_cluster() if request.param == "interlock"
-              else request.getfixturevalue("postgresql"))
+def connection(request, start_cluster, postgresql):
+    server = start_cluster() if request.param == "interlock" else postgresql
     with server.connect() as connection:
         connection.execute("CREATE SCHEMA tenant")
         connection.execute("SET search_path = tenant")

@@ -9,8 +9,8 @@ EXAMPLES = Path(__file__).parents[3] / "examples"
 
 
 @pytest.fixture
-def cluster(create_cluster):
-    private_cluster = create_cluster(site_count=2, nodes_per_site=1)
+def cluster(start_cluster):
+    private_cluster = start_cluster(2, rtt_ms="4:8")
     private_cluster.run_client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", EXAMPLES / "schema.sql")
     return private_cluster
 

@@ -28,7 +28,7 @@ COMMANDS = {
 def test_flow_prints_what_it_prints_for_postgresql(path):
     if path.suffix == ".js" and not NODE_MODULES:
         pytest.skip("INTERLOCK_NODE_MODULES is not set")
-    with run_cluster(site_count=2, nodes_per_site=1, rtt_ms="1:2") as cluster:
+    with run_cluster(2, rtt_ms="1:2") as cluster:
         with run_postgresql() as postgresql:
             expected, actual = (server.run_client(*COMMANDS[path.suffix], path).stdout
                                 for server in (postgresql, cluster))

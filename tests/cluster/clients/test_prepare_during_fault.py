@@ -4,7 +4,8 @@ import os
 import signal
 import time
 
-from support import SUCCESS, format_result, start_call, try_statement, wait_until
+from local_cluster import wait_until
+from support import SUCCESS, format_result, start_call, try_statement
 
 VALUE = "2030-05-06 12:34:56"
 INSERT = b"INSERT INTO events VALUES ($1) RETURNING at"
@@ -26,7 +27,7 @@ def test_prepare_survives_pause_of_its_site(start_cluster):
         os.kill(pid, signal.SIGCONT)
 
     assert prepare.result().error_message == b""
-    assert wait_until(lambda: try_statement(application, "DELETE FROM events") == SUCCESS, 60)
+    wait_until(lambda: try_statement(application, "DELETE FROM events") == SUCCESS, 60)
     assert format_result(application.pgconn.exec_prepared(b"add_event", [VALUE.encode()])) == VALUE
 
 
@@ -45,6 +46,6 @@ def test_prepare_survives_in_doubt_change(start_cluster):
     assert format_result(pgconn.prepare(b"add_event", b"TABLE events")) == "ERROR 42P05"
     os.kill(cluster.pids[1, 1], signal.SIGCONT)
     commit.result()
-    assert wait_until(lambda: try_statement(application, "DELETE FROM events") == SUCCESS, 60)
+    wait_until(lambda: try_statement(application, "DELETE FROM events") == SUCCESS, 60)
     result = format_result(pgconn.exec_prepared(b"add_event", [VALUE.encode()]))
     assert result == format_result(pgconn.exec_(b"TABLE events")) != "no rows"

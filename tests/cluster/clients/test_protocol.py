@@ -4,7 +4,7 @@ import struct
 
 import pytest
 
-from servers import PLACEMENT
+from support import BY_SITE
 from wire_client import (COPY_DONE, COPY_FAIL, FLUSH, SYNC, WireClient, encode_bind, encode_close,
                          encode_copy_data, encode_describe, encode_execute, encode_message,
                          encode_parse, encode_query, encode_statement)
@@ -199,7 +199,7 @@ def remove_bind_time_differences(replies):
 
 
 def assert_same_replies(cluster, postgresql, steps):
-    actual = run_script(cluster, PLACEMENT, steps)
+    actual = run_script(cluster, BY_SITE, steps)
     expected = run_script(postgresql, "", steps)
     for index, (actual_step, expected_step) in enumerate(zip(actual, expected, strict=True)):
         assert (remove_bind_time_differences(actual_step)
@@ -237,7 +237,7 @@ def test_random_pipelines_match_postgresql(cluster, postgresql, seed):
 
 @pytest.fixture
 def client(cluster):
-    cluster.execute(CREATE_TABLE.format(placement=PLACEMENT))
+    cluster.execute(CREATE_TABLE.format(placement=BY_SITE))
     with WireClient(cluster) as wire_client:
         yield wire_client
 

@@ -190,8 +190,8 @@ def test_views_cover_every_site(cluster):
         (2, 3)]
 
 
-def test_view_skips_unreachable_site_with_a_warning(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_view_skips_unreachable_site_with_a_warning(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.run_command("kill", site=2)
     with cluster.connect() as connection:
         warnings = []

@@ -3,7 +3,8 @@
 import psycopg
 import pytest
 
-from support import assert_script_results, fetch_value, start_call, try_statement, wait_until
+from local_cluster import wait_until
+from support import assert_script_results, fetch_value, start_call, try_statement
 from wire_client import (COPY_DONE, SYNC, WireClient, encode_bind, encode_execute, encode_parse,
                          encode_query, encode_statement)
 
@@ -90,7 +91,7 @@ def test_repeated_statement_reads_earlier_currval(start_cluster):
     block = start_call(application.execute, """DO $$ DECLARE n bigint := lastval(); BEGIN
         PERFORM nextval('numbers'); PERFORM pg_advisory_xact_lock(2);
         PERFORM pg_advisory_xact_lock(1); INSERT INTO items (id) VALUES (n); END $$""")
-    assert wait_until(lambda: not fetch_value(migrator, "SELECT pg_try_advisory_xact_lock(2)"), 20)
+    wait_until(lambda: not fetch_value(migrator, "SELECT pg_try_advisory_xact_lock(2)"), 20)
     migrator.execute("ALTER TABLE items ADD note text")
     migrator.execute("SELECT pg_advisory_unlock(1)")
     block.result()

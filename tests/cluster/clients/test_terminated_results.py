@@ -2,7 +2,8 @@
 
 import pytest
 
-from support import fetch_value, wait_until
+from local_cluster import poll_until
+from support import fetch_value
 
 
 @pytest.mark.parametrize("is_extended", [False, True])
@@ -17,7 +18,7 @@ def test_committed_result_is_sent_whole(start_cluster, is_extended):
         connection.pgconn.send_query_params(sql, [])
     else:
         connection.pgconn.send_query(sql)
-    assert wait_until(lambda: fetch_value(observer, "SELECT count(*) FROM notes"), 60) == 3000
+    assert poll_until(lambda: fetch_value(observer, "SELECT count(*) FROM notes"), 60) == 3000
     observer.execute("SELECT pg_terminate_backend(%s, 5000)", [connection.info.backend_pid])
     result = connection.pgconn.get_result()
     assert (result.command_status, result.ntuples) == (b"INSERT 0 3000", 3000), result.error_message

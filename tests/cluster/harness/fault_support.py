@@ -78,7 +78,7 @@ def get_node(cluster, node):
 
 
 def read_log(cluster, node):
-    return (cluster.directory / f"site{node['site']}-node{node['node']}.log").read_text()
+    return cluster.read_log(node["site"], node["node"])
 
 
 @contextlib.contextmanager

@@ -61,18 +61,14 @@ def run_archive(cluster, directory, *options):
         yield process
 
 
-def restore_cluster(create_cluster, directory, to_time):
+def restore_cluster(start_cluster, directory, to_time):
     """Restores `directory`/backup and /archive. Returns the cluster and the printed time."""
     site_count = len(json.loads((directory / "backup" / "manifest.json").read_text())["sites"])
-    cluster = create_cluster(site_count=site_count, nodes_per_site=1, start=False)
-    try:
-        output = cluster.run_command(
-            "up", "--restore", directory / "backup", "--archive", directory / "archive",
-            "--to-time", to_time, "--nodes-per-site", 1, "--base-port", cluster.base_port,
-            "--rtt-ms", cluster.rtt_ms)
-    except RuntimeError:
-        (cluster.directory / "cluster.toml").unlink(missing_ok=True)  # There is nothing to stop.
-        raise
+    cluster = start_cluster(site_count, rtt_ms="4:8", is_started=False)
+    output = cluster.run_command(
+        "up", "--restore", directory / "backup", "--archive", directory / "archive",
+        "--to-time", to_time, "--nodes-per-site", 1, "--base-port", cluster.base_port,
+        "--rtt-ms", cluster.rtt_ms)
     return cluster, datetime.datetime.fromisoformat(re.search(r"state of (.*)\.", output)[1])
 
 

@@ -2,7 +2,8 @@
 
 import time
 
-from support import BY_SITE, run_interlock, start_call
+from servers import run_interlock
+from support import BY_SITE, start_call
 
 
 def test_repeated_import_adds_no_rows_after_parallel_imports(start_cluster, tmp_path):

@@ -188,8 +188,8 @@ def test_resumes_after_being_killed(keyless_importer):
     assert importer.read_ids() == [-1, *ids]
 
 
-def test_continues_without_duplicates_when_its_node_is_killed(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=1)
+def test_continues_without_duplicates_when_its_node_is_killed(start_cluster, tmp_path):
+    cluster = start_cluster(1, 3)
     importer, ids = create_importer(cluster, "routes", tmp_path, ")"), list(range(20_000))
     importer.path.write_text(HEADER + format_records(ids))
     node = cluster.wait_for_leader(1)["node"]

@@ -1,6 +1,8 @@
 """`interlock import` continues on another node if its node stops answering."""
 
-from support import fetch_value, run_interlock, start_call, wait_until
+from local_cluster import wait_until
+from servers import run_interlock
+from support import fetch_value, start_call
 
 ROW_COUNT = 2000
 
@@ -15,8 +17,8 @@ def test_import_leaves_a_paused_node(start_cluster, tmp_path):
     call = start_call(run_interlock, "import", "--url", cluster.get_url(1, follower), "--url",
                       cluster.get_url(1, leader), "--table", "notes", "--jobs", 1, "--chunk-rows",
                       5, path)
-    assert wait_until(lambda: fetch_value(connection, "SELECT count(*) FROM notes"), 60)
-    cluster.run_local("pause", "--site", 1, "--node", follower)
+    wait_until(lambda: fetch_value(connection, "SELECT count(*) FROM notes"), 60)
+    cluster.run_command("pause", site=1, node=follower)
     call.result()
     assert connection.execute("SELECT count(*), count(DISTINCT id) FROM notes").fetchone() == (
         ROW_COUNT, ROW_COUNT)

@@ -2,11 +2,11 @@
 
 import pytest
 
-from support import run_interlock
+from servers import run_interlock
 
 
 @pytest.mark.parametrize("schema", ["app", "public"], ids=["other_schema", "control"])
-def test_import_uses_existing_log_without_create_privilege(start_cluster, tmp_path, schema):
+def test_import_uses_existing_log_without_create_privilege(start_cluster, schema):
     cluster = start_cluster()
     admin = cluster.connect()
     admin.execute("CREATE TABLE other (id integer)")
@@ -14,5 +14,6 @@ def test_import_uses_existing_log_without_create_privilege(start_cluster, tmp_pa
     admin.execute(f"""CREATE SCHEMA app; CREATE TABLE {schema}.t (id integer);
         CREATE USER loader PASSWORD 'loader-password'; GRANT USAGE ON SCHEMA app TO loader;
         GRANT ALL ON {schema}.t, import_progress TO loader""")
-    run_interlock("import", "--table", "t", tmp_path / "other.csv", "--url", cluster.get_url() +
+    path = cluster.directory.parent / "other.csv"
+    run_interlock("import", "--table", "t", path, "--url", cluster.get_url() +
                   " user=loader password=loader-password options=-csearch_path=app,public")

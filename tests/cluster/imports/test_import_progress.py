@@ -2,10 +2,11 @@
 
 import pytest
 
+from import_support import import_file
 from local_cluster import REPOSITORY
-from support import fetch_value, run_interlock
-from test_import_resume import import_file
-from test_stored_releases import open_data_directories
+from servers import run_interlock
+from stored_releases import open_data_directories
+from support import fetch_value
 
 
 def read_rows(connection, table):
@@ -108,10 +109,10 @@ def test_resumed_import_adds_the_empty_strings_that_an_earlier_release_skipped(s
         assert read_rows(connection, "cities") == [("",)] * 7 + [(name,) for name in "abcd"]
 
 
-def test_import_resumes_after_a_rewrite_by_an_earlier_release(create_cluster, tmp_path):
+def test_import_resumes_after_a_rewrite_by_an_earlier_release(start_cluster, tmp_path):
     """`tools/write_release_fixture stored_definitions/0.3.0-import` wrote the fixture."""
     cluster = open_data_directories(
-        create_cluster, REPOSITORY / "tests" / "fixtures" / "stored_definitions" / "0.3.0-import")
+        start_cluster, REPOSITORY / "tests" / "fixtures" / "stored_definitions" / "0.3.0-import")
     path = tmp_path.resolve() / "counts.csv"
     path.write_text("amount\n1\n")
     with cluster.connect() as connection:
@@ -219,3 +220,15 @@ def test_orphaned_import_is_recognized_after_its_values_changed(start_cluster):
     orphan_imports(connection)
     cluster.import_text("fees", "amount\n1\n")
     assert read_rows(connection, "fees") == [(100,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="BUG-399: the chunks of two earlier imports are not found again")
+def test_import_accepts_rows_added_twice_around_similar_rows(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE levels (level integer)")
+    for digits in ("2212211", "1221221122", "11221221122"):
+        result = cluster.import_text("levels", "level\n" + "\n".join(digits), "--chunk-rows", 3)
+        assert result.returncode == 0, result.stderr
+        assert fetch_value(connection, "SELECT count(*) FROM levels") == len(digits)

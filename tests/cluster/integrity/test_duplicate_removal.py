@@ -5,9 +5,8 @@ import re
 
 import psycopg
 
-from local_cluster import REPOSITORY
-from support import wait_until
-from test_stored_releases import install_data_directories
+from local_cluster import REPOSITORY, poll_until, wait_until
+from stored_releases import install_data_directories
 
 
 def read_removal_scripts():
@@ -16,10 +15,10 @@ def read_removal_scripts():
     return re.findall(r"```sql\n(.*?)```", steps, re.DOTALL)
 
 
-def test_removal_of_duplicates_keeps_children_and_hidden_rows(create_cluster):
+def test_removal_of_duplicates_keeps_children_and_hidden_rows(start_cluster):
     """`tools/write_release_fixture --old-site 2 duplicate_keys/0.3.0` wrote the fixture."""
     cluster = install_data_directories(
-        create_cluster, REPOSITORY / "tests" / "fixtures" / "duplicate_keys" / "0.3.0")
+        start_cluster, REPOSITORY / "tests" / "fixtures" / "duplicate_keys" / "0.3.0")
     cluster.run_command("restart", "--force-recovery", site=2)
     cluster.start()
 
@@ -27,10 +26,10 @@ def test_removal_of_duplicates_keeps_children_and_hidden_rows(create_cluster):
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
             return connection.execute(script)
 
-    wait_until(lambda: try_script("COMMENT ON TABLE wagons IS 'repaired'"), 120)
+    poll_until(lambda: try_script("COMMENT ON TABLE wagons IS 'repaired'"), 120)
     assert cluster.execute("SELECT code FROM wagons ORDER BY code") == [(10,), (70,), (70,)]
     for script in read_removal_scripts():
-        assert wait_until(lambda: try_script(script), 120)
+        wait_until(lambda: try_script(script), 120)
     cluster.execute("ALTER TABLE loads ADD FOREIGN KEY (code) REFERENCES wagons (code)")
 
     assert cluster.execute("TABLE wagons ORDER BY id") == [(1, 1, 10), (1, 8, 70), (1, 9, None)]

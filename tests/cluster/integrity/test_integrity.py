@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
 SCHEMA = """
     CREATE SCHEMA {0};
@@ -18,7 +18,7 @@ SCHEMA = """
     CREATE TABLE {0}.bookings (
         site integer, id bigint, request integer UNIQUE, PRIMARY KEY (site, id),
         customer bigint REFERENCES {0}.customers ON DELETE CASCADE,
-        payer bigint REFERENCES {0}.customers) """ + PLACEMENT
+        payer bigint REFERENCES {0}.customers) """ + BY_SITE
 TIMEOUT_SECONDS = 150
 PROGRESS_TIMEOUT_SECONDS = 120  # Between two commits.
 RANDOM_STATEMENTS = [
@@ -51,7 +51,7 @@ def test_booking_takes_one_round_and_a_lookup_two_sites(cluster, table_name):
 def test_check_and_update_of_the_parent_do_not_conflict(cluster, table_name):
     cluster.execute(f"""
         CREATE TABLE {table_name} (site integer, id integer, credit integer, name text,
-                                   PRIMARY KEY (site, id)) {PLACEMENT};
+                                   PRIMARY KEY (site, id)) {BY_SITE};
         CREATE TABLE {table_name}_child (site integer, id integer,
                                          FOREIGN KEY (site, id) REFERENCES {table_name});
         INSERT INTO {table_name} VALUES (2, 1, 5, 'a')""")
@@ -72,7 +72,7 @@ def test_check_and_update_of_the_parent_do_not_conflict(cluster, table_name):
 def test_updates_of_two_columns_conflict_if_an_object_uses_both(cluster, table_name, definition):
     cluster.execute(f"""
         CREATE TABLE {table_name} (site integer, id integer, a integer, b integer,
-                                   PRIMARY KEY (site, id)) {PLACEMENT};
+                                   PRIMARY KEY (site, id)) {BY_SITE};
         INSERT INTO {table_name} VALUES (1, 1, 1, 1), (1, 2, 1, 1), (2, 1, 1, 1)""")
     cluster.execute(definition.format(table_name))
     with cluster.connect() as first, cluster.connect(2) as second, first.transaction():
@@ -124,8 +124,8 @@ def read_keys(cluster):
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True])
-def test_constraints_hold_under_contention_and_failovers(create_cluster, is_mirrored):
-    cluster = create_cluster()
+def test_constraints_hold_under_contention_and_failovers(start_cluster, is_mirrored):
+    cluster = start_cluster(3, 3, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute(SCHEMA.format("freight"))
     for table in ("customers", "bookings"):
         cluster.execute(f"ALTER TABLE freight.{table} SET (mirrored = {is_mirrored})")
@@ -184,8 +184,8 @@ def test_advisory_locks_exclude_sessions_at_other_sites(cluster):
         call(second, "advisory_lock")  # The end of a session releases its locks.
 
 
-def test_pgbench_with_foreign_keys(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_pgbench_with_foreign_keys(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8")
     cluster.run_client("pgbench", "--initialize", "--foreign-keys")
     output = cluster.run_client("pgbench", "-c", 2, "-t", 10, "--max-tries", 1000, site=2).stdout
     assert "processed: 20/20" in output

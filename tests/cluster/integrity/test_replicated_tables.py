@@ -10,7 +10,7 @@ from fault_support import execute_with_retries
 from local_cluster import wait_until
 from log_readers import (create_backup, follow_changes, make_command, restore_cluster, run_archive,
                          wait_for_archive)
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
 CREATE_TARIFFS = ("CREATE TABLE tariffs (id int PRIMARY KEY, code text UNIQUE, "
                   "price int NOT NULL CHECK (price >= 0))")
@@ -53,9 +53,9 @@ STATEMENTS = [
 
 
 @pytest.fixture
-def cluster(create_cluster):
-    cluster = create_cluster(nodes_per_site=1)
-    cluster.execute(f"{CREATE_TARIFFS} WITH (replicated = true); {CREATE_SLOTS} {PLACEMENT}")
+def cluster(start_cluster):
+    cluster = start_cluster(3, rtt_ms="4:8", uses_driver_defaults=True)
+    cluster.execute(f"{CREATE_TARIFFS} WITH (replicated = true); {CREATE_SLOTS} {BY_SITE}")
     cluster.execute(INSERT_ROWS)
     return cluster
 
@@ -140,7 +140,7 @@ def test_concurrent_writers_lose_no_update_and_copy_volatile_values(cluster):
     assert sum(price for _, _, price in read_copies(cluster, "TABLE tariffs ORDER BY code")) == 90
 
 
-def test_import_feed_and_restore(cluster, create_cluster, tmp_path):
+def test_import_feed_and_restore(cluster, start_cluster, tmp_path):
     (tmp_path / "tariffs.csv").write_text("id,code,price\n4,d,40\n")
     with run_archive(cluster, tmp_path), follow_changes(cluster, "--initial-scan") as feed:
         create_backup(cluster, tmp_path)
@@ -155,12 +155,12 @@ def test_import_feed_and_restore(cluster, create_cluster, tmp_path):
                     if (change["operation"], change["table"]) == ("upsert", "tariffs")]
         assert ids == ["1", "2", "3", "4", "5"]
         wait_for_archive(cluster)
-    restored, _ = restore_cluster(create_cluster, tmp_path, "latest")
+    restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
     assert read_copies(restored, "SELECT sum(price) FROM tariffs") == [(150,)]
 
 
 @pytest.mark.parametrize("option", ["mirrored = true", "site_column = 'site'"])
-def test_other_placements_are_refused(create_cluster, option):
+def test_other_placements_are_refused(start_cluster, option):
     with pytest.raises(psycopg.errors.InvalidTableDefinition, match="replicated"):
-        create_cluster(site_count=1, nodes_per_site=1).execute(
+        start_cluster().execute(
             f"CREATE TABLE stations (site int PRIMARY KEY) WITH (replicated, {option})")

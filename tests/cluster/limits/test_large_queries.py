@@ -4,7 +4,8 @@ import hashlib
 import psycopg
 import pytest
 
-from servers import PLACEMENT, run_cluster
+from servers import run_cluster
+from support import BY_SITE
 
 ROW_COUNT = 240_000
 # A third of the rows is at each site. `other` is a permutation of `id`.
@@ -15,8 +16,9 @@ ROWS = f"""SELECT 1 + n % 3, n, n * 7919 % {ROW_COUNT}, nullif(n % 1000, 7),
 
 @pytest.fixture(scope="module")
 def servers(postgresql):
-    with run_cluster(nodes_per_site=1, settings=["node.query_memory_mib=16"]) as cluster:
-        for server, placement in ((cluster, PLACEMENT), (postgresql, "")):
+    with run_cluster(3, rtt_ms="4:8", settings=["node.query_memory_mib=16"],
+                     uses_driver_defaults=True) as cluster:
+        for server, placement in ((cluster, BY_SITE), (postgresql, "")):
             collation = "" if placement else 'COLLATE "C"'
             server.execute(f"""
                 CREATE TABLE large (site integer, id bigint, other bigint, kind integer,

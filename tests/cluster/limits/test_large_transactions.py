@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from local_cluster import wait_until
-from servers import PLACEMENT
+from support import BY_SITE
 
 VALUE_BYTES = 16_000_000
 # On a busy machine, copying the largest entries could otherwise outlast the election timeout.
@@ -15,10 +15,10 @@ SETTINGS = ["raft.election_timeout_ms=5000"]
 
 
 @pytest.fixture
-def two_sites(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def two_sites(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (site integer, id integer, body text, "
-                    f"PRIMARY KEY (site, id)) {PLACEMENT}")
+                    f"PRIMARY KEY (site, id)) {BY_SITE}")
     return cluster
 
 
@@ -75,8 +75,8 @@ def test_wait_for_capacity_continues_while_the_queue_advances(two_sites):
     assert [writer.result() for writer in writers] == [None] * 10
 
 
-def test_large_writes_and_results_pass_through_a_follower(create_cluster):
-    cluster = create_cluster(site_count=1, settings=SETTINGS)
+def test_large_writes_and_results_pass_through_a_follower(start_cluster):
+    cluster = start_cluster(1, 3, settings=SETTINGS, uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (site integer, id integer PRIMARY KEY, body text)")
     follower = cluster.get_nodes(1)[-1]["node"]
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(12) as executor:

@@ -26,11 +26,11 @@ int getaddrinfo(const char* name, const char* service, const struct addrinfo* hi
 """
 
 
-def test_slow_name_delays_no_other_peer(create_cluster, tmp_path):
+def test_slow_name_delays_no_other_peer(start_cluster, tmp_path):
     library = tmp_path / "resolver.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=RESOLVER_SOURCE,
                    text=True, check=True)
-    cluster = create_cluster(site_count=3, nodes_per_site=1)
+    cluster = start_cluster(3, rtt_ms="4:8")
     cluster.execute("CREATE TABLE items (id integer)", site=3)
     cluster.kill_all_nodes()
     path = cluster.directory / "cluster.toml"
@@ -46,8 +46,8 @@ def test_slow_name_delays_no_other_peer(create_cluster, tmp_path):
     assert execute_with_retries(cluster, "SELECT count(*) FROM items") == [["0"]]
 
 
-def test_idle_sockets_stop_neither_the_node_nor_logins(create_cluster):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
+def test_idle_sockets_stop_neither_the_node_nor_logins(start_cluster):
+    cluster = start_cluster()
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, body text)")
     cluster.run_command("kill", site=1)
     subprocess.run(["prlimit", "--nofile=1024:1024", EXECUTABLE, "local", "restart", "--data-dir",

@@ -18,7 +18,7 @@ ENDLESS_REPORT = ("SELECT count(*) FROM items a, items b, items c WHERE a.id < 5
 @pytest.fixture(scope="module")
 def node():
     settings = ["node.query_memory_mib=64", "node.gateway_threads=1", "node.worker_threads=2"]
-    with run_cluster(site_count=1, nodes_per_site=1, settings=settings) as cluster:
+    with run_cluster(settings=settings, uses_driver_defaults=True) as cluster:
         cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, body text); INSERT INTO items "
                         f"SELECT n, repeat('x', 200) || n FROM generate_series(1, {ROW_COUNT}) n")
         yield cluster

@@ -2,7 +2,8 @@
 
 import signal
 
-from support import SUCCESS, fetch_value, start_call, try_statement, wait_until
+from local_cluster import wait_until
+from support import SUCCESS, fetch_value, start_call, try_statement
 
 KEYS = range(1, 7)  # They select both sites.
 
@@ -21,14 +22,14 @@ def test_subtransaction_releases_only_its_transaction_locks(start_cluster):
 
     holder.execute("SELECT pg_advisory_xact_lock(2); SAVEPOINT second")
     assert try_statement(holder, "SELECT pg_advisory_xact_lock(4); SELECT 1 / 0") == "22012"
-    assert wait_until(lambda: is_free(other, 4), 5)
+    wait_until(lambda: is_free(other, 4), 5)
     assert not is_free(other, 2)
 
     holder.execute("ROLLBACK TO second")
     holder.execute("DO $$ BEGIN PERFORM pg_advisory_xact_lock(5); "
                    "BEGIN PERFORM pg_advisory_xact_lock(6); RAISE 'failure'; "
                    "EXCEPTION WHEN raise_exception THEN NULL; END; END $$")
-    assert wait_until(lambda: is_free(other, 6), 5)
+    wait_until(lambda: is_free(other, 6), 5)
     assert not is_free(other, 5)
 
 
@@ -38,11 +39,11 @@ def test_waiter_precedes_later_requests_until_it_is_canceled(start_cluster):
     for key in KEYS:
         holder.execute(f"SELECT pg_advisory_lock_shared({key})")
         wait = start_call(try_statement, waiter, f"SELECT pg_advisory_lock({key})")
-        assert wait_until(lambda: not is_free(other, key, "_shared"), 10)
+        wait_until(lambda: not is_free(other, key, "_shared"), 10)
         assert is_free(holder, key, "_shared")
         waiter.cancel()
         assert wait.result() == "57014"
-        assert wait_until(lambda: is_free(other, key, "_shared"), 5)
+        wait_until(lambda: is_free(other, key, "_shared"), 5)
 
 
 def test_contended_lock_has_one_holder(start_cluster):
@@ -68,7 +69,7 @@ def test_commit_fails_after_deadline_has_released_lock(start_cluster):
     holder, other = cluster.connect(), cluster.connect()
     holder.execute("SET transaction_timeout = '3s'")
     holder.execute("BEGIN; SELECT pg_advisory_xact_lock(1), pg_advisory_lock(2)")
-    assert wait_until(lambda: is_free(other, 1), 15)
+    wait_until(lambda: is_free(other, 1), 15)
     assert try_statement(holder, "COMMIT") == "40001"
     assert not is_free(other, 2)
     assert try_statement(holder, "SELECT pg_advisory_xact_lock(1)") == SUCCESS
@@ -86,5 +87,5 @@ def test_only_leases_of_failed_node_expire(start_cluster):
     assert cluster.poll_query("DROP TABLE items", timeout_s=30)
 
     assert not any(is_free(other, key) for key in KEYS)
-    assert wait_until(lambda: all(is_free(other, key) for key in KEYS), 90)
+    wait_until(lambda: all(is_free(other, key) for key in KEYS), 90)
     assert not any(is_free(other, -key) for key in KEYS)

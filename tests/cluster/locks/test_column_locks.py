@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
-from servers import PLACEMENT
+from support import BY_SITE
 
 ROW = "WHERE site = 2 AND id = 1"
 BOOK = f"UPDATE {{t}} SET booked = booked + 1, note = 'booked' {ROW}"
@@ -44,7 +44,7 @@ def table(cluster, table_name):
         CREATE TABLE {table_name} (
             site integer, id integer, code text, price integer, capacity integer, booked integer,
             held numeric(6,1), note text, PRIMARY KEY (site, id), UNIQUE (site, code),
-            CHECK (booked + 2 * held <= capacity)) {PLACEMENT};
+            CHECK (booked + 2 * held <= capacity)) {BY_SITE};
         INSERT INTO {table_name} SELECT site, id, 'c' || id, 7, 10, 0, 0
         FROM generate_series(2, 3) site, generate_series(1, 2) id""")
     yield table_name

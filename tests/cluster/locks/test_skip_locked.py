@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from servers import PLACEMENT
+from support import BY_SITE
 
 WAGON_COUNT = 60
 FREE_WAGONS = "FROM {t} WHERE site = 2 AND station = 7 AND owner IS NULL"
@@ -24,7 +24,7 @@ CLAIMS = {
 def table(cluster, table_name):
     cluster.execute(f"""
         CREATE TABLE {table_name} (site integer, id integer, station integer, owner integer,
-                                   weight integer, PRIMARY KEY (site, id)) {PLACEMENT};
+                                   weight integer, PRIMARY KEY (site, id)) {BY_SITE};
         CREATE INDEX ON {table_name} (station, owner);
         INSERT INTO {table_name} SELECT 2, n, 7, NULL, n * 37 % 101
         FROM generate_series(1, {WAGON_COUNT}) n""")

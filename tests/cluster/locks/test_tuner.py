@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from local_cluster import wait_until
-from servers import RETRYABLE_ERRORS
+from support import RETRYABLE_ERRORS
 
 ROWS_PER_SITE = 4
 
@@ -31,10 +31,11 @@ def read_table(cluster, site):
                            "ORDER BY locks_held", [site], site=site)
 
 
-def test_long_timeout_keeps_a_queue_behind_a_cross_site_deadlock(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1,
-                             settings=["tuner.mode=off", "tuner.initial_timeout_ms=20000",
-                                       "site.2.tuner.initial_timeout_ms=8000"])
+def test_long_timeout_keeps_a_queue_behind_a_cross_site_deadlock(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8",
+                            settings=["tuner.mode=off", "tuner.initial_timeout_ms=20000",
+                                      "site.2.tuner.initial_timeout_ms=8000"],
+                            uses_driver_defaults=True)
     create_rows(cluster)
     with (cluster.connect(1) as survivor, cluster.connect(2) as victim,
           cluster.connect(1) as bystander, ThreadPoolExecutor() as executor):
@@ -56,9 +57,9 @@ def test_long_timeout_keeps_a_queue_behind_a_cross_site_deadlock(create_cluster)
     assert cluster.execute("SELECT * FROM interlock_abort_causes") == [(1, 1, 2, 1)]
 
 
-def test_learned_table_survives_a_restart(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1,
-                             settings=["tuner.initial_timeout_ms=1500"])
+def test_learned_table_survives_a_restart(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8", settings=["tuner.initial_timeout_ms=1500"],
+                            uses_driver_defaults=True)
     create_rows(cluster)
     rows = list(itertools.product(cluster.sites, range(1, ROWS_PER_SITE + 1)))
     stop_event = threading.Event()

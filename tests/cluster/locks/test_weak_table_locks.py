@@ -7,7 +7,8 @@ import time
 import psycopg
 import pytest
 
-from support import SUCCESS, fetch_value, start_call, try_statement, wait_until
+from local_cluster import poll_until, wait_until
+from support import SUCCESS, fetch_value, start_call, try_statement
 
 LOCK_NOTES = "LOCK TABLE notes IN ACCESS SHARE MODE"
 LOCK_TIMEOUT = "40P01"
@@ -24,7 +25,7 @@ def test_row_exclusive_lock_blocks_drop_table(start_cluster, has_earlier_write, 
     if has_mirror:
         holder.execute("CREATE TABLE unrelated (site integer PRIMARY KEY) "
                        "WITH (site_column = 'site', mirrored = true)")
-        assert wait_until(
+        wait_until(
             lambda: fetch_value(holder, "SELECT bool_and(is_ready) FROM interlock_mirrors"), 30)
         time.sleep(1)
     other.execute("SET lock_timeout = 300")
@@ -40,7 +41,7 @@ def test_row_exclusive_lock_blocks_drop_table(start_cluster, has_earlier_write, 
 def test_lock_of_read_only_transaction_lasts_until_it_ends(start_cluster, event):
     cluster = start_cluster(2, 3 if event == "failover" else 1)
     holder = cluster.connect(1, cluster.find_node("follower") if event == "failover" else 1)
-    other = cluster.connect(2)
+    other = cluster.connect(2, 1)
     holder.execute("CREATE TABLE notes (id integer PRIMARY KEY)")
     if event == "stale_read":
         holder.execute("SET interlock.max_staleness = '1min'")
@@ -49,8 +50,8 @@ def test_lock_of_read_only_transaction_lasts_until_it_ends(start_cluster, event)
     if event == "deadline":
         time.sleep(26)  # The locks of the lock table end after 25 s.
     if event == "failover":
-        cluster.run_local("kill", "--site", 1, "--node", cluster.find_node("leader"))
-        assert wait_until(lambda: try_statement(other, "DELETE FROM notes") == SUCCESS, 30)
+        cluster.run_command("kill", site=1, node=cluster.find_node("leader"))
+        wait_until(lambda: try_statement(other, "DELETE FROM notes") == SUCCESS, 30)
     other.execute("SET lock_timeout = '100ms'")
     for change in ("ALTER TABLE notes ADD body text", "TRUNCATE notes", "DROP TABLE notes",
                    "CREATE INDEX ON notes (id)"):
@@ -83,7 +84,7 @@ def test_schema_change_behind_a_dump_blocks_nobody(start_cluster, modes):
     change = start_call(try_statement, cluster.connect(2),
                         "SET lock_timeout = '20s'; ALTER TABLE notes ADD body text")
     activity = "SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE '%ADD' || ' %'"
-    assert wait_until(lambda: client.execute(activity).rowcount, 15), change.result()
+    assert poll_until(lambda: client.execute(activity).rowcount, 15), change.result()
     for number in range(5):
         client.execute(f"INSERT INTO notes VALUES ({number})")
         client.execute(f"CREATE TABLE slots_{number} (id integer)")
@@ -108,7 +109,7 @@ def test_weak_lock_behind_open_schema_change(start_cluster, modes):
         holder.execute("ROLLBACK")
     lock = start_call(try_statement, holder,
                       f"BEGIN {modes}; SET LOCAL lock_timeout = '20s'; {LOCK_NOTES}")
-    assert wait_until(lambda: cluster.connect().execute(
+    wait_until(lambda: cluster.connect().execute(
         "SELECT FROM pg_locks WHERE NOT granted").rowcount, 15)
     other.execute("COMMIT")
     assert lock.result() in ("42P01", "40001")
@@ -157,7 +158,7 @@ def test_read_only_transaction_takes_a_strong_lock(start_cluster, begin, mode):
     assert fetch_value(holder, "SELECT count(*) FROM notes") == 0
     assert try_statement(holder, "INSERT INTO notes VALUES (2)") == "25006"
     holder.rollback()
-    assert wait_until(lambda: try_statement(other, "INSERT INTO notes VALUES (1)") == SUCCESS, 30)
+    wait_until(lambda: try_statement(other, "INSERT INTO notes VALUES (1)") == SUCCESS, 30)
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.ReadOnlySqlTransaction,
@@ -176,7 +177,7 @@ def test_read_only_lock_waits_at_the_site_for_its_lock_timeout(start_cluster):
     connection.execute("BEGIN; ALTER TABLE notes ADD body text")
     lock = start_call(try_statement, reader,
                       f"BEGIN READ ONLY; SET LOCAL lock_timeout = '20s'; {LOCK_NOTES}")
-    assert wait_until(lambda: observer.execute(
+    wait_until(lambda: observer.execute(
         "SELECT FROM interlock_lock_waits WHERE timeout_ms >= 20000").rowcount, 10)
     connection.execute("ROLLBACK")
     assert lock.result() == SUCCESS
@@ -193,7 +194,7 @@ def test_dump_succeeds_behind_a_waiting_schema_change(start_cluster, statement):
     change = start_call(try_statement, connection, statement)
     dump = start_call(lambda: subprocess.run(["pg_dump", cluster.get_url(2)], capture_output=True,
                                              text=True))
-    assert wait_until(lambda: dump.done() or observer.execute(
+    wait_until(lambda: dump.done() or observer.execute(
         "SELECT FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'LOCK%'").rowcount, 15)
     holder.execute("COMMIT")
     assert change.result() == SUCCESS

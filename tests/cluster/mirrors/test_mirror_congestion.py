@@ -6,8 +6,9 @@ import re
 import threading
 import time
 
+from local_cluster import wait_until
 from port_reservation import reserve_ports
-from support import BY_SITE, fetch_value, wait_until
+from support import BY_SITE, fetch_value
 
 BYTES_PER_SECOND = 4 << 20
 
@@ -67,7 +68,7 @@ class Bottleneck:
 
 
 def test_bulk_load_into_mirrored_table_does_not_fill_the_network_queue(start_cluster):
-    cluster = start_cluster(2, is_manual=True, is_bootstrapped=False)
+    cluster = start_cluster(2, is_manual=True, is_started=False)
     config = cluster.config_path.read_text()
     peer_port = int(re.findall(r"peer_port = (\d+)", config)[1])
     bottleneck = Bottleneck()
@@ -80,7 +81,7 @@ def test_bulk_load_into_mirrored_table_does_not_fill_the_network_queue(start_clu
         assert cluster.poll_query(f"CREATE TABLE notes (site int, note text) {BY_SITE}",
                                   timeout_s=60)
         assert cluster.poll_query("ALTER TABLE notes SET (mirrored = true)", timeout_s=60)
-        assert wait_until(lambda: cluster.poll_query(
+        wait_until(lambda: cluster.poll_query(
             "SELECT count(*) FROM interlock_mirrors WHERE lag_ms < 1000",
             timeout_s=60).fetchone() == (2,), 60)
         connection = cluster.connect()
@@ -88,6 +89,6 @@ def test_bulk_load_into_mirrored_table_does_not_fill_the_network_queue(start_clu
         connection.execute(
             "INSERT INTO notes SELECT 1, string_agg(md5(n::text), '') "
             "FROM generate_series(1, 640000) n GROUP BY n / 1000")
-        assert wait_until(lambda: bottleneck.total_bytes > 16 << 20, 120)
+        wait_until(lambda: bottleneck.total_bytes > 16 << 20, 120)
         assert fetch_value(connection, "SELECT count(*) FROM notes WHERE site = 1") == 641
         assert bottleneck.max_queued_bytes < 2 * BYTES_PER_SECOND  # A site is unreachable at 2 s.

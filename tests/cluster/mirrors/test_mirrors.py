@@ -50,8 +50,8 @@ def add_to_slots(cluster):
     execute_with_retries(cluster, "UPDATE slots SET available = available + 1 WHERE site = 2")
 
 
-def test_mirror_is_built_and_dropped_online(create_cluster):
-    cluster = create_cluster()
+def test_mirror_is_built_and_dropped_online(start_cluster):
+    cluster = start_cluster(3, 3, rtt_ms="4:8")
     create_slots(cluster, "")
     execute_with_retries(cluster, "CREATE INDEX ON slots (holder)")
     assert read_mirror_states(cluster) == []
@@ -71,8 +71,8 @@ def test_mirror_is_built_and_dropped_online(create_cluster):
                 [f"ALTER TABLE slots SET ({options})"]).error_code == code
 
 
-def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(create_cluster):
-    cluster = create_cluster()
+def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(start_cluster):
+    cluster = start_cluster(3, 3, rtt_ms="4:8")
     create_slots(cluster, ", mirrored = true")
     check_mirror(cluster, 10 * ROW_COUNT)
     wait_for_mirrors(cluster)
@@ -89,13 +89,13 @@ def test_stale_reads_of_all_sites_outlast_the_retention_of_versions(create_clust
             time.sleep(0.5)
 
 
-def test_new_leader_copies_no_rows(create_cluster):
+def test_new_leader_copies_no_rows(start_cluster):
     def read_copied_bytes():
         (copied_bytes,), = execute_with_retries(
             cluster, "SELECT max(copied_bytes) FROM interlock_mirrors WHERE site = 1")
         return int(copied_bytes)
 
-    cluster = create_cluster()
+    cluster = start_cluster(3, 3, rtt_ms="4:8")
     create_slots(cluster, ", mirrored = true")
     check_mirror(cluster, 10 * ROW_COUNT)
     # The stream delivers these values, which are much larger than all that was copied so far.
@@ -107,8 +107,8 @@ def test_new_leader_copies_no_rows(create_cluster):
 
 
 @pytest.mark.parametrize("on_followers", ["true", "false"])
-def test_mirror_survives_failovers_and_a_damaged_copy(create_cluster, on_followers):
-    cluster = create_cluster(settings=[f"mirror.on_followers={on_followers}"])
+def test_mirror_survives_failovers_and_a_damaged_copy(start_cluster, on_followers):
+    cluster = start_cluster(3, 3, rtt_ms="4:8", settings=[f"mirror.on_followers={on_followers}"])
     create_slots(cluster, ", mirrored = true")
     wait_for_mirrors(cluster)
     for site in (1, 2):

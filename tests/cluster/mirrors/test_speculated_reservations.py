@@ -2,7 +2,8 @@
 
 import pytest
 
-from support import assert_script_results, fetch_value, wait_until
+from local_cluster import wait_until
+from support import assert_script_results, fetch_value
 
 
 @pytest.mark.parametrize("constraint", ["", "UNIQUE", "REFERENCES codes"],
@@ -17,7 +18,7 @@ CREATE TABLE slots (site integer, id integer, amount integer NOT NULL,
 INSERT INTO codes VALUES (2)
 INSERT INTO slots VALUES (2, 1, 0)
 """)
-    assert wait_until(
+    wait_until(
         lambda: fetch_value(connection, "SELECT bool_and(is_ready) FROM interlock_mirrors"), 30)
     assert_script_results(connection, 10 * """
 BEGIN

@@ -9,13 +9,13 @@ import pytest
 from psycopg import errors
 
 from local_cluster import wait_until
-from servers import PLACEMENT
+from support import BY_SITE
 
 
 @pytest.fixture
 def table(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer PRIMARY KEY, amount integer) "
-                    f"{PLACEMENT}; INSERT INTO {table_name} VALUES (1, 0), (2, 0), (3, 0); "
+                    f"{BY_SITE}; INSERT INTO {table_name} VALUES (1, 0), (2, 0), (3, 0); "
                     f"GRANT ALL ON {table_name} TO PUBLIC")
     return table_name
 
@@ -107,8 +107,8 @@ def test_user_neither_reads_nor_ends_the_sessions_of_others(cluster, table_name,
         clerk.execute("SELECT pg_stat_statements_reset()")
 
 
-def test_dead_node_is_skipped_with_a_warning(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_dead_node_is_skipped_with_a_warning(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute("SELECT 1 AS marker", site=2)
     query = "SELECT count(*) FROM pg_stat_statements WHERE query LIKE '%marker'"
     assert cluster.execute(query) == [(1,)]
@@ -188,7 +188,7 @@ def test_slow_statement_is_logged_without_its_values(cluster, table_name, connec
 
 def test_sizes_cover_every_site(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer, id integer, note text, "
-                    f"PRIMARY KEY (site, id)) {PLACEMENT}; CREATE INDEX ON {table_name} (id); "
+                    f"PRIMARY KEY (site, id)) {BY_SITE}; CREATE INDEX ON {table_name} (id); "
                     f"INSERT INTO {table_name} SELECT 2 + n % 2, n, repeat('x', 1000) "
                     "FROM generate_series(1, 600) AS n")
     (table_bytes, index_bytes, total_bytes), = cluster.execute(

@@ -43,8 +43,8 @@ def test_other_paths_need_the_password(cluster, path):
     assert fetch_path(cluster, node, path, credentials)[0] == (404 if path == "/unknown" else 200)
 
 
-def test_monitoring_role_is_admitted_even_without_a_leader(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_monitoring_role_is_admitted_even_without_a_leader(start_cluster):
+    cluster = start_cluster(1, 3)
     node, *others = cluster.get_nodes(1)
 
     def fetch_statuses(credentials):
@@ -97,8 +97,8 @@ def test_only_the_leader_reports_the_metrics_of_its_site(cluster, table_name):
     assert "interlock_commits_total" not in follower_metrics
 
 
-def test_alert_rules_use_only_metrics_that_exist(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
+def test_alert_rules_use_only_metrics_that_exist(start_cluster, tmp_path):
+    cluster = start_cluster()
     with run_archive(cluster, tmp_path), follow_changes(cluster):
         create_backup(cluster, tmp_path)
         metrics = fetch_metrics(cluster, cluster.wait_for_leader(1))
@@ -145,8 +145,8 @@ def test_log_lines_are_json(cluster):
         assert (record["site"], record["node"]) == (1, 2)
 
 
-def test_commit_count_omits_the_nodes_own_transactions(create_cluster):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
+def test_commit_count_omits_the_nodes_own_transactions(start_cluster):
+    cluster = start_cluster(uses_driver_defaults=True)
     with cluster.connect() as connection:
         def read_commit_count():
             return connection.execute("SELECT commits FROM interlock_sites").fetchone()[0]

@@ -63,8 +63,8 @@ def check_legend_matches_the_manual(driver):
         assert f"{verdict}: {meaning}." in legend
 
 
-def test_page_follows_the_cluster(create_cluster):
-    cluster = create_cluster(nodes_per_site=1)
+def test_page_follows_the_cluster(start_cluster):
+    cluster = start_cluster(3, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (site integer, name text, note text, "
                     "PRIMARY KEY (site, name)) WITH (site_column = 'site')")
     cluster.execute("INSERT INTO items VALUES (1, %s, '')", [MARKUP])
@@ -96,8 +96,8 @@ def test_page_follows_the_cluster(create_cluster):
                                      get_text(driver, "#health")))
 
 
-def test_page_names_failed_nodes_and_shows_an_outage(create_cluster):
-    cluster = create_cluster(site_count=2)
+def test_page_names_failed_nodes_and_shows_an_outage(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8")
     _, follower, survivor = cluster.get_nodes(2)
     name = f"Site 2 node {follower['node']}"
     with open_web_page(cluster, cluster.wait_for_leader(1)) as driver:
@@ -121,8 +121,8 @@ def test_page_names_failed_nodes_and_shows_an_outage(create_cluster):
         wait_until(lambda: count_line_segments(driver, 2) == 2)
 
 
-def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
+def test_page_shows_waiters_trials_and_all_in_doubt_transactions(start_cluster):
+    cluster = start_cluster(uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, value integer); "
                     "INSERT INTO items VALUES (1, 0), (2, 0)")
     node = cluster.wait_for_leader(1)
@@ -160,8 +160,8 @@ def test_page_shows_waiters_trials_and_all_in_doubt_transactions(create_cluster)
         assert re.search(r"Site 1(\t[\d.,]+){4}", get_text(driver, "#timeouts"))
 
 
-def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(create_cluster):
-    cluster = create_cluster(nodes_per_site=1)
+def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(start_cluster):
+    cluster = start_cluster(3, rtt_ms="4:8", uses_driver_defaults=True)
     names = [f"Hamburg Billwerder to Basel Badischer Bahnhof on 2027-01-0{day}" for day in range(4)]
     cluster.execute("CREATE TABLE items (name text PRIMARY KEY, note text); "
                     "CREATE USER clerk PASSWORD 'secret'; GRANT ALL ON items TO clerk")
@@ -203,8 +203,8 @@ def test_page_shows_the_root_blocker_and_whole_keys_at_every_width(create_cluste
         wait_until(lambda: command not in get_text(driver, "#blockers"))
 
 
-def test_page_follows_hot_rows_aborts_and_retries(create_cluster):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
+def test_page_follows_hot_rows_aborts_and_retries(start_cluster):
+    cluster = start_cluster(uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY); "
                     "INSERT INTO items VALUES (1), (2)")
     with (open_web_page(cluster, cluster.wait_for_leader(1)) as driver,
@@ -225,8 +225,8 @@ def test_page_follows_hot_rows_aborts_and_retries(create_cluster):
         wait_until(lambda: "(2)\t1\t1\t1" in get_text(driver, "#hot-rows tbody tr"))
 
 
-def test_page_shows_8_sites_with_mirrors_and_a_long_read_over_https(create_cluster):
-    cluster = create_cluster(site_count=8, nodes_per_site=1)
+def test_page_shows_8_sites_with_mirrors_and_a_long_read_over_https(start_cluster):
+    cluster = start_cluster(8, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (site integer PRIMARY KEY) "
                     "WITH (site_column = 'site', mirrored = true)")
     with (open_web_page(cluster, cluster.wait_for_leader(1), "https") as driver,
@@ -261,8 +261,8 @@ def test_page_shows_8_sites_with_mirrors_and_a_long_read_over_https(create_clust
         assert driver.get_log("browser") == []
 
 
-def test_page_shows_the_backup_of_a_replication_user(create_cluster, tmp_path):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_page_shows_the_backup_of_a_replication_user(start_cluster, tmp_path):
+    cluster = start_cluster(2, rtt_ms="4:8")
     cluster.execute("CREATE USER backups REPLICATION PASSWORD 'secret'")
     with open_web_page(cluster, cluster.wait_for_leader(1)) as driver:
         wait_until(lambda: get_text(driver, "#log-readers") == "No backup")

@@ -5,8 +5,8 @@ from http_client import fetch_path, fetch_status
 from local_cluster import wait_until
 
 
-def test_page_names_the_node_that_blocks_a_recovery(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_page_names_the_node_that_blocks_a_recovery(start_cluster):
+    cluster = start_cluster(1, 3)
     nodes = {node["node"]: node for node in cluster.get_nodes(1)}
     for command, node in (("kill", 1), ("kill", 3), ("restart", 1)):
         cluster.run_command(command, site=1, node=node)
@@ -16,8 +16,8 @@ def test_page_names_the_node_that_blocks_a_recovery(create_cluster):
             assert "--force-recovery" in get_text(driver, "#remedy")
 
 
-def test_page_reports_cut_links_and_their_repair(create_cluster):
-    cluster = create_cluster(site_count=2)
+def test_page_reports_cut_links_and_their_repair(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8")
     follower = cluster.get_nodes(1)[1]
     with open_web_page(cluster, follower) as driver:
         cluster.run_command("partition", site=1, node=follower["node"])
@@ -49,8 +49,8 @@ def test_page_reports_cut_links_and_their_repair(create_cluster):
                                      status) == "Site 2 cannot reach site 1"
 
 
-def test_page_says_when_it_is_paused_or_stale(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_page_says_when_it_is_paused_or_stale(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8")
     with open_web_page(cluster, cluster.wait_for_leader(1)) as driver:
         set_viewport(driver, 1280, 600)
         wait_until(lambda: count_line_segments(driver, 1) == 1)
@@ -77,8 +77,8 @@ def test_page_says_when_it_is_paused_or_stale(create_cluster):
         wait_until(lambda: count_line_segments(driver, 1) > segment_count)
 
 
-def test_page_tells_a_refused_password_from_a_stopped_node(create_cluster):
-    cluster = create_cluster(site_count=1, nodes_per_site=1)
+def test_page_tells_a_refused_password_from_a_stopped_node(start_cluster):
+    cluster = start_cluster()
     cluster.execute("CREATE USER viewer PASSWORD 'secret'; GRANT pg_monitor TO viewer")
     node = cluster.wait_for_leader(1)
     wait_until(lambda: fetch_path(cluster, node, "/status", "viewer:secret")[0] == 200)

@@ -13,10 +13,7 @@ import pytest
 
 from local_cluster import EXECUTABLE, compute_port_count, wait_until
 from port_reservation import reserve_ports
-
-
-def run_interlock(*arguments):
-    return subprocess.run([EXECUTABLE, *map(str, arguments)], capture_output=True, text=True)
+from servers import run_interlock
 
 
 def create_rows(cluster):
@@ -60,8 +57,8 @@ def test_only_the_owner_can_read_secrets_and_data(cluster):
     assert [path for path in paths if path.stat().st_mode & 0o077] == []
 
 
-def test_up_reuses_the_directory_and_its_options(create_cluster):
-    cluster = create_cluster(site_count=2, settings=["site.2.tuner.mode=off"])
+def test_up_reuses_the_directory_and_its_options(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8", settings=["site.2.tuner.mode=off"])
     create_rows(cluster)
     status = cluster.get_status()
     cluster.start()
@@ -84,8 +81,8 @@ def test_up_reuses_the_directory_and_its_options(create_cluster):
 
 
 @pytest.mark.parametrize("port_offset", [0, 3])
-def test_up_names_a_port_that_is_taken_and_leaves_no_process(create_cluster, port_offset):
-    cluster = create_cluster(site_count=1, nodes_per_site=1, start=False)
+def test_up_names_a_port_that_is_taken_and_leaves_no_process(start_cluster, port_offset):
+    cluster = start_cluster(is_started=False)
     port = cluster.base_port + port_offset
     with socket.create_server(("127.0.0.1", port)):
         with pytest.raises(RuntimeError, match=f"127.0.0.1:{port}: Address already in use"):
@@ -105,18 +102,18 @@ def test_up_names_a_port_that_is_taken_and_leaves_no_process(create_cluster, por
     (["status"], "does not contain a local cluster"),
 ])
 def test_invalid_arguments_create_nothing(tmp_path, arguments, expected_message):
-    result = run_interlock("local", *arguments, "--data-dir", tmp_path / "cluster")
+    result = run_interlock("local", *arguments, "--data-dir", tmp_path / "cluster", check=False)
     assert result.returncode != 0 and expected_message in result.stderr
     assert list(tmp_path.iterdir()) == []
 
 
 def test_up_refuses_a_directory_with_other_files(tmp_path):
     (tmp_path / "notes.txt").touch()
-    assert "not empty" in run_interlock("local", "up", "--data-dir", tmp_path).stderr
+    assert "not empty" in run_interlock("local", "up", "--data-dir", tmp_path, check=False).stderr
 
 
-def test_kill_restart_pause_and_resume(create_cluster):
-    cluster = create_cluster(site_count=2)
+def test_kill_restart_pause_and_resume(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8")
     create_rows(cluster)
     leader = cluster.wait_for_leader(2)["node"]
     cluster.run_command("kill", site=2, node=leader)
@@ -135,8 +132,8 @@ def test_kill_restart_pause_and_resume(create_cluster):
         cluster.run_command("kill", site=3)
 
 
-def test_partition_cuts_off_one_site_until_heal(create_cluster):
-    cluster = create_cluster(nodes_per_site=1, rtt_ms="40:60")
+def test_partition_cuts_off_one_site_until_heal(start_cluster):
+    cluster = start_cluster(3, rtt_ms="40:60", uses_driver_defaults=True)
     create_rows(cluster)
     with cluster.connect(1) as connection:
         start_time = time.monotonic()
@@ -157,25 +154,27 @@ def test_init_bootstrap_node_and_status(tmp_path):
         port = stack.enter_context(reserve_ports(6))
         config = tmp_path / "config" / "cluster.toml"
         assert run_interlock("init", "--output-dir", config.parent, "--site", f"127.0.0.1:{port}",
-                             "--site", f"127.0.0.1:{port + 3}").returncode == 0
-        assert "2 of 2 nodes are not serving" in run_interlock("status", "--config", config).stderr
+                             "--site", f"127.0.0.1:{port + 3}", check=False).returncode == 0
+        assert "2 of 2 nodes are not serving" in run_interlock("status", "--config", config,
+                                                               check=False).stderr
 
         certify = ["certify", f"--config={config}", "--site=1", "--node=1"]
-        assert run_interlock(*certify).returncode == 1
+        assert run_interlock(*certify, check=False).returncode == 1
         for path in config.parent.glob("certificates/site1-node1.*"):
             path.unlink()
-        assert run_interlock(*certify).returncode == 0
+        assert run_interlock(*certify, check=False).returncode == 0
 
         processes = []
         for site in (1, 2):
             options = [f"--config={config}", f"--site={site}", "--node=1",
                        f"--data-dir={tmp_path}/site{site}"]
-            assert run_interlock("bootstrap", *options).returncode == 0
-            assert run_interlock("bootstrap", *options).returncode == 1
+            assert run_interlock("bootstrap", *options, check=False).returncode == 0
+            assert run_interlock("bootstrap", *options, check=False).returncode == 1
             processes.append(stack.enter_context(subprocess.Popen([EXECUTABLE, "node", *options])))
             stack.callback(processes[-1].kill)
-        wait_until(lambda: run_interlock("status", "--config", config).returncode == 0)
-        status = json.loads(run_interlock("status", "--config", config, "--json").stdout)
+        wait_until(lambda: run_interlock("status", "--config", config, check=False).returncode == 0)
+        status = json.loads(run_interlock("status", "--config", config, "--json",
+                                          check=False).stdout)
         assert [node["role"] for node in status["nodes"]] == ["leader", "leader"]
 
         psycopg.connect(host="127.0.0.1", port=port, user="admin", dbname="interlock",

@@ -5,9 +5,9 @@ import pytest
 
 
 @pytest.fixture
-def site(create_cluster):
+def site(start_cluster):
     """A cluster of one site with three nodes, and 1,000 rows."""
-    cluster = create_cluster(site_count=1)
+    cluster = start_cluster(1, 3)
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY)")
     cluster.execute("INSERT INTO items SELECT generate_series FROM generate_series(1, 1000)")
     return cluster

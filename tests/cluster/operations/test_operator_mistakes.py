@@ -7,15 +7,15 @@ import psycopg
 import pytest
 
 from local_cluster import EXECUTABLE, wait_until
-from servers import PLACEMENT
+from support import BY_SITE
 
 TRANSFER = ("UPDATE accounts SET balance = balance - 50 WHERE site = 1;"
             "UPDATE accounts SET balance = balance + 50 WHERE site = 2")
 
 
-def create_accounts(create_cluster, nodes_per_site=1):
-    cluster = create_cluster(site_count=2, nodes_per_site=nodes_per_site)
-    cluster.execute(f"CREATE TABLE accounts (site integer PRIMARY KEY, balance int) {PLACEMENT}")
+def create_accounts(start_cluster, nodes_per_site=1):
+    cluster = start_cluster(2, nodes_per_site, rtt_ms="4:8")
+    cluster.execute(f"CREATE TABLE accounts (site integer PRIMARY KEY, balance int) {BY_SITE}")
     cluster.execute("INSERT INTO accounts VALUES (1, 100), (2, 100)")
     return cluster
 
@@ -57,8 +57,8 @@ def check_second_site_is_refused(cluster, cause):
     assert cluster.execute("SELECT balance FROM accounts WHERE site = 1") == [(50,)]
 
 
-def test_one_site_cannot_be_bootstrapped_or_restored_again(create_cluster, tmp_path):
-    cluster = create_accounts(create_cluster)
+def test_one_site_cannot_be_bootstrapped_or_restored_again(start_cluster, tmp_path):
+    cluster = create_accounts(start_cluster)
     backup = create_backup(cluster, tmp_path / "backup")
     cluster.execute(TRANSFER)
     cluster.stop()  # What site 1 knows of site 2 must be on its disk.
@@ -80,13 +80,13 @@ def test_one_site_cannot_be_bootstrapped_or_restored_again(create_cluster, tmp_p
     assert cluster.execute("SELECT sum(balance) FROM accounts", site=2) == [(200,)]
 
 
-def test_sites_and_nodes_must_be_restored_from_one_backup(create_cluster, tmp_path):
-    original = create_accounts(create_cluster)
+def test_sites_and_nodes_must_be_restored_from_one_backup(start_cluster, tmp_path):
+    original = create_accounts(start_cluster)
     first = create_backup(original, tmp_path / "first")
     original.execute(TRANSFER)
     second = create_backup(original, tmp_path / "second")
 
-    cluster = create_cluster(site_count=2, start=False)
+    cluster = start_cluster(2, 3, rtt_ms="4:8", is_started=False)
     cluster.run_command("up", "--restore", second, "--base-port", cluster.base_port,
                         "--rtt-ms", cluster.rtt_ms)
     replace_data(cluster, 1, 3, "restore", "--backup", first)
@@ -100,8 +100,8 @@ def test_sites_and_nodes_must_be_restored_from_one_backup(create_cluster, tmp_pa
         assert "not restored from the same backup" in wait_for_problem(cluster, site)
 
 
-def test_numbers_of_sites_and_nodes_cannot_be_edited(create_cluster):
-    cluster = create_accounts(create_cluster, nodes_per_site=3)
+def test_numbers_of_sites_and_nodes_cannot_be_edited(start_cluster):
+    cluster = create_accounts(start_cluster, nodes_per_site=3)
     path = cluster.directory / "cluster.toml"
     text = path.read_text()
     cluster.run_command("kill", site=1, node=1)
@@ -122,8 +122,8 @@ def test_numbers_of_sites_and_nodes_cannot_be_edited(create_cluster):
     assert "lists 2 sites" in wait_for_problem(cluster, 1)
 
 
-def test_site_of_one_node_grows_with_a_forced_recovery(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_site_of_one_node_grows_with_a_forced_recovery(start_cluster):
+    cluster = start_cluster(1, 3)
     path = cluster.directory / "cluster.toml"
     text = path.read_text()
     cluster.stop()

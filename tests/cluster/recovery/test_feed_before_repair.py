@@ -5,8 +5,9 @@ import subprocess
 
 import pytest
 
-from support import BY_SITE, EXECUTABLE, wait_until
-from test_forced_recovery_repair import commit_statement, replace_with_old_disks
+from forced_recovery import commit_statement, replace_with_old_disks
+from local_cluster import EXECUTABLE, wait_until
+from support import BY_SITE
 
 LOCK_ALL = "SELECT FROM legs FOR UPDATE"
 
@@ -41,19 +42,19 @@ def test_initial_scan_before_repair_has_every_row(start_cluster, tmp_path, chang
     with replace_with_old_disks(cluster, [1]):
         for sql in (LOCK_ALL, change, "INSERT INTO legs VALUES (3, 4, 4)", LOCK_ALL):
             commit_statement(connection, sql)
-        cluster.run_local("kill", "--site", 3)
+        cluster.run_command("kill", site=3)
 
     urls = [argument for site in (1, 2, 3) for argument in ("--url", cluster.get_url(site))]
     feed_path = tmp_path / "feed"
     with feed_path.open("w") as output:
         feed = subprocess.Popen([EXECUTABLE, "changes", "--initial-scan", *urls], stdout=output)
     try:
-        cluster.run_local("restart", "--site", 3)
+        cluster.run_command("restart", site=3)
         connection = cluster.connect(1)
         commit_statement(connection, LOCK_ALL)
-        assert wait_until(lambda: '"cursor"' in feed_path.read_text(), 120)
+        wait_until(lambda: '"cursor"' in feed_path.read_text(), 120)
         commit_statement(connection, "INSERT INTO legs VALUES (1, 9, 9)")
-        assert wait_until(lambda: 9 in read_copied_ids(feed_path), 120)
+        wait_until(lambda: 9 in read_copied_ids(feed_path), 120)
         rows = connection.execute("SELECT id FROM legs")
         assert read_copied_ids(feed_path) == {row_id for row_id, in rows}
     finally:

@@ -5,9 +5,10 @@ import subprocess
 import psycopg
 import pytest
 
-from support import BY_SITE, assert_script_results, fetch_value, insert_series, wait_until
-from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
-                                         is_repaired, replace_with_old_disks)
+from forced_recovery import (commit_statement, create_wagons, force_recovery_after, is_repaired,
+                             replace_with_old_disks)
+from local_cluster import wait_until
+from support import BY_SITE, assert_script_results, fetch_value, insert_series
 
 
 def list_recovered_tables(connection):
@@ -46,7 +47,7 @@ ALTER TABLE rewritten DROP note, ALTER id TYPE numeric
 ALTER TABLE fares DROP note
 DROP SCHEMA old CASCADE
 """)
-    connection = cluster.connect(2)
+    connection = cluster.connect(2, 1)
     tables = list_recovered_tables(connection)
     assert sorted(connection.execute(f"SELECT id, note::text FROM {table}").fetchall()
                   for table in tables) == [
@@ -54,7 +55,7 @@ DROP SCHEMA old CASCADE
         ["narrowed", "open", "replaced", "replicated", "rewritten", "truncated"]]
     with pytest.raises(psycopg.errors.InsufficientPrivilege):
         connection.execute(f"SET LOCAL ROLE guest; TABLE {tables[0]}")
-    subprocess.run(["pg_dump", cluster.get_url()], stdout=subprocess.DEVNULL, check=True)
+    subprocess.run(["pg_dump", cluster.get_url(1, 1)], stdout=subprocess.DEVNULL, check=True)
     assert_script_results(connection, f"""
 DROP TABLE {", ".join(tables)}
 SELECT * FROM narrowed ORDER BY id
@@ -87,7 +88,7 @@ def test_dropping_one_recovered_table_keeps_that_of_another_site(start_cluster):
                            INSERT INTO loads VALUES (2), (3)""")
     with replace_with_old_disks(cluster, [2, 3]):
         commit_statement(connection, "DROP TABLE loads")
-    assert wait_until(lambda: is_repaired(cluster), 120)
+    wait_until(lambda: is_repaired(cluster), 120)
     first_table, second_table = list_recovered_tables(connection)
     commit_statement(connection, f"DROP TABLE {first_table}")
     assert fetch_value(connection, f"SELECT count(*) FROM {second_table}") == 1

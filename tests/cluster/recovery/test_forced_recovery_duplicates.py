@@ -5,8 +5,9 @@ import contextlib
 import psycopg
 import pytest
 
-from support import BY_SITE, wait_until
-from test_forced_recovery_repair import commit_statement, replace_with_old_disks
+from forced_recovery import commit_statement, replace_with_old_disks
+from local_cluster import poll_until
+from support import BY_SITE
 
 CODES = range(1, 21)
 
@@ -36,7 +37,7 @@ def fetch_rows(connection, sql):
         with contextlib.suppress(psycopg.errors.SerializationFailure):
             return connection.execute(sql)
 
-    return wait_until(try_query, 120).fetchall()
+    return poll_until(try_query, 120).fetchall()
 
 
 def list_missing_codes(connection):

@@ -1,77 +1,15 @@
 """A forced recovery loses only the transactions that the surviving disk lacks."""
 
 import contextlib
-import shutil
-import time
 
 import psycopg
 import pytest
 
-from support import BY_SITE, SUCCESS, assert_script_results, fetch_value, try_statement, wait_until
+from forced_recovery import create_wagons, force_recovery_after, is_repaired
+from local_cluster import wait_until
+from support import BY_SITE, SUCCESS, assert_script_results, fetch_value, try_statement
 
 is_lost_cases = pytest.mark.parametrize("is_lost", [False, True], ids=["control", "lost"])
-
-
-def create_wagons(start_cluster):
-    """Returns a cluster with 20 rows at each of its 2 sites, and a connection to site 1."""
-    cluster = start_cluster(2, 3)
-    connection = cluster.connect()
-    connection.execute("CREATE TABLE wagons (site int, id int, code int, weight int, "
-                       f"PRIMARY KEY (site, id)) {BY_SITE}")
-    connection.execute("INSERT INTO wagons SELECT n % 2 + 1, n, n, n FROM generate_series(1, 40) n")
-    return cluster, connection
-
-
-def is_repaired(cluster):
-    with contextlib.suppress(psycopg.Error):
-        connection = cluster.connect(2)
-        # A schema change succeeds only if all sites have the same catalog.
-        connection.execute("COMMENT ON TABLE wagons IS 'repaired'")
-        return fetch_value(connection, "SELECT count(*) = 0 FROM pg_index WHERE NOT indisvalid")
-
-
-@contextlib.contextmanager
-def force_recovery_after(cluster, is_lost, waits_for_repair=True):
-    """Yields site 2's leader. Then recovers site 2 from one disk, which lacks the block's commits
-    if `is_lost`."""
-    survivor = cluster.find_node("follower", 2)
-    time.sleep(1)
-    if is_lost:
-        cluster.run_local("kill", "--site", 2, "--node", survivor)
-    yield cluster.find_node("leader", 2)
-    time.sleep(1)
-    force_recovery(cluster, survivor)
-    assert not waits_for_repair or wait_until(lambda: is_repaired(cluster), 60)
-
-
-def force_recovery(cluster, survivor):
-    cluster.run_local("kill", "--site", 2)
-    for node in {1, 2, 3} - {survivor}:
-        shutil.rmtree(cluster.directory / f"site2-node{node}")
-        cluster.run_local("restart", "--site", 2, "--node", node)
-    cluster.run_local("restart", "--site", 2, "--node", survivor, "--force-recovery")
-
-
-def commit_statement(connection, sql):
-    assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 120)
-
-
-@contextlib.contextmanager
-def replace_with_old_disks(cluster, sites, forced_sites=None):
-    """The one-node `sites` lose the block's commits. They, or `forced_sites`, are then forced to
-    recover."""
-    for site in sites:
-        cluster.run_local("kill", "--site", site)
-        shutil.copytree(cluster.directory / f"site{site}-node1", cluster.directory / f"old{site}")
-        cluster.run_local("restart", "--site", site)
-    yield
-    for site in forced_sites or sites:
-        cluster.run_local("kill", "--site", site)
-    for site in sites:
-        shutil.rmtree(cluster.directory / f"site{site}-node1")
-        shutil.move(cluster.directory / f"old{site}", cluster.directory / f"site{site}-node1")
-    for site in forced_sites or sites:
-        cluster.run_local("restart", "--site", site, "--force-recovery")
 
 
 @is_lost_cases
@@ -82,7 +20,7 @@ def test_repair_of_table_rewrite_keeps_earlier_rows(start_cluster, action, is_lo
     cluster, connection = create_wagons(start_cluster)
     with force_recovery_after(cluster, is_lost):
         connection.execute(f"ALTER TABLE wagons {action}")
-    assert fetch_value(cluster.connect(2), "SELECT count(*) FROM wagons WHERE site = 2") == 20
+    assert fetch_value(cluster.connect(2, 1), "SELECT count(*) FROM wagons WHERE site = 2") == 20
 
 
 @is_lost_cases
@@ -105,7 +43,7 @@ def test_sequence_does_not_repeat_values_that_another_site_stores(start_cluster,
     insert = "INSERT INTO bookings (site) SELECT 1 FROM generate_series(1, 5)"
     with force_recovery_after(cluster, is_lost) as leader:
         cluster.connect(2, leader).execute(insert)
-    cluster.connect(2).execute(insert)
+    cluster.connect(2, 1).execute(insert)
     assert connection.execute("SELECT count(*), count(DISTINCT id) FROM bookings").fetchone() == (
         10, 10)
 
@@ -118,10 +56,10 @@ def test_repair_keeps_rows_that_were_committed_after_recovery(start_cluster, is_
 
     def try_insert():
         with contextlib.suppress(psycopg.Error):
-            return cluster.connect(2).execute("INSERT INTO wagons VALUES (2, 100)")
+            return cluster.connect(2, 1).execute("INSERT INTO wagons VALUES (2, 100)")
 
-    assert wait_until(try_insert, 60)
-    assert wait_until(lambda: is_repaired(cluster), 60)
+    wait_until(try_insert, 60)
+    wait_until(lambda: is_repaired(cluster), 60)
     assert connection.execute("SELECT id FROM wagons").fetchall() == [(100,)]
 
 
@@ -151,7 +89,7 @@ DELETE FROM codes WHERE code = 'invalid'
 ALTER TABLE codes ALTER code TYPE int USING code::int
 SELECT setval('numbers', 5000000000)
 """)
-    connection = cluster.connect(2)
+    connection = cluster.connect(2, 1)
     (recovered_table,), = connection.execute(
         "SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'").fetchall()
     assert_script_results(connection, f"""

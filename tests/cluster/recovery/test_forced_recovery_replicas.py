@@ -7,32 +7,10 @@ import time
 import psycopg
 import pytest
 
-from support import BY_SITE, fetch_value, wait_until
-from test_forced_recovery_repair import commit_statement, replace_with_old_disks
-
-
-def create_fares(start_cluster, site_count):
-    """Returns a cluster of one-node sites, and a connection to its last site."""
-    cluster = start_cluster(site_count, 1)
-    connection = cluster.connect(site_count)
-    connection.execute(f"CREATE TABLE wagons (site int NOT NULL) {BY_SITE}")
-    connection.execute("CREATE TABLE fares (id int PRIMARY KEY) WITH (replicated = true)")
-    return cluster, connection
-
-
-def wait_until_repaired(cluster, site):
-    def try_insert():
-        with contextlib.suppress(psycopg.Error), cluster.connect(site) as connection:
-            return connection.execute(f"INSERT INTO wagons VALUES ({site})")
-
-    assert wait_until(try_insert, 120)
-
-
-def count_fares(cluster, site_count):
-    sites = range(1, site_count + 1)
-    for site in sites:
-        wait_until_repaired(cluster, site)
-    return [fetch_value(cluster.connect(site), "SELECT count(*) FROM fares") for site in sites]
+from forced_recovery import (commit_statement, count_fares, create_fares, read_copies, read_fares,
+                             replace_with_old_disks, wait_until_repaired)
+from local_cluster import poll_until, wait_until
+from support import BY_SITE
 
 
 def lose_fare_at_site_1(start_cluster, site_count):
@@ -82,25 +60,25 @@ def test_complete_copy_survives_if_a_source_is_forced_during_the_repair(start_cl
     commit_statement(connection, "SELECT FROM fares0 FOR UPDATE")
     time.sleep(1)  # The locks' release reaches the other sites.
     directory = cluster.directory / "site2-node1"
-    cluster.run_local("kill", "--site", 2)
+    cluster.run_command("kill", site=2)
     shutil.copytree(directory, cluster.directory / "old2")
-    cluster.run_local("restart", "--site", 2)
+    cluster.run_command("restart", site=2)
     with replace_with_old_disks(cluster, [1]):
         commit_statement(connection, ";".join(
             f"INSERT INTO {table} VALUES (1) ON CONFLICT DO NOTHING" for table in tables))
         commit_statement(connection, "SELECT FROM fares0 FOR UPDATE")
     time.sleep(4)  # The repair has begun. Any other delay must give the same result.
-    cluster.run_local("kill", "--site", 2)
+    cluster.run_command("kill", site=2)
     shutil.rmtree(directory)
     shutil.move(cluster.directory / "old2", directory)
-    cluster.run_local("restart", "--site", 2, "--force-recovery")
+    cluster.run_command("restart", "--force-recovery", site=2)
 
     def count_rows(site):
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
             return connection.execute("SELECT " + " + ".join(
                 f"(SELECT count(*) FROM {table})" for table in tables)).fetchone()
 
-    assert [wait_until(lambda: count_rows(site), 300) for site in (1, 2, 3)] == [(30,)] * 3
+    assert [poll_until(lambda: count_rows(site), 300) for site in (1, 2, 3)] == [(30,)] * 3
 
 
 def lose_commit_decision(start_cluster, stops_site_3=False, forced_sites=(1,)):
@@ -120,31 +98,12 @@ def lose_commit_decision(start_cluster, stops_site_3=False, forced_sites=(1,)):
         commit_statement(connection, "INSERT INTO fares VALUES (1) ON CONFLICT DO NOTHING")
         cluster.kill_process(pid)
         time.sleep(1.5)  # Site 3 logs the decision.
-        assert wait_until(lambda: read_fares(cluster, 3), 60)
+        wait_until(lambda: read_fares(cluster, 3), 60)
         if stops_site_3:
-            cluster.run_local("kill", "--site", 3)
+            cluster.run_command("kill", site=3)
     if 2 not in forced_sites:
-        cluster.run_local("restart", "--site", 2)
+        cluster.run_command("restart", site=2)
     return cluster
-
-
-def read_fares(cluster, site):
-    """Returns None after an error."""
-    with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
-        return connection.execute("TABLE fares ORDER BY id").fetchall()
-
-
-def read_copies(cluster):
-    """Returns the rows of each site, once it has applied a later write."""
-    def read_current_copy(site):
-        rows = read_fares(cluster, site) or []
-        return rows if (9,) in rows else None
-
-    commit_statement(cluster.connect(1), "INSERT INTO fares VALUES (9) ON CONFLICT DO NOTHING")
-    copies = [wait_until(lambda: read_current_copy(site), 60)
-              for site in range(1, cluster.site_count + 1)]
-    assert all(copies)
-    return copies
 
 
 def read_repaired_copies(cluster):
@@ -172,8 +131,8 @@ def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_clust
         if copies != [copies[0]] * 3:
             break
     assert copies != [copies[0]] * 3
-    assert wait_until(lambda: any('table \\"fares\\" differ at sites' in cluster.read_log(site)
-                                  for site in (1, 2, 3)), 60)
+    wait_until(lambda: any('table \\"fares\\" differ at sites' in cluster.read_log(site)
+                           for site in (1, 2, 3)), 60)
     commit_statement(cluster.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
     assert read_copies(cluster) == [[(7,), (9,)]] * 3
 
@@ -181,8 +140,8 @@ def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_clust
 def test_second_forced_recovery_keeps_the_committed_row(start_cluster):
     """Site 3 has committed the row, and is down during both forced recoveries of site 1."""
     cluster = lose_commit_decision(start_cluster, stops_site_3=True)
-    assert wait_until(lambda: read_fares(cluster, 1) is not None, 120)
-    cluster.run_local("restart", "--site", 1, "--force-recovery")
-    assert wait_until(lambda: read_fares(cluster, 1) is not None, 120)
-    cluster.run_local("restart", "--site", 3)
+    wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+    cluster.run_command("restart", "--force-recovery", site=1)
+    wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+    cluster.run_command("restart", site=3)
     assert read_repaired_copies(cluster)[2] == [(1,), (9,)]

@@ -5,12 +5,12 @@ import contextlib
 import psycopg
 import pytest
 
-from local_cluster import REPOSITORY
+from forced_recovery import (commit_statement, create_wagons, force_recovery_after, is_repaired,
+                             lose_sequence_values, replace_with_old_disks)
+from local_cluster import REPOSITORY, poll_until
+from stored_releases import install_data_directories
 from support import (BY_SITE, SUCCESS, assert_script_results, fetch_value, insert_series,
-                     try_statement, wait_until)
-from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
-                                         is_repaired, replace_with_old_disks)
-from test_stored_releases import install_data_directories
+                     try_statement)
 
 
 def test_global_key_covers_rows_that_survive_at_another_site(start_cluster):
@@ -46,17 +46,17 @@ def test_other_site_cannot_insert_a_duplicate_before_the_repair(start_cluster):
         connection.execute("INSERT INTO wagons SELECT 1, n, n FROM generate_series(101, 140) n")
     sql = ("INSERT INTO wagons SELECT 2, n, n FROM generate_series(101, 140) n "
            "ON CONFLICT (code) DO NOTHING")
-    assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
+    assert poll_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
     assert fetch_value(connection, "SELECT count(*) FROM wagons WHERE site = 2") == 20
 
 
 def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
     cluster = start_cluster(3, 3)
-    connection = cluster.connect()
+    connection = cluster.connect(1, 1)
     connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
     with force_recovery_after(cluster, is_lost=True, waits_for_repair=False):
         connection.execute("INSERT INTO wagons SELECT 1, n FROM generate_series(1, 40) n")
-        cluster.run_local("kill", "--site", 3)
+        cluster.run_command("kill", site=3)
 
     def count_found_rows():
         with contextlib.suppress(psycopg.OperationalError):
@@ -64,9 +64,9 @@ def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
                        for code in range(1, 41))
 
     sql = "SELECT * FROM wagons WHERE site = 2 FOR UPDATE"
-    assert wait_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
-    cluster.run_local("restart", "--site", 3)
-    assert wait_until(lambda: count_found_rows() == 40, 60)
+    assert poll_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
+    cluster.run_command("restart", site=3)
+    assert poll_until(lambda: count_found_rows() == 40, 60)
 
 
 def test_global_key_repair_exceeds_the_size_of_a_transaction(start_cluster):
@@ -88,7 +88,7 @@ def test_global_key_repair_exceeds_the_size_of_a_transaction(start_cluster):
         commit_statement(connection, "DELETE FROM wagons")
         for first_code in range(1, 36000, 2000):
             commit_statement(connection, make_insert(1, first_code, first_code + 1999))
-    assert wait_until(
+    assert poll_until(
         lambda: try_statement(connection, make_insert(2, 40001, 40100)) == SUCCESS, 400)
     for first_code in range(1, 36000, 2000):
         commit_statement(connection, make_insert(2, first_code, first_code + 1999))
@@ -123,7 +123,7 @@ def test_global_key_finds_rows_while_a_site_is_missing(start_cluster, is_mirrore
                          "ON CONFLICT DO NOTHING")
         commit_statement(connection, "DELETE FROM wagons WHERE site = 2")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
-        cluster.run_local("kill", "--site", 3)
+        cluster.run_command("kill", site=3)
     commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
     lookup = "SELECT FROM wagons WHERE code = {}"
     codes = range(1, 41)
@@ -131,17 +131,17 @@ def test_global_key_finds_rows_while_a_site_is_missing(start_cluster, is_mirrore
     def finds_restored_row():
         return list_found_codes(connection, lookup + " FOR UPDATE", range(21, 41))[0]
 
-    assert wait_until(finds_restored_row, 60)
+    assert poll_until(finds_restored_row, 60)
     assert list_found_codes(cluster.connect(2), lookup + " FOR UPDATE", codes)[1] == []
     for site in (1, 2):
         assert list_found_codes(cluster.connect(site), lookup, range(1, 21))[1] == []
     for code in range(1, 21):
         assert try_statement(connection, f"INSERT INTO wagons VALUES (2, {code})") != SUCCESS
 
-    cluster.run_local("kill", "--site", 2)
-    cluster.run_local("restart", "--site", 2)
-    cluster.run_local("restart", "--site", 3)
-    assert wait_until(lambda: list_found_codes(connection, lookup, codes) == ([*codes], []), 60)
+    cluster.run_command("kill", site=2)
+    cluster.run_command("restart", site=2)
+    cluster.run_command("restart", site=3)
+    assert poll_until(lambda: list_found_codes(connection, lookup, codes) == ([*codes], []), 60)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
@@ -156,13 +156,13 @@ def test_returning_site_finds_a_row_whose_deletion_was_lost(start_cluster):
     with replace_with_old_disks(cluster, [2]):
         commit_statement(connection, "DELETE FROM wagons")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
-        cluster.run_local("kill", "--site", 3)
+        cluster.run_command("kill", site=3)
     commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
-    cluster.run_local("kill", "--site", 2)
-    cluster.run_local("restart", "--site", 3)
+    cluster.run_command("kill", site=2)
+    cluster.run_command("restart", site=3)
     commit_statement(connection, "SELECT FROM wagons WHERE site = 3 FOR UPDATE")
     lookup = "SELECT FROM wagons WHERE code = {}"
-    if wait_until(lambda: list_found_codes(connection, lookup, range(1, 21))[1], 30):
+    if poll_until(lambda: list_found_codes(connection, lookup, range(1, 21))[1], 30):
         pytest.fail("a lookup finds no row, although site 2 has one")
 
 
@@ -175,10 +175,10 @@ def test_global_key_is_repaired_after_two_sites_served_without_a_third(start_clu
         commit_statement(connection, "INSERT INTO wagons SELECT 1, n FROM generate_series(1, 40) n "
                          "ON CONFLICT DO NOTHING")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
-        cluster.run_local("kill", "--site", 4)
+        cluster.run_command("kill", site=4)
     commit_statement(connection, "SELECT FROM wagons WHERE site IN (2, 3) FOR UPDATE")
-    cluster.run_local("restart", "--site", 4)
-    assert wait_until(lambda: len(list_found_codes(
+    cluster.run_command("restart", site=4)
+    assert poll_until(lambda: len(list_found_codes(
         connection, "SELECT FROM wagons WHERE code = {}", range(1, 41))[0]) == 40, 60)
 
 
@@ -191,7 +191,7 @@ def test_replicated_copies_are_equal_after_forced_recovery(start_cluster):
         connection.execute("UPDATE fares SET price = price + 1 WHERE id < 4")
         connection.execute("DELETE FROM fares WHERE id = 8; INSERT INTO fares VALUES (2, 9)")
     connection.execute("UPDATE fares SET price = 7 WHERE id = 1")
-    assert_script_results(cluster.connect(2), """
+    assert_script_results(cluster.connect(2, 1), """
 SELECT id, price FROM fares ORDER BY id
 -- expected: 1 | 7 / 2 | 9 / 3 | 501 / 4 | 600
 SELECT id FROM fares WHERE price IN (5, 6, 500, 700)
@@ -238,7 +238,7 @@ def test_repair_repeats_a_conversion_from_a_dropped_enum(start_cluster):
         for sql in ("ALTER TABLE loads ALTER note TYPE text USING state::text",
                     "ALTER TABLE doors ALTER state TYPE text", "DROP TYPE state CASCADE"):
             commit_statement(connection, sql)
-    assert wait_until(lambda: is_repaired(cluster), 60)
+    assert poll_until(lambda: is_repaired(cluster), 60)
     # Only the table that keeps the dropped column has a type of its own.
     assert_script_results(cluster.connect(2), """
 SELECT note, state FROM loads, doors
@@ -262,29 +262,12 @@ def test_repair_exceeds_the_size_of_a_transaction(start_cluster):
             "CREATE TABLE fares (id int PRIMARY KEY, note text) WITH (replicated = true)")
         for first_id in range(0, 700, 100):
             insert_series(connection, "fares", f"{first_id} + n, repeat('x', 100000)", 100)
-    assert_script_results(cluster.connect(2), """
+    assert_script_results(cluster.connect(2, 1), """
 SELECT (SELECT count(*) FROM manifests), (SELECT count(*) FROM permits), count(*) FROM fares
 -- expected: 340 | 340 | 700
 SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'
 -- expected: no rows
 """)
-
-
-def lose_sequence_values(start_cluster, sequence_options):
-    """Site 2 loses 40 calls of each sequence. Returns the cluster and their values by name."""
-    cluster = start_cluster(2, 1)
-    connection = cluster.connect(2)
-    connection.execute(f"CREATE TABLE wagons (site int NOT NULL) {BY_SITE}")
-    for name, options in sequence_options.items():
-        connection.execute(f"CREATE SEQUENCE {name} {options}")
-    with replace_with_old_disks(cluster, [2]):
-        commit_statement(cluster.connect(1), "INSERT INTO wagons VALUES (2)")
-        connection = cluster.connect(2)
-        lost_values = {name: fetch_value(
-            connection, f"SELECT array_agg(nextval('{name}')) FROM generate_series(1, 40)")
-            for name in sequence_options}
-    commit_statement(cluster.connect(1), "INSERT INTO wagons VALUES (2)")
-    return cluster, lost_values
 
 
 def test_small_sequence_does_not_repeat_lost_values(start_cluster):
@@ -301,7 +284,7 @@ def test_small_sequence_does_not_repeat_lost_values(start_cluster):
                 connection.execute(f"SELECT last_value FROM {name}")
         else:
             assert fetch_value(connection, f"SELECT last_value FROM {name}") not in values
-        assert wait_until(lambda: f'{name}\\" has too few values' in log_path.read_text(), 60)
+        assert poll_until(lambda: f'{name}\\" has too few values' in log_path.read_text(), 60)
         connection.execute(f"SELECT setval('{name}', {values[-1]})")
         assert fetch_value(connection, f"SELECT nextval('{name}')") == 2 * values[-1] - values[-2]
 
@@ -314,10 +297,10 @@ def test_large_sequence_skips_lost_values(start_cluster):
         assert abs(fetch_value(cluster.connect(2), f"SELECT nextval('{name}')")) > abs(values[-1])
 
 
-def recover_from_lost_rewrite(create_cluster):
+def recover_from_lost_rewrite(start_cluster):
     """`tools/write_release_fixture --old-site 2 lost_rewrite/0.3.0` wrote the fixture."""
     cluster = install_data_directories(
-        create_cluster, REPOSITORY / "tests" / "fixtures" / "lost_rewrite" / "0.3.0")
+        start_cluster, REPOSITORY / "tests" / "fixtures" / "lost_rewrite" / "0.3.0")
     cluster.run_command("restart", "--force-recovery", site=2)
     cluster.start()
     return cluster
@@ -325,35 +308,35 @@ def recover_from_lost_rewrite(create_cluster):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="BUG-83: a rewrite by 0.3.0 looks like a TRUNCATE")
-def test_rows_stay_in_their_table_after_the_loss_of_an_earlier_rewrite(create_cluster):
-    cluster = recover_from_lost_rewrite(create_cluster)
+def test_rows_stay_in_their_table_after_the_loss_of_an_earlier_rewrite(start_cluster):
+    cluster = recover_from_lost_rewrite(start_cluster)
 
     def try_read():
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
             return connection.execute("SELECT site FROM legs ORDER BY site").fetchall()
 
-    rows = wait_until(try_read, 60) or pytest.fail("site 2 does not serve")
+    rows = poll_until(try_read, 60) or pytest.fail("site 2 does not serve")
     assert rows == [(1,), (2,)]
 
 
-def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(create_cluster):
-    cluster = recover_from_lost_rewrite(create_cluster)
+def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(start_cluster):
+    cluster = recover_from_lost_rewrite(start_cluster)
 
     def find_recovered_table():
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
             return connection.execute(
                 "SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'").fetchone()
 
-    recovered_table, = wait_until(find_recovered_table, 60)
+    recovered_table, = poll_until(find_recovered_table, 60)
     with cluster.connect(site=2) as connection:
         assert connection.execute(f"TABLE {recovered_table}").fetchall() == [(2, 1, 7)]
 
 
 @pytest.mark.parametrize("is_alone", [False, True], ids=["control", "alone"])
-def test_site_with_an_earlier_forced_recovery_serves_after_upgrade(create_cluster, is_alone):
+def test_site_with_an_earlier_forced_recovery_serves_after_upgrade(start_cluster, is_alone):
     """`tools/write_release_fixture --force-site 2 forced_recovery/0.3.0` wrote the fixture."""
     cluster = install_data_directories(
-        create_cluster, REPOSITORY / "tests" / "fixtures" / "forced_recovery" / "0.3.0")
+        start_cluster, REPOSITORY / "tests" / "fixtures" / "forced_recovery" / "0.3.0")
     if is_alone:
         cluster.run_command("restart", site=2)
     else:
@@ -363,5 +346,5 @@ def test_site_with_an_earlier_forced_recovery_serves_after_upgrade(create_cluste
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
             return connection.execute("INSERT INTO legs VALUES (2, 2)")
 
-    if not wait_until(try_insert, 30):
+    if not poll_until(try_insert, 30):
         pytest.fail("site 2 commits no local INSERT within timeout_s=30")

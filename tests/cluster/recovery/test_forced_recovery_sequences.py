@@ -6,10 +6,10 @@ import subprocess
 import psycopg
 import pytest
 
-from support import BY_SITE, assert_script_results, fetch_value, try_statement, wait_until
-from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
-                                         replace_with_old_disks)
-from test_forced_recovery_rows import lose_sequence_values
+from forced_recovery import (commit_statement, create_wagons, force_recovery_after,
+                             lose_sequence_values, replace_with_old_disks)
+from local_cluster import wait_until
+from support import BY_SITE, assert_script_results, fetch_value, try_statement
 
 # The repair's skip from 10 ends just past this value, so the first inserts show any duplicates.
 LOST_START = 268435400
@@ -45,11 +45,11 @@ def test_surviving_setval_is_kept(start_cluster, site_count, late_site):
         insert_wagons(cluster, 2)
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         if late_site:
-            cluster.run_local("kill", "--site", late_site)
+            cluster.run_command("kill", site=late_site)
     for site in early_sites:
         insert_wagons(cluster, site)
     if late_site:
-        cluster.run_local("restart", "--site", late_site, "--force-recovery")
+        cluster.run_command("restart", "--force-recovery", site=late_site)
         insert_wagons(cluster, late_site)
     assert count_duplicate_ids(cluster) == 0
     assert fetch_value(cluster.connect(2), "SELECT min(id) FROM wagons WHERE site = 2") > LOST_START
@@ -89,7 +89,7 @@ def lose_setval_while_site_2_is_down(start_cluster, value):
             commit_statement(cluster.connect(site),
                              "INSERT INTO wagons (site) SELECT 2 FROM generate_series(1, 200)")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
-        cluster.run_local("kill", "--site", 2)
+        cluster.run_command("kill", site=2)
     for site in (1, 3):
         insert_wagons(cluster, site)
     return cluster
@@ -99,14 +99,14 @@ def lose_setval_while_site_2_is_down(start_cluster, value):
 def test_setval_is_repeated_when_its_site_returns(start_cluster, options):
     value = 5_000_000_000
     cluster = lose_setval_while_site_2_is_down(start_cluster, value)
-    cluster.run_local("restart", "--site", 2, *options)
+    cluster.run_command("restart", *options, site=2)
 
     def is_past_value(site):
         with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
             return fetch_value(connection, "SELECT nextval('wagons_id_seq')") > value
 
     for site in (1, 2, 3):
-        assert wait_until(lambda: is_past_value(site), 60)
+        wait_until(lambda: is_past_value(site), 60)
         insert_wagons(cluster, site)
     assert count_duplicate_ids(cluster) == 0
 
@@ -123,17 +123,17 @@ def test_setval_of_unreachable_site_is_repeated(start_cluster):
 @pytest.mark.parametrize("options", ["MAXVALUE 200", "MAXVALUE 200 CYCLE"], ids=["plain", "cycle"])
 def test_column_default_does_not_repeat_values_of_a_small_sequence(start_cluster, options):
     cluster, connection = create_wagons(start_cluster)
-    cluster.connect(2).execute(f"CREATE SEQUENCE numbers {options}")
+    cluster.connect(2, 1).execute(f"CREATE SEQUENCE numbers {options}")
     connection.execute(
         f"CREATE TABLE bookings (site int, id bigint DEFAULT nextval('numbers')) {BY_SITE}")
     insert = "INSERT INTO bookings (site) SELECT 1 FROM generate_series(1, 40)"
     with force_recovery_after(cluster, is_lost=True) as leader:
         cluster.connect(2, leader).execute(insert)
-    assert wait_until(lambda: all(node["is_serving"] for node in cluster.list_nodes()), 60)
+    wait_until(lambda: all(node["is_serving"] for node in cluster.get_nodes()), 60)
     assert {try_statement(cluster.connect(site, node), insert)
             for site in (1, 2) for node in (1, 2, 3)} == {"55000"}
     connection.execute("SELECT setval('numbers', max(id)) FROM bookings")
-    cluster.connect(2).execute(insert)
+    cluster.connect(2, 1).execute(insert)
     assert connection.execute("SELECT count(*), count(DISTINCT id) FROM bookings").fetchone() == (
         80, 80)
 
@@ -186,8 +186,8 @@ def test_alteration_keeps_a_suspended_sequence_usable_at_other_sites(start_clust
         code smallint GENERATED ALWAYS AS IDENTITY) {BY_SITE}""")
     insert = "INSERT INTO wagons (site) VALUES (1)"
     connection.execute(insert)
-    cluster.run_local("kill", "--site", 2)
-    cluster.run_local("restart", "--site", 2, "--force-recovery")
+    cluster.run_command("kill", site=2)
+    cluster.run_command("restart", "--force-recovery", site=2)
     commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
     for sql in ("ALTER SEQUENCE wagons_id_seq CACHE 2", "ALTER TABLE wagons ALTER code SET CACHE 2",
                 "ALTER TABLE wagons ALTER code TYPE integer"):

@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-from support import SUCCESS, fetch_value, try_statement, wait_until
+from local_cluster import wait_until
+from support import SUCCESS, fetch_value, try_statement
 
 QUERY = "SELECT count(*) FROM slots WHERE site = 2"
 
@@ -19,21 +20,21 @@ def test_mirror_equals_source_after_forced_recovery(start_cluster, is_mirror_res
                    "WITH (site_column = 'site', mirrored = true)")
     writer.execute("INSERT INTO slots VALUES (2, 0)")
     time.sleep(3)  # Until every mirror is complete and has a checkpoint.
-    cluster.run_local("kill", "--site", 2, "--node", survivor)
+    cluster.run_command("kill", site=2, node=survivor)
     writer.execute("INSERT INTO slots SELECT 2, n FROM generate_series(1, 50000) n")
     writer.execute("DELETE FROM slots WHERE site = 2 AND id > 100")
     time.sleep(4)  # The tombstones make the mirrors flush their rows without a checkpoint.
-    cluster.run_local("kill", "--site", 2)
+    cluster.run_command("kill", site=2)
     for node in {1, 2, 3} - {survivor}:
         shutil.rmtree(cluster.directory / f"site2-node{node}")
     if is_mirror_restarted:
-        cluster.run_local("restart", "--site", 1)
+        cluster.run_command("restart", site=1)
     for node in {1, 2, 3} - {survivor}:
-        cluster.run_local("restart", "--site", 2, "--node", node)
-    cluster.run_local("restart", "--site", 2, "--node", survivor, "--force-recovery")
+        cluster.run_command("restart", site=2, node=node)
+    cluster.run_command("restart", "--force-recovery", site=2, node=survivor)
     cluster.find_node("leader", 2)
     reader = cluster.connect(1, cluster.find_node("leader"))
-    assert wait_until(lambda: try_statement(reader, QUERY) == SUCCESS, 30)
+    wait_until(lambda: try_statement(reader, QUERY) == SUCCESS, 30)
     assert fetch_value(reader, QUERY) == 1
     time.sleep(8)
     reader.execute("SET interlock.max_staleness = '2s'")

@@ -1,58 +1,14 @@
 """Other sites never combine their data with a site that has lost commits, unless it is forced."""
 
-import os
 import shutil
-import signal
 import subprocess
 
-import psycopg
 import pytest
 
-from support import BY_SITE, EXECUTABLE, fetch_value, wait_until
-
-REFUSAL = "this site does not serve: site 2 runs on old disks"
-
-
-def create_legs(cluster):
-    assert cluster.poll_query("CREATE TABLE legs (site integer, id integer, note text, "
-                              f"PRIMARY KEY (site, id)) {BY_SITE}", timeout_s=60)
-    # Otherwise a copy of site 2 could have the creation in doubt.
-    assert cluster.poll_query("DELETE FROM legs WHERE site = 2", site=2, timeout_s=60)
-
-
-def kill_site(cluster, site):
-    for node in range(1, cluster.node_count + 1):
-        cluster.stop_node(site, node, signal.SIGKILL)
-
-
-def start_site(cluster, site):
-    for node in range(1, cluster.node_count + 1):
-        cluster.start_node(site, node)
-
-
-def list_disks(cluster):
-    """Returns the data directory of each node of site 2, and the path for its copy."""
-    return [(cluster.get_data_directory(2, node), cluster.directory / f"old_disk{node}")
-            for node in range(1, cluster.node_count + 1)]
-
-
-def copy_disks(cluster):
-    for process in cluster.processes.values():
-        process.send_signal(signal.SIGSTOP)
-        os.waitpid(process.pid, os.WUNTRACED)
-    for directory, old_directory in list_disks(cluster):
-        shutil.copytree(directory, old_directory)
-    for process in cluster.processes.values():
-        process.send_signal(signal.SIGCONT)
-
-
-def roll_back_disks(cluster):
-    """Leaves both sites stopped."""
-    for site in (1, 2):
-        kill_site(cluster, site)
-    for directory, old_directory in list_disks(cluster):
-        shutil.rmtree(directory)
-        old_directory.rename(directory)
+from local_cluster import EXECUTABLE, poll_until, wait_until
+from old_disks import (REFUSAL, copy_disks, count_rows_without_site_1, create_legs, kill_site,
+                       list_disks, roll_back_disks, start_site)
+from support import fetch_value
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
@@ -71,7 +27,7 @@ def test_old_disks_are_refused_after_their_log_has_grown(start_cluster, node_cou
         refusal_count = count_refusals()
         for site in (2, 1):
             start_site(cluster, site)
-        assert wait_until(lambda: count_refusals() > refusal_count, 60), "".join(
+        assert poll_until(lambda: count_refusals() > refusal_count, 60), "".join(
             cluster.read_log(*address) for address in cluster.processes)
         for site in (1, 2):
             kill_site(cluster, site)
@@ -88,35 +44,23 @@ def test_mirror_drops_commits_that_a_forced_recovery_lost(start_cluster):
         return cluster.poll_query("SELECT count(*) FROM interlock_mirrors WHERE lag_ms < 1000",
                                   timeout_s=60).fetchone() == (2,)
 
-    assert wait_until(is_mirror_current, 60)
+    wait_until(is_mirror_current, 60)
     copy_disks(cluster)
     assert cluster.poll_query("INSERT INTO legs SELECT 2, n, md5(n::text) || repeat('x', 4000) "
                               "FROM generate_series(1, 5000) n", site=2, timeout_s=60)
-    assert wait_until(lambda: any(path.stat().st_size > 100_000
-                                  for path in mirror_directory.glob("database-*/*.sst"))
-                      and not list(mirror_directory.glob("database-*/ingest/*")), 60)
+    wait_until(lambda: any(path.stat().st_size > 100_000
+                           for path in mirror_directory.glob("database-*/*.sst"))
+               and not list(mirror_directory.glob("database-*/ingest/*")), 60)
     roll_back_disks(cluster)
 
     process = subprocess.Popen(
         [EXECUTABLE, "node", *cluster.get_node_options(2, 1), "--force-recovery"])
     cluster.processes[2, 1], cluster.pids[2, 1] = process, process.pid
     start_site(cluster, 1)
-    assert wait_until(is_mirror_current, 60)
+    wait_until(is_mirror_current, 60)
     reader = cluster.connect(1)
     reader.execute("SET interlock.max_staleness = '10s'")
     assert fetch_value(reader, "SELECT count(*) FROM legs WHERE site = 2") == 0
-
-
-def count_rows_without_site_1(cluster):
-    """Returns the count of site 2's rows, or None once it says that its files may be old."""
-    def try_count():
-        try:
-            return cluster.connect(2).execute("SELECT count(*) FROM legs WHERE site = 2").fetchone()
-        except psycopg.Error as error:
-            return "are copies" in str(error) and (None,)
-
-    start_site(cluster, 2)
-    return wait_until(try_count, 60)[0]
 
 
 @pytest.mark.parametrize("node_count", [1, 3])
@@ -143,7 +87,7 @@ def test_current_copies_serve_once_they_have_been_accepted(start_cluster, node_c
     roll_back_disks(cluster)
     for site in (1, 2):
         start_site(cluster, site)
-    assert wait_until(cluster.is_healthy, 60)
+    wait_until(cluster.is_healthy, 60)
     for site in (1, 2):
         kill_site(cluster, site)
     assert count_rows_without_site_1(cluster) == 1
@@ -157,11 +101,11 @@ def test_old_disks_are_refused_after_many_leaders(start_cluster):
     roll_back_disks(cluster)
     for start_count in range(1, 41):
         start_site(cluster, 2)
-        assert wait_until(lambda: cluster.read_log(2).count("are copies") >= start_count, 60)
+        wait_until(lambda: cluster.read_log(2).count("are copies") >= start_count, 60)
         cluster.stop_node(2)
     for site in (1, 2):
         start_site(cluster, site)
-    assert wait_until(lambda: REFUSAL in cluster.read_log(2), 60)
+    wait_until(lambda: REFUSAL in cluster.read_log(2), 60)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
@@ -246,3 +190,17 @@ def test_site_serves_alone_with_some_copied_nodes(start_cluster, copied_nodes):
     start_site(cluster, 2)
     assert cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2,
                               timeout_s=60).fetchone() == (1,)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-393: a copy from before the upgrade counts as original")
+def test_copy_from_before_the_upgrade_serves_no_old_rows(start_cluster):
+    cluster = start_cluster(2, is_manual=True)
+    create_legs(cluster)
+    copy_disks(cluster)
+    for _, old_directory in list_disks(cluster):
+        (old_directory / "inode").unlink()  # Release 0.3.0 writes none.
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    roll_back_disks(cluster)
+    if count_rows_without_site_1(cluster) == 0:
+        pytest.fail("site 2 serves without its acknowledged row")

@@ -4,8 +4,9 @@ import subprocess
 
 import pytest
 
-from support import BY_SITE, fetch_value, wait_until
-from test_forced_recovery_repair import commit_statement, is_repaired, replace_with_old_disks
+from forced_recovery import commit_statement, is_repaired, replace_with_old_disks
+from local_cluster import wait_until
+from support import BY_SITE, fetch_value
 
 
 @pytest.mark.parametrize("lost_sql", [
@@ -24,7 +25,7 @@ def test_dump_restores_after_a_lost_drop(start_cluster, lost_sql):
         INSERT INTO depot.loads VALUES (2, 'open', '{{closed}}')""")
     with replace_with_old_disks(cluster, [2]):
         commit_statement(connection, lost_sql)
-    assert wait_until(lambda: is_repaired(cluster), 60)
+    wait_until(lambda: is_repaired(cluster), 60)
     connection = cluster.connect(2)
     table = fetch_value(connection, "SELECT schemaname || '.' || tablename FROM pg_tables "
                                     "WHERE tablename LIKE 'recovered%'")

@@ -7,43 +7,16 @@ import time
 
 import pytest
 
-from support import BY_SITE, EXECUTABLE, run_interlock, try_statement, wait_until
-from test_old_disks import REFUSAL, copy_disks, create_legs, kill_site, list_disks, start_site
-
-COUNT_BY_SITE = "SELECT sum((site = 1)::integer), sum((site = 2)::integer) FROM legs"
-
-
-def commit_after_copy(cluster):
-    """Returns the id of a transaction at both sites, which the copies of site 2 lack."""
-    create_legs(cluster)
-    copy_disks(cluster)
-    return cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1) "
-                              "RETURNING pg_current_xact_id()::text", 2, timeout_s=60).fetchone()[0]
-
-
-def start_on_old_disks(cluster):
-    kill_site(cluster, 2)
-    for directory, old_directory in list_disks(cluster):
-        directory.rename(directory.with_suffix(".current"))
-        old_directory.rename(directory)
-    start_site(cluster, 2)
-
-
-def restore_current_disk(cluster, node):
-    cluster.stop_node(2, node)
-    directory = cluster.get_data_directory(2, node)
-    shutil.rmtree(directory)
-    return directory.with_suffix(".current").rename(directory)
-
-
-def force_recovery(cluster):
-    process = subprocess.Popen(
-        [EXECUTABLE, "node", *cluster.get_node_options(2, 1), "--force-recovery"])
-    cluster.processes[2, 1], cluster.pids[2, 1] = process, process.pid
+from local_cluster import EXECUTABLE, poll_until, wait_until
+from old_disks import (COUNT_BY_SITE, REFUSAL, commit_after_copy, copy_disks, create_legs,
+                       force_recovery, kill_site, list_disks, restore_current_disk,
+                       start_on_old_disks, start_site)
+from servers import run_interlock
+from support import BY_SITE, try_statement
 
 
 def has_logged(cluster, text):
-    return any(text in cluster.read_log(2, node) for node in range(1, cluster.node_count + 1))
+    return any(text in cluster.read_log(2, node) for node in range(1, cluster.nodes_per_site + 1))
 
 
 @pytest.mark.parametrize("mistake", ["old_disks", "bootstrap"])
@@ -58,7 +31,7 @@ def test_refused_site_gives_no_backup_scan_or_status(start_cluster, tmp_path, mi
         kill_site(cluster, 2)
         shutil.rmtree(cluster.get_data_directory(2, 1))
         cluster.create_node(2)
-    assert wait_until(lambda: has_logged(cluster, "this site does not serve"), 60)
+    wait_until(lambda: has_logged(cluster, "this site does not serve"), 60)
 
     connection = cluster.connect(2)
     assert try_statement(connection, f"SELECT pg_xact_status('{transaction_id}')") == "40001"
@@ -80,7 +53,7 @@ def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up,
         kill_site(cluster, 1)
     start_on_old_disks(cluster)
     refusal = REFUSAL if is_other_site_up else "are copies"
-    assert wait_until(lambda: has_logged(cluster, refusal), 60)
+    wait_until(lambda: has_logged(cluster, refusal), 60)
 
     for node in (1, 2, 3):
         directory = restore_current_disk(cluster, node)
@@ -88,10 +61,10 @@ def test_current_disks_can_return_one_at_a_time(start_cluster, is_other_site_up,
             subprocess.run(["chown", "-R", f"--reference={directory}", directory], check=True)
         cluster.start_node(2, node)
         if node < 3:
-            assert wait_until(lambda: "disks that may be old" in cluster.read_log(2, node), 60)
+            wait_until(lambda: "disks that may be old" in cluster.read_log(2, node), 60)
     if not is_other_site_up:
         start_site(cluster, 1)
-    assert wait_until(cluster.is_healthy, 60)
+    wait_until(cluster.is_healthy, 60)
     assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 2)
 
 
@@ -100,13 +73,13 @@ def test_old_disks_of_three_nodes_can_be_forced(start_cluster):
     commit_after_copy(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
     start_on_old_disks(cluster)
-    assert wait_until(lambda: has_logged(cluster, REFUSAL), 60)
+    wait_until(lambda: has_logged(cluster, REFUSAL), 60)
 
     kill_site(cluster, 2)
     force_recovery(cluster)
     for node in (2, 3):
         cluster.start_node(2, node)
-    assert wait_until(cluster.is_healthy, 60)
+    wait_until(cluster.is_healthy, 60)
     assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (2, 0)
 
 
@@ -124,7 +97,7 @@ def test_forced_node_does_not_verify_running_copies(start_cluster):
     kill_site(cluster, 1)
     start_on_old_disks(cluster)
     marks = [directory / "inode" for directory, _ in list_disks(cluster)]
-    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+    wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
     time.sleep(1)  # The followers end their recovery.
 
     cluster.stop_node(2, 1)
@@ -146,13 +119,13 @@ def test_forced_copies_need_no_acceptance_by_every_site(start_cluster):
     kill_site(cluster, 3)
     start_on_old_disks(cluster)
     marks = [directory / "inode" for directory, _ in list_disks(cluster)]
-    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+    wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
 
     kill_site(cluster, 2)
     force_recovery(cluster)
     for node in (2, 3):
         cluster.start_node(2, node)
-    assert wait_until(lambda: not any("diverged" in mark.read_text() for mark in marks), 60)
+    wait_until(lambda: not any("diverged" in mark.read_text() for mark in marks), 60)
     assert cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2, timeout_s=60)
 
 
@@ -161,7 +134,7 @@ def test_forced_current_disk_ignores_a_running_old_one(start_cluster):
     commit_after_copy(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
     start_on_old_disks(cluster)
-    assert wait_until(lambda: has_logged(cluster, REFUSAL), 60)
+    wait_until(lambda: has_logged(cluster, REFUSAL), 60)
 
     for node in (1, 2):
         restore_current_disk(cluster, node)
@@ -179,7 +152,7 @@ def test_copy_that_missed_the_acceptance_ends_a_blocked_recovery(start_cluster):
         shutil.copytree(directory.rename(old_directory), directory)
     start_site(cluster, 2)
     marks = [directory / "inode" for directory, _ in list_disks(cluster)]
-    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+    wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
     time.sleep(1)  # The followers end their recovery.
     cluster.stop_node(2, 3)
     start_site(cluster, 1)
@@ -201,7 +174,7 @@ def test_forced_copy_that_had_a_leader_joins_an_unused_copy(start_cluster):
     kill_site(cluster, 3)
     start_on_old_disks(cluster)
     marks = [directory / "inode" for directory, _ in list_disks(cluster)]
-    assert wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
+    wait_until(lambda: all("diverged" in mark.read_text() for mark in marks), 60)
 
     kill_site(cluster, 2)
     shutil.rmtree(cluster.get_data_directory(2, 2))
@@ -211,3 +184,51 @@ def test_forced_copy_that_had_a_leader_joins_an_unused_copy(start_cluster):
     query = "SELECT count(*) FROM legs WHERE site = 2"
     if cluster.poll_query(query, site=2, timeout_s=15) is None:
         pytest.fail("the site does not serve")
+
+
+@pytest.mark.xfail(strict=False, reason="BUG-395: the skip depends only on the disk")
+def test_second_forced_recovery_from_one_copy_repeats_no_id(start_cluster):
+    """Rows with ids from the counter of site 2 survive at site 1."""
+    cluster = start_cluster(2, is_manual=True)
+    directory, copy = cluster.get_data_directory(2, 1), cluster.directory / "copy"
+    assert cluster.poll_query(f"CREATE TABLE wagons (site int NOT NULL, id bigserial) {BY_SITE}")
+    assert cluster.poll_query("SELECT FROM wagons FOR UPDATE", site=2)
+    insert = "INSERT INTO wagons (site) SELECT 1 FROM generate_series(1, 10)"
+    cluster.stop_node(2)
+    directory.rename(copy)
+    for _ in range(2):
+        shutil.copytree(copy, directory)
+        force_recovery(cluster)
+        if not cluster.poll_query(insert, site=2, timeout_s=6):
+            # That attempt has the earlier recovery's term. Its refusal advises this one.
+            cluster.stop_node(2)
+            force_recovery(cluster)
+            assert cluster.poll_query(insert, site=2)
+        counts = cluster.poll_query("SELECT count(*), count(DISTINCT id) FROM wagons").fetchone()
+        cluster.stop_node(2)
+        shutil.rmtree(directory)
+    assert counts == (20, 20)
+
+
+@pytest.mark.xfail(strict=False, reason="BUG-396: an emptied node joins the refused leader")
+def test_emptied_node_joins_current_disks(start_cluster):
+    cluster = start_cluster(2, 3, is_manual=True)
+    commit_after_copy(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 2), (2, 2)", timeout_s=60)
+    start_on_old_disks(cluster)
+    leader = poll_until(lambda: next(
+        (node for node in (1, 2, 3) if REFUSAL in cluster.read_log(2, node)
+         and "are copies" in cluster.read_log(2, node)), None), 60)
+    time.sleep(1)  # The followers end their recovery.
+    current_node, emptied_node = (node for node in (1, 2, 3) if node != leader)
+
+    restore_current_disk(cluster, current_node)
+    cluster.start_node(2, current_node)
+    cluster.stop_node(2, emptied_node, signal.SIGKILL)
+    shutil.rmtree(cluster.get_data_directory(2, emptied_node))
+    cluster.start_node(2, emptied_node)
+    time.sleep(3)  # It hears the old leader, and that one's refusal.
+    restore_current_disk(cluster, leader)
+    cluster.start_node(2, leader)
+    cursor = cluster.poll_query(COUNT_BY_SITE, timeout_s=10)
+    assert cursor and cursor.fetchone() == (2, 2)

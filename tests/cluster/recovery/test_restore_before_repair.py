@@ -9,28 +9,27 @@ from datetime import datetime, timezone
 import psycopg
 import pytest
 
-from local_cluster import REPOSITORY
-from port_reservation import reserve_ports
-from support import BY_SITE, EXECUTABLE, LocalCluster, fetch_value, run_interlock, wait_until
-from test_forced_recovery_repair import (commit_statement, create_wagons, force_recovery_after,
-                                         is_repaired, replace_with_old_disks)
-from test_forced_recovery_replicas import (count_fares, create_fares, read_copies,
-                                           wait_until_repaired)
+from forced_recovery import (commit_statement, count_fares, create_fares, create_wagons,
+                             force_recovery_after, is_repaired, read_copies, replace_with_old_disks,
+                             wait_until_repaired)
+from local_cluster import EXECUTABLE, REPOSITORY, poll_until, wait_until
+from servers import run_cluster, run_interlock
+from support import BY_SITE, fetch_value
 
 
 @contextlib.contextmanager
 def run_archiver(cluster, directory):
     """Archives at least until both sites have passed the end of the block."""
-    connection = cluster.connect()
+    connection = cluster.connect(1, 1)
 
     def wait_for_archive():
         start_time = fetch_value(connection, "SELECT now()")
-        assert wait_until(lambda: 2 == fetch_value(connection, f"""
+        wait_until(lambda: 2 == fetch_value(connection, f"""
             SELECT count(DISTINCT site) FROM interlock_log_readers
             WHERE kind = 'archive' AND lag_ms > idle_ms AND now() - lag_ms * interval '1 ms'
                   > timestamptz '{start_time}' + interval '0.5 s'"""), 120)
 
-    with subprocess.Popen([EXECUTABLE, "archive", "--url", cluster.get_url(), "--output-dir",
+    with subprocess.Popen([EXECUTABLE, "archive", "--url", cluster.get_url(1, 1), "--output-dir",
                            directory]) as archiver:
         try:
             wait_for_archive()
@@ -43,15 +42,12 @@ def run_archiver(cluster, directory):
 @contextlib.contextmanager
 def restore_cluster(directory, restore_time):
     """Yields two sites that are restored from "backup" and "archive" in `directory`."""
-    with reserve_ports(7) as base_port:
-        restored = LocalCluster(directory / "restored", base_port, 2, 1)
-        try:
-            restored.run_local("up", "--restore", directory / "backup", "--archive",
-                               directory / "archive", "--to-time", restore_time, "--sites", 2,
-                               "--nodes-per-site", 1, "--rtt-ms", "1:1", "--base-port", base_port)
-            yield restored
-        finally:
-            restored.close()
+    with run_cluster(2, is_started=False) as restored:
+        restored.run_command("up", "--restore", directory / "backup", "--archive",
+                             directory / "archive", "--to-time", restore_time, "--sites", 2,
+                             "--nodes-per-site", 1, "--rtt-ms", "1:1", "--base-port",
+                             restored.base_port)
+        yield restored
 
 
 def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
@@ -60,7 +56,7 @@ def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
     connection.execute("CREATE TABLE fares (id int PRIMARY KEY) WITH (replicated = true)")
     archive, backup = tmp_path / "archive", tmp_path / "backup"
     with run_archiver(cluster, archive):
-        run_interlock("backup", "--url", cluster.get_url(), "--output-dir", backup)
+        run_interlock("backup", "--url", cluster.get_url(1, 1), "--output-dir", backup)
     with force_recovery_after(cluster, is_lost=True):
         connection.execute("TRUNCATE holds")
         connection.execute("INSERT INTO fares VALUES (1)")
@@ -73,8 +69,8 @@ def test_restored_site_repairs_before_it_serves(start_cluster, tmp_path):
             with contextlib.suppress(psycopg.Error), restored.connect(2) as connection:
                 return connection.execute("INSERT INTO holds VALUES (2, 9)")
 
-        assert wait_until(try_insert, 120)
-        assert wait_until(lambda: is_repaired(restored), 120)
+        wait_until(try_insert, 120)
+        wait_until(lambda: is_repaired(restored), 120)
         connection = restored.connect(2)
         assert connection.execute("SELECT DISTINCT id FROM holds").fetchall() == [(9,)]
         assert connection.execute("TABLE fares").fetchall() == [(1,)]
@@ -100,10 +96,10 @@ def restore_before_repair_of_all_sites(start_cluster, directory):
         connection = cluster.connect(1)
         commit_statement(connection, "INSERT INTO fares VALUES (1) ON CONFLICT DO NOTHING")
         commit_statement(connection, "SELECT FROM fares FOR UPDATE")
-        cluster.run_local("kill", "--site", 2)
-        cluster.run_local("restart", "--site", 1, "--force-recovery")
+        cluster.run_command("kill", site=2)
+        cluster.run_command("restart", "--force-recovery", site=1)
         # Site 1 refuses clients once it has awaited its repair for 5 s.
-        assert wait_until(lambda: is_awaiting_repair(cluster, 1), 120)
+        wait_until(lambda: is_awaiting_repair(cluster, 1), 120)
         restore_time = datetime.now(timezone.utc).isoformat()
         time.sleep(1)  # The repair follows restore_time.
     assert count_fares(cluster, 2) == [1, 1]
@@ -126,16 +122,16 @@ def test_copies_are_equal_after_a_restore_of_forced_sites(start_cluster, tmp_pat
 def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_cluster, tmp_path):
     with restore_before_repair_of_all_sites(start_cluster, tmp_path) as restored:
         assert count_fares(restored, 2) == [1, 0]
-        assert wait_until(lambda: any('table \\"fares\\" differ at sites' in restored.read_log(site)
-                                      for site in (1, 2)), 60)
+        wait_until(lambda: any('table \\"fares\\" differ at sites' in restored.read_log(site)
+                               for site in (1, 2)), 60)
         commit_statement(restored.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
         assert read_copies(restored) == [[(7,), (9,)]] * 2
 
 
-def test_site_restored_from_an_earlier_release_repairs_before_it_serves(create_cluster):
+def test_site_restored_from_an_earlier_release_repairs_before_it_serves(start_cluster):
     """`tools/write_release_fixture --old-site 2 lost_truncation/0.3.0` wrote the fixture."""
     fixture = REPOSITORY / "tests" / "fixtures" / "lost_truncation" / "0.3.0"
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.stop()
     for site in cluster.sites:
         data_directory = cluster.directory / f"site{site}-node1"
@@ -151,14 +147,14 @@ def test_site_restored_from_an_earlier_release_repairs_before_it_serves(create_c
 
     cluster.run_command("restart", site=2)
     cluster.wait_for_leader(2)
-    is_inserted = wait_until(try_insert, 5)
+    is_inserted = poll_until(try_insert, 5)
     cluster.start()
-    assert is_inserted or wait_until(try_insert, 120)
+    assert is_inserted or poll_until(try_insert, 120)
 
     def try_schema_change():
         with contextlib.suppress(psycopg.Error), cluster.connect(site=2) as connection:
             return connection.execute("COMMENT ON TABLE holds IS 'repaired'")
 
-    assert wait_until(try_schema_change, 120)
+    wait_until(try_schema_change, 120)
     with cluster.connect(site=2) as connection:
         assert connection.execute("SELECT DISTINCT id FROM holds").fetchall() == [(9,)]

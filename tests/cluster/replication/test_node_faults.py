@@ -18,8 +18,8 @@ SHORT_LOG = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]
 
 
 @pytest.mark.parametrize("has_mirrors", [False, True])
-def test_history_has_no_anomaly_under_every_fault(create_cluster, has_mirrors):
-    cluster = create_cluster(rtt_ms="20:40")
+def test_history_has_no_anomaly_under_every_fault(start_cluster, has_mirrors):
+    cluster = start_cluster(3, 3, rtt_ms="20:40")
     features = tuple(feature for feature in FEATURES if has_mirrors or feature != "mirrors")
     with check_history(cluster, features) as injector:
         for inject_fault, site in zip(FAULTS.values(), itertools.cycle(cluster.sites)):
@@ -29,16 +29,16 @@ def test_history_has_no_anomaly_under_every_fault(create_cluster, has_mirrors):
 
 
 @pytest.mark.parametrize("fault_name", ["kill_leader", "pause_leader"])
-def test_site_commits_without_its_leader(create_cluster, fault_name):
-    cluster = create_cluster(site_count=2)
+def test_site_commits_without_its_leader(start_cluster, fault_name):
+    cluster = start_cluster(2, 3, rtt_ms="4:8")
     with check_history(cluster) as injector:
         for _ in range(2):
             with FAULTS[fault_name](injector, 1):
                 wait_for_commits(cluster, cluster.sites)
 
 
-def test_deposed_leader_never_answers_from_its_own_rows(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_deposed_leader_never_answers_from_its_own_rows(start_cluster):
+    cluster = start_cluster(1, 3, uses_driver_defaults=True)
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY, value integer); "
                     "INSERT INTO items VALUES (1, 0)")
     leader = cluster.wait_for_leader(1)["node"]
@@ -61,8 +61,8 @@ def test_deposed_leader_never_answers_from_its_own_rows(create_cluster):
         reader.close()
 
 
-def test_site_resumes_after_a_graceful_restart_while_a_node_is_down(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_site_resumes_after_a_graceful_restart_while_a_node_is_down(start_cluster):
+    cluster = start_cluster(1, 3)
     cluster.execute("CREATE TABLE items (id integer PRIMARY KEY)")
     leader, follower, missing = (node["node"] for node in cluster.get_nodes(1))
     cluster.run_command("kill", site=1, node=missing)
@@ -74,8 +74,8 @@ def test_site_resumes_after_a_graceful_restart_while_a_node_is_down(create_clust
     assert execute_with_retries(cluster, "SELECT count(*) FROM items") == [["3"]]
 
 
-def test_rolling_restart_leaves_no_outcome_unknown(create_cluster):
-    cluster = create_cluster(site_count=2)
+def test_rolling_restart_leaves_no_outcome_unknown(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8")
     with check_history(cluster) as injector:
         for site in cluster.sites:
             for _ in range(2):
@@ -88,8 +88,8 @@ def test_rolling_restart_leaves_no_outcome_unknown(create_cluster):
 
 
 @pytest.mark.parametrize("fault_name", ["erase_disk", "roll_back_disk"])
-def test_node_catches_up_by_snapshot_under_load(create_cluster, fault_name):
-    cluster = create_cluster(site_count=2, settings=SHORT_LOG)
+def test_node_catches_up_by_snapshot_under_load(start_cluster, fault_name):
+    cluster = start_cluster(2, 3, rtt_ms="4:8", settings=SHORT_LOG)
     execute_with_retries(cluster, "CREATE TABLE filler (id integer PRIMARY KEY, value text)")
     with check_history(cluster) as injector:
         follower = injector.get_follower(1)
@@ -108,9 +108,9 @@ def test_node_catches_up_by_snapshot_under_load(create_cluster, fault_name):
     assert execute_with_retries(cluster, "SELECT count(*) FROM filler") == [["200"]]
 
 
-def create_site_with_lagging_node(create_cluster):
+def create_site_with_lagging_node(start_cluster):
     """Returns a cluster and its killed nodes. Only the first two hold the row with id 2."""
-    cluster = create_cluster(site_count=1)
+    cluster = start_cluster(1, 3, uses_driver_defaults=True)
     injector = Injector(cluster)
     execute_with_retries(cluster, "CREATE TABLE items (id integer PRIMARY KEY)")
     execute_with_retries(cluster, "INSERT INTO items VALUES (1)")
@@ -132,8 +132,8 @@ def assert_recovery_is_blocked(cluster, node, missing_nodes):
     assert not get_node(cluster, node)["is_serving"]
 
 
-def test_empty_and_old_disks_wait_for_the_node_that_has_the_write(create_cluster):
-    cluster, injector, (intact, erased, lagging) = create_site_with_lagging_node(create_cluster)
+def test_empty_and_old_disks_wait_for_the_node_that_has_the_write(start_cluster):
+    cluster, injector, (intact, erased, lagging) = create_site_with_lagging_node(start_cluster)
     shutil.rmtree(erased["data_dir"])
     injector.run_command("restart", erased, lagging)
     assert_recovery_is_blocked(cluster, lagging, [intact, erased])
@@ -146,8 +146,8 @@ def test_empty_and_old_disks_wait_for_the_node_that_has_the_write(create_cluster
     assert execute_with_retries(cluster, "SELECT id FROM items ORDER BY id") == [["1"], ["2"]]
 
 
-def test_recovering_node_answers_nothing_from_its_own_users_or_tables(create_cluster):
-    cluster = create_cluster(site_count=1)
+def test_recovering_node_answers_nothing_from_its_own_users_or_tables(start_cluster):
+    cluster = start_cluster(1, 3)
     injector = Injector(cluster)
     execute_with_retries(cluster, "CREATE USER former PASSWORD 'secret'")
     execute_with_retries(cluster, "CREATE TABLE dropped (id integer)")
@@ -169,8 +169,8 @@ def test_recovering_node_answers_nothing_from_its_own_users_or_tables(create_clu
             assert (answer.results, answer.error_code) == ([], "40001"), sql
 
 
-def test_forced_recovery_reports_what_it_loses(create_cluster):
-    cluster, injector, (absent, erased, lagging) = create_site_with_lagging_node(create_cluster)
+def test_forced_recovery_reports_what_it_loses(start_cluster):
+    cluster, injector, (absent, erased, lagging) = create_site_with_lagging_node(start_cluster)
     shutil.rmtree(erased["data_dir"])
     injector.run_command("restart", erased, lagging)
     assert_recovery_is_blocked(cluster, lagging, [absent, erased])

@@ -49,14 +49,14 @@ def test_statement_with_two_rounds_sees_whole_transfers(start_cluster, fault):
     try:
         for _ in range(3):
             if fault == "empty_disk":
-                cluster.run_local("kill", "--site", 1, "--node", follower)
+                cluster.run_command("kill", site=1, node=follower)
                 shutil.rmtree(cluster.directory / f"site1-node{follower}")
             if fault == "pause":
-                cluster.run_local("pause", "--site", 1, "--node", follower)
+                cluster.run_command("pause", site=1, node=follower)
                 time.sleep(4)
-                cluster.run_local("resume", "--site", 1, "--node", follower)
+                cluster.run_command("resume", site=1, node=follower)
             elif fault != "none":
-                cluster.run_local("restart", "--site", 1, "--node", follower)
+                cluster.run_command("restart", site=1, node=follower)
             time.sleep(0.7)
             totals += poll_values(cluster, follower, TOTAL, 2)
     finally:
@@ -74,15 +74,15 @@ def test_counter_is_right_after_snapshot_from_restarted_leader(start_cluster, is
     writer = cluster.connect(1, cluster.find_node("leader"))
     create_counters(writer, 1, 1500)
     writer.execute("CREATE TABLE staging (id integer PRIMARY KEY)")
-    cluster.run_local("partition", "--site", 1, "--node", follower)
+    cluster.run_command("partition", site=1, node=follower)
     for key in range(1, 1501):
         writer.execute(f"UPDATE counters SET amount = amount + 1 WHERE site = 1 AND id = {key}")
     writer.execute("TRUNCATE staging")  # Flushes the rows without a checkpoint.
     time.sleep(2)
     for command in ("kill", "restart") if is_restarted else ():
         for node in {1, 2, 3} - {follower}:
-            cluster.run_local(command, "--site", 1, "--node", node)
-    cluster.run_local("heal")
+            cluster.run_command(command, site=1, node=node)
+    cluster.run_command("heal")
     amounts = poll_values(cluster, follower,
                           "SELECT amount FROM counters WHERE site = 1 AND id = 1500", 3)
     assert set(amounts) == {1}

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
 WAGONS_PER_SITE = 40
 
@@ -14,9 +14,9 @@ def book(cluster, table_name):
     """The name of a function that picks a wagon at one site, and records its id at another."""
     cluster.execute(f"""
         CREATE TABLE {table_name}_wagons (site integer, id integer, is_free boolean DEFAULT true,
-            PRIMARY KEY (site, id)) {PLACEMENT};
+            PRIMARY KEY (site, id)) {BY_SITE};
         CREATE TABLE {table_name}_legs (site integer, id integer, wagon_site integer, wagon integer,
-            PRIMARY KEY (site, id)) {PLACEMENT};
+            PRIMARY KEY (site, id)) {BY_SITE};
         INSERT INTO {table_name}_wagons SELECT s, n
             FROM generate_series(1, 3) s, generate_series(1, {WAGONS_PER_SITE}) n;
         CREATE FUNCTION {table_name}(leg_site integer, leg integer, station integer) RETURNS integer

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
+from comparison import SCRIPT_DIRECTORY, Comparison
 from servers import run_cluster, run_postgresql
-from test_sql_statements import SCRIPT_DIRECTORY, Comparison
 
 # Further directories with psql and pg_dump, separated by colons.
 CLIENT_DIRECTORIES = ["", *filter(None, os.environ.get("INTERLOCK_CLIENT_PATH", "").split(":"))]
@@ -19,7 +19,8 @@ USER_SCHEMAS = "('public', 'freight')"
 
 @contextlib.contextmanager
 def run_servers():
-    with run_cluster(nodes_per_site=1, rtt_ms="1:2") as cluster, run_postgresql() as postgresql:
+    with (run_cluster(3, rtt_ms="1:2", uses_driver_defaults=True) as cluster,
+          run_postgresql() as postgresql):
         yield cluster, postgresql
 
 

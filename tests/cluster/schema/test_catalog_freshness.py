@@ -2,8 +2,9 @@
 
 import pytest
 
+from local_cluster import wait_until
 from support import (RETRYABLE_ABORTS, SUCCESS, assert_script_results, fetch_value, start_call,
-                     try_statement, wait_until)
+                     try_statement)
 
 # Each is a change at site 1, and a script that site 2 runs next.
 CHANGES = [
@@ -28,7 +29,7 @@ EXECUTE add_event('2030-05-06 12:34:56')
 
 
 def wait_for_statement(observer, connection):
-    assert wait_until(lambda: fetch_value(
+    wait_until(lambda: fetch_value(
         observer, "SELECT state = 'active' FROM pg_stat_activity "
                   f"WHERE pid = {connection.info.backend_pid}"), 20)
 
@@ -76,7 +77,7 @@ def test_concurrent_change_repeats_no_effect(start_cluster, effect, expected_sql
     block = start_call(try_statement, application, f"""DO $$ BEGIN
         PERFORM {effect}; PERFORM pg_advisory_xact_lock(4); PERFORM pg_advisory_xact_lock(1);
         INSERT INTO runs (id) VALUES (1); END $$""")
-    assert wait_until(lambda: not fetch_value(migrator, "SELECT pg_try_advisory_xact_lock(4)"), 20)
+    wait_until(lambda: not fetch_value(migrator, "SELECT pg_try_advisory_xact_lock(4)"), 20)
     migrator.execute("ALTER TABLE runs ADD note text")
     migrator.execute("SELECT pg_advisory_unlock(1)")
     assert block.result() == expected_sqlstate
@@ -109,10 +110,10 @@ def test_acknowledged_change_in_doubt_does_not_redirect_insert(start_cluster):
     tenant.execute("CREATE TABLE orders (id integer); CREATE SCHEMA tenant;"
                    "SET search_path = tenant, public")
     migrator.execute("CREATE TABLE tenant.orders (id integer)")
-    cluster.run_local("partition", "--site", 1)  # Usually before the decision reaches site 2.
+    cluster.run_command("partition", site=1)  # Usually before the decision reaches site 2.
 
     assert try_statement(tenant, "INSERT INTO orders VALUES (1)") in (SUCCESS, *RETRYABLE_ABORTS)
-    assert wait_until(lambda: try_statement(other, "INSERT INTO orders VALUES (2)") == SUCCESS, 20)
+    wait_until(lambda: try_statement(other, "INSERT INTO orders VALUES (2)") == SUCCESS, 20)
     assert other.execute("SELECT id FROM orders").fetchall() == [(2,)]
 
 
@@ -126,7 +127,7 @@ def test_listed_tables_and_rows_are_of_one_snapshot(start_cluster, begin, is_cat
                "SELECT 1 - count(*) FROM bookings"][::1 if is_catalog_first else -1]
     reader.execute(begin)
     assert fetch_value(reader, queries[0]) == 0
-    assert wait_until(lambda: try_statement(
+    wait_until(lambda: try_statement(
         migrator, "CREATE TABLE archive AS TABLE bookings; DELETE FROM bookings") == SUCCESS, 20)
     assert fetch_value(reader, queries[1]) == 0
 
@@ -141,7 +142,7 @@ def test_roles_and_privileges_are_read_on_the_snapshot(start_cluster, begin):
         "information_schema.table_privileges"))
     reader.execute(begin)
     row_counts = reader.execute(query).fetchone()
-    assert wait_until(lambda: try_statement(
+    wait_until(lambda: try_statement(
         administrator, "CREATE USER clerk IN ROLE pg_read_all_data; "
         "ALTER USER clerk SET lock_timeout = 1; GRANT SELECT ON notes TO clerk; "
         "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk") == SUCCESS, 20)

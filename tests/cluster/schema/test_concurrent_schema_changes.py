@@ -4,8 +4,9 @@ import time
 
 import pytest
 
+from local_cluster import wait_until
 from support import (BY_SITE, RETRYABLE_ABORTS, SUCCESS, fetch_value, start_call, try_statement,
-                     try_transaction, wait_until)
+                     try_transaction)
 
 ADD_COLUMN = "ALTER TABLE table{site} ADD column{count} text"
 CHANGES = {
@@ -72,7 +73,7 @@ def start_behind_open_change(cluster, connection, statement):
     connection.execute("SET lock_timeout = '20s'")
     call = start_call(try_statement, connection, statement)
     observer = cluster.connect()
-    assert wait_until(lambda: observer.execute("TABLE interlock_lock_waits").rowcount, 15)
+    wait_until(lambda: observer.execute("TABLE interlock_lock_waits").rowcount, 15)
     return call
 
 

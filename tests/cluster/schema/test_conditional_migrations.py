@@ -7,7 +7,8 @@ import time
 import psycopg
 import pytest
 
-from support import fetch_value, start_call, try_transaction, wait_until
+from local_cluster import wait_until
+from support import fetch_value, start_call, try_transaction
 
 MIGRATION = ("CREATE TABLE IF NOT EXISTS fares (price integer)", "INSERT INTO fares VALUES (7)")
 
@@ -51,7 +52,7 @@ def test_block_with_a_write_commits_beside_repeated_changes(start_cluster):
     has_changed.wait()
     block = "DO $$BEGIN INSERT INTO log VALUES (1); CREATE TABLE fares (); END$$"
     try:
-        assert wait_until(lambda: try_transaction(
+        wait_until(lambda: try_transaction(
             migrator, "BEGIN", "SELECT count(*) FROM log", block, "COMMIT"), 90)
     finally:
         is_stopped.set()
@@ -78,5 +79,5 @@ def test_slow_copy_commits_beside_repeated_changes(start_cluster, change, is_in_
             return False
         return True
 
-    assert wait_until(try_copy, 90)
+    wait_until(try_copy, 90)
     assert fetch_value(migrator, "SELECT array_agg(id ORDER BY id) FROM log") == [1, 2]

@@ -2,8 +2,9 @@
 
 import pytest
 
+from local_cluster import poll_until
 from support import (RETRYABLE_ABORTS, SUCCESS, create_counters, fetch_value, start_call,
-                     try_statement, wait_until)
+                     try_statement)
 
 SETUP = """
 CREATE TABLE notes (id integer);
@@ -95,7 +96,7 @@ def test_statement_uses_table_that_is_created_while_it_waits(start_cluster, has_
     user.execute("SET lock_timeout = '20s'")
     insertion = start_call(user.execute, "INSERT INTO notes SELECT amount FROM flags")
     observer = cluster.connect()
-    assert wait_until(lambda: observer.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount,
+    assert poll_until(lambda: observer.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount,
                       15)
     creator.execute("COMMIT")
     insertion.result()

@@ -6,7 +6,8 @@ import time
 
 import pytest
 
-from support import BY_SITE, SUCCESS, format_result, start_call, try_statement, wait_until
+from local_cluster import wait_until
+from support import BY_SITE, SUCCESS, format_result, start_call, try_statement
 
 
 @pytest.mark.parametrize("path", ["app, public", "app"], ids=["two_schemas", "control"])
@@ -23,7 +24,7 @@ def test_in_doubt_change_does_not_block_other_tables(start_cluster, path):
     os.kill(cluster.pids[1, 1], signal.SIGSTOP)
 
     sql = "INSERT INTO app.bookings VALUES (2, 2)"
-    assert wait_until(lambda: try_statement(client, sql) == SUCCESS, 15)
+    wait_until(lambda: try_statement(client, sql) == SUCCESS, 15)
 
 
 @pytest.mark.parametrize("delay_s", [0, 3], ids=["in_doubt", "control"])
@@ -38,7 +39,7 @@ def test_acknowledged_type_change_gives_no_outdated_answer(start_cluster, delay_
     for site in (2, 1):
         cluster.kill_process(cluster.pids[site, 1])
     time.sleep(1)
-    cluster.run_local("restart", "--site", 2, "--node", 1)
+    cluster.run_command("restart", site=2, node=1)
     client = cluster.connect(2)
 
     results = {format_result(client.pgconn.exec_(sql))

@@ -2,8 +2,8 @@
 
 import pytest
 
-from support import (BY_SITE, RETRYABLE_ABORTS, SUCCESS, fetch_value, start_call, try_statement,
-                     wait_until)
+from local_cluster import poll_until
+from support import BY_SITE, RETRYABLE_ABORTS, SUCCESS, fetch_value, start_call, try_statement
 
 FAILING_BLOCK = "DO $$BEGIN CREATE TABLE t (); EXCEPTION WHEN OTHERS THEN NULL; END$$"
 SKIPPING_BLOCK = "DO $$BEGIN DROP TABLE IF EXISTS missing; END$$"
@@ -82,7 +82,7 @@ def test_block_that_reaches_no_change_is_serializable(start_cluster, condition):
           PERFORM pg_advisory_xact_lock(2); PERFORM pg_advisory_xact_lock(1);
           INSERT INTO t VALUES (1, 3);
         ELSIF false THEN DROP TABLE saved; END IF; END$$""")
-    assert wait_until(
+    assert poll_until(
         lambda: not fetch_value(connection, "SELECT pg_try_advisory_xact_lock(2)"), 60)
     connection.execute("CREATE TABLE saved AS TABLE t")
     connection.execute("SELECT pg_advisory_unlock(1)")
@@ -100,7 +100,7 @@ def test_advisory_lock_holder_migrates_before_a_block(start_cluster, is_repeated
     holder, migrator = (cluster.connect(options="-c lock_timeout=20s") for _ in range(2))
 
     def wait_for_refusal(function):
-        if not wait_until(lambda: not fetch_value(connection, f"SELECT {function}(1)"), 15):
+        if not poll_until(lambda: not fetch_value(connection, f"SELECT {function}(1)"), 15):
             pytest.fail(f"{function}(1) still succeeds")
 
     connection.execute("SELECT pg_advisory_lock(2)")
@@ -114,7 +114,7 @@ def test_advisory_lock_holder_migrates_before_a_block(start_cluster, is_repeated
         connection.execute("CREATE TABLE notes ()")
     connection.execute("SELECT pg_advisory_unlock(2)")
     lock.result()
-    wait_until(lambda: block.done() or connection.execute("TABLE pg_locks").rowcount, 15)
+    poll_until(lambda: block.done() or connection.execute("TABLE pg_locks").rowcount, 15)
     holder.execute("SET lock_timeout = '1s'")
     sqlstate = try_statement(holder, "CREATE TABLE routes ()")
     holder.execute("SELECT pg_advisory_unlock(1)")
@@ -132,7 +132,7 @@ def test_block_that_skips_drop_is_serializable(start_cluster, step):
     block = start_call(try_statement, cluster.connect(), f"""DO $$BEGIN {step}
         PERFORM pg_advisory_xact_lock(2); PERFORM pg_advisory_xact_lock(1);
         INSERT INTO t VALUES (1, 3); END$$""")
-    assert wait_until(
+    assert poll_until(
         lambda: not fetch_value(connection, "SELECT pg_try_advisory_xact_lock(2)"), 60)
     connection.execute("CREATE TABLE saved AS TABLE t")
     connection.execute("SELECT pg_advisory_unlock(1)")

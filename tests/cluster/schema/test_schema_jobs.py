@@ -7,18 +7,18 @@ import pytest
 
 from fault_support import execute_with_retries
 from local_cluster import wait_until
-from servers import PLACEMENT
+from support import BY_SITE
 
 ROWS_PER_SITE = 20000
 CREATE_INDEX = "CREATE UNIQUE INDEX IF NOT EXISTS tickets_code ON tickets (site, code)"
 LAST_ROW = f"site = 1 AND id = {ROWS_PER_SITE}"
 
 
-def create_tickets(create_cluster, nodes_per_site, rtt_ms="400"):
+def create_tickets(start_cluster, nodes_per_site, rtt_ms="400"):
     """The default `rtt_ms` leaves a test time to act between two steps of a build."""
-    cluster = create_cluster(site_count=2, nodes_per_site=nodes_per_site, rtt_ms=rtt_ms)
+    cluster = start_cluster(2, nodes_per_site, rtt_ms=rtt_ms, uses_driver_defaults=True)
     cluster.execute("CREATE TABLE tickets (site integer, id integer, code integer, "
-                    f"PRIMARY KEY (site, id)) {PLACEMENT}")
+                    f"PRIMARY KEY (site, id)) {BY_SITE}")
     for site in cluster.sites:
         cluster.execute(f"INSERT INTO tickets SELECT {site}, n, n "
                         f"FROM generate_series(1, {ROWS_PER_SITE}) n")
@@ -57,8 +57,8 @@ def check_index_is_complete(cluster):
             cluster.execute(f"INSERT INTO tickets VALUES ({site}, 0, {ROWS_PER_SITE - 1})")
 
 
-def test_build_finishes_after_its_node_is_lost(create_cluster):
-    cluster = create_tickets(create_cluster, nodes_per_site=3)
+def test_build_finishes_after_its_node_is_lost(start_cluster):
+    cluster = create_tickets(start_cluster, nodes_per_site=3)
     leader = cluster.wait_for_leader(1)["node"]
     with start_blocked_build(cluster, cluster.connect(node=leader)):
         cluster.run_command("kill", site=1, node=leader)
@@ -66,8 +66,8 @@ def test_build_finishes_after_its_node_is_lost(create_cluster):
     check_index_is_complete(cluster)
 
 
-def test_repeated_statement_waits_for_the_build_of_a_lost_connection(create_cluster):
-    cluster = create_tickets(create_cluster, nodes_per_site=1)
+def test_repeated_statement_waits_for_the_build_of_a_lost_connection(start_cluster):
+    cluster = create_tickets(start_cluster, nodes_per_site=1)
     cluster.execute(f"UPDATE tickets SET code = 1 WHERE {LAST_ROW}")
     connection = cluster.connect()
     with start_blocked_build(cluster, connection):
@@ -81,8 +81,8 @@ def test_repeated_statement_waits_for_the_build_of_a_lost_connection(create_clus
     assert "could not create unique index" in cluster.read_logs()
 
 
-def test_build_that_failed_in_a_partition_is_never_published(create_cluster):
-    cluster = create_tickets(create_cluster, nodes_per_site=1)
+def test_build_that_failed_in_a_partition_is_never_published(start_cluster):
+    cluster = create_tickets(start_cluster, nodes_per_site=1)
     with cluster.connect() as connection:
         with start_blocked_build(cluster, connection):
             cluster.run_command("partition", site=2)
@@ -93,8 +93,8 @@ def test_build_that_failed_in_a_partition_is_never_published(create_cluster):
     check_index_is_complete(cluster)
 
 
-def test_canceled_build_is_removed_before_the_error(create_cluster):
-    cluster = create_tickets(create_cluster, nodes_per_site=1)
+def test_canceled_build_is_removed_before_the_error(start_cluster):
+    cluster = create_tickets(start_cluster, nodes_per_site=1)
     with cluster.connect() as connection:
         with start_blocked_build(cluster, connection):
             connection.cancel()
@@ -102,8 +102,8 @@ def test_canceled_build_is_removed_before_the_error(create_cluster):
     assert get_index_states(cluster) == []
 
 
-def test_catalogs_converge_after_a_forced_recovery_loses_schema_changes(create_cluster):
-    cluster = create_tickets(create_cluster, nodes_per_site=3, rtt_ms="4")
+def test_catalogs_converge_after_a_forced_recovery_loses_schema_changes(start_cluster):
+    cluster = create_tickets(start_cluster, nodes_per_site=3, rtt_ms="4")
     cluster.execute("CREATE TABLE obsolete (id integer)", site=2)
     wait_until(lambda: cluster.execute("SELECT count(*) FROM interlock_in_doubt") == [(0,)])
     cluster.run_command("restart", site=2, node=3)  # It then has all of the above on its disk.

@@ -7,8 +7,8 @@ import time
 import psycopg
 import pytest
 
-from support import (BY_SITE, SUCCESS, fetch_value, start_call, try_statement, try_transaction,
-                     wait_until)
+from local_cluster import poll_until
+from support import BY_SITE, SUCCESS, fetch_value, start_call, try_statement, try_transaction
 
 MIGRATION = "CREATE TABLE fares AS SELECT 7 AS price; UPDATE versions SET version = 2"
 VERSION = "SELECT min(version) FROM versions"
@@ -86,7 +86,7 @@ def start_waiting_query(cluster, has_written, query):
         connection.execute("INSERT INTO trains VALUES (2)")
     future = start_call(connection.execute, query)
     # A reload of the catalog may wait for the migration too.
-    assert wait_until(lambda: any(
+    assert poll_until(lambda: any(
         "versions" in row for row in observer.execute("TABLE interlock_lock_waits")), 15)
     migrator.execute("COMMIT")
     return connection, future
@@ -220,7 +220,7 @@ def test_slow_query_completes_beside_schema_changes(start_cluster):
         try_transaction(migrator, *RELOAD)
         return query.done()
 
-    assert wait_until(change_schema, 120)
+    assert poll_until(change_schema, 120)
     assert query.result().fetchone()[1] in (1, 2)
 
 

@@ -4,9 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from local_cluster import wait_until
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
-LAYOUTS = {"partitioned": PLACEMENT, "fixed": ""}
+LAYOUTS = {"partitioned": BY_SITE, "fixed": ""}
 
 
 def create_orders(cluster, name, layout):
@@ -62,8 +62,8 @@ def test_alteration_continues_after_the_values_of_every_site(cluster, table_name
     assert cluster.execute(take_value) == [(2000006,)]
 
 
-def test_values_rise_across_failovers_and_need_no_other_site(create_cluster):
-    cluster = create_cluster(site_count=2)
+def test_values_rise_across_failovers_and_need_no_other_site(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8")
     cluster.execute("CREATE SEQUENCE s")
     cluster.run_command("kill", site=1)
 

@@ -6,7 +6,8 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from support import BY_SITE, fetch_value, insert_series, start_call, wait_until
+from local_cluster import poll_until
+from support import BY_SITE, fetch_value, insert_series, start_call
 
 IS_VALID = "expires_at > clock_timestamp()"
 LATER = "clock_timestamp() + interval '1 hour'"
@@ -43,7 +44,7 @@ def run_beside_revocation(revoker, waiter, observer, statement,
                     f"WHERE {KEY}")
     waiter.execute(f"BEGIN; SET LOCAL lock_timeout = '20s'; {first_statement}")
     future = start_call(waiter.execute, statement)
-    assert wait_until(lambda: future.done() or observer.execute(wait_query).rowcount, 20)
+    assert poll_until(lambda: future.done() or observer.execute(wait_query).rowcount, 20)
     revoker.execute(f"UPDATE leases SET expires_at = clock_timestamp() WHERE {KEY}; COMMIT")
     row_count = future.result().rowcount
     waiter.execute("COMMIT")
@@ -239,7 +240,7 @@ def test_deadline_test_after_limit_follows_lock_wait(start_cluster):
     future = start_call(waiter.execute, f"SELECT FROM leases WHERE site = 2 AND {IS_VALID} "
                                         "ORDER BY id LIMIT 1 FOR UPDATE")
     for lease_id, revoker in revokers.items():
-        assert wait_until(lambda: future.done() or observer.execute(
+        assert poll_until(lambda: future.done() or observer.execute(
             "SELECT FROM interlock_lock_waits").rowcount, 20)
         revoker.execute("UPDATE leases SET expires_at = clock_timestamp() "
                         f"WHERE site = 2 AND id = {lease_id}; COMMIT")

@@ -10,8 +10,8 @@ import psycopg
 import pytest
 
 import write_generator
+from comparison import Comparison
 from local_cluster import wait_until
-from test_sql_statements import Comparison
 
 TRANSACTIONS_PER_SCHEMA = 20
 
@@ -75,10 +75,10 @@ def compare_schema(comparison, generator):
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
-def test_generated_writes_have_the_results_of_postgresql(create_cluster, postgresql, is_mirrored):
+def test_generated_writes_have_the_results_of_postgresql(start_cluster, postgresql, is_mirrored):
     schema_count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 6))
     first_seed = int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1 + 1000 * is_mirrored))
-    cluster = create_cluster(nodes_per_site=1, rtt_ms="1:2")
+    cluster = start_cluster(3, rtt_ms="1:2", uses_driver_defaults=True)
     outcome_counts = collections.Counter()  # By command tag or SQLSTATE.
     failures = []
     for seed in range(first_seed, first_seed + schema_count):

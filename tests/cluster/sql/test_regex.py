@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from test_sql_statements import Comparison
+from comparison import Comparison
 
 ATOMS = [*"aaabbbc..", "A", "é", " ", "[ab]", "[^a]", "[a-c]", r"\w", r"\W", r"\s", r"\d",
          "[[:upper:]]", r"\n"]

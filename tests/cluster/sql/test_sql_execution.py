@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from local_cluster import wait_until
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 from wire_client import SYNC, WireClient, encode_bind, encode_execute, encode_parse
 
 
@@ -15,7 +15,7 @@ def table(cluster, table_name):
     """Rows 1 to 100 at each site, with a secondary index on `code`."""
     cluster.execute(f"""
         CREATE TABLE {table_name} (site integer, id bigint, code integer, note text,
-            stock integer DEFAULT 10 CHECK (stock >= 0), PRIMARY KEY (site, id)) {PLACEMENT};
+            stock integer DEFAULT 10 CHECK (stock >= 0), PRIMARY KEY (site, id)) {BY_SITE};
         CREATE INDEX {table_name}_code ON {table_name} (code);
         INSERT INTO {table_name} SELECT s, n, n * 10 FROM generate_series(1, 3) s,
             generate_series(1, 100) n""")
@@ -182,7 +182,7 @@ def test_row_must_name_an_existing_site(cluster, table):
     for source in ("VALUES (1, 200), (4, 200)", "SELECT 0, generate_series(200, 201)"):
         with pytest.raises(psycopg.errors.CheckViolation, match="must be from 1 to 3"):
             cluster.execute(f"INSERT INTO {table} {source}")
-    cluster.execute(f"CREATE TABLE {table}_2 (site int, id int PRIMARY KEY) {PLACEMENT}")
+    cluster.execute(f"CREATE TABLE {table}_2 (site int, id int PRIMARY KEY) {BY_SITE}")
     with pytest.raises(psycopg.errors.CheckViolation, match="must be from 1 to 3"):
         cluster.execute(f"INSERT INTO {table}_2 VALUES (4, 1)")
     cluster.execute(f"DROP TABLE {table}_2")
@@ -190,7 +190,7 @@ def test_row_must_name_an_existing_site(cluster, table):
 
 def test_identity_values_are_unique_across_sites(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer, id serial, PRIMARY KEY (site, id)) "
-                    + PLACEMENT)
+                    + BY_SITE)
 
     def insert_rows(site):
         with cluster.connect(site) as connection:

@@ -1,7 +1,7 @@
 """Compares JSON, arrays, binary strings, templates and aggregates with PostgreSQL."""
 import pytest
 
-from test_sql_expressions import assert_same_results, connections, expand, run_query  # noqa: F401
+from expression_comparison import assert_same_results, expand, run_query
 
 JSON_TEXTS = ['{"b": 1, "a": [1, 2.50, {"c": null}], "b": "x\\n\\u00fc", "aa": true}',
               ' [1, "a", [2], {"a": 1}] ', '"a"', "1e2", "null", "{}", "[]"]

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from test_sql_statements import Comparison, describe_result
+from comparison import Comparison, describe_result
 
 NUMBERS = ["0", "1", "-1", "12", "0.5", "-0.004", "0.07", "485", "-485.85", "1234567", "99.995",
            "1e-9", "3999.5", "12345678.123456789", "-12.1", "100"]

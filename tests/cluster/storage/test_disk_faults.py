@@ -16,8 +16,8 @@ MAX_ROW_COUNT = 2_000_000
 CHECK_QUERY = "SELECT count(*) FROM items WHERE value = repeat((id * 2654435761)::text, 20)"
 
 
-def create_items(create_cluster):
-    cluster = create_cluster(site_count=1, settings=["raft.checkpoint_entries=100"])
+def create_items(start_cluster):
+    cluster = start_cluster(1, 3, settings=["raft.checkpoint_entries=100"])
     execute_with_retries(cluster, "CREATE TABLE items (id bigint PRIMARY KEY, value text)")
     return cluster
 
@@ -39,10 +39,10 @@ def build_node_command(cluster, node, data_directory):
             f"--node={node['node']}", "--data-dir", data_directory]
 
 
-def test_full_disk_stops_the_node_and_loses_nothing(create_cluster, tmp_path):
+def test_full_disk_stops_the_node_and_loses_nothing(start_cluster, tmp_path):
     if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
         pytest.skip("a small file system needs user namespaces")
-    cluster = create_items(create_cluster)
+    cluster = create_items(start_cluster)
     injector = Injector(cluster)
     node = injector.get_follower(1)
     injector.run_command("kill", node)
@@ -86,8 +86,8 @@ def truncate_file(path):
     ("rows/*/MANIFEST-*", flip_bytes), ("rows/*/MANIFEST-*", truncate_file),
     ("rows/checkpoint", flip_bytes), ("rows/checkpoint", Path.unlink), ("identity", flip_bytes),
 ])
-def test_corrupt_file_stops_or_repairs_the_node(create_cluster, pattern, damage_file):
-    cluster = create_items(create_cluster)
+def test_corrupt_file_stops_or_repairs_the_node(start_cluster, pattern, damage_file):
+    cluster = create_items(start_cluster)
     injector = Injector(cluster)
     node = next(node for node in cluster.get_nodes(1) if node["node"] == 1)
     directory = Path(node["data_dir"])

@@ -9,7 +9,9 @@ import subprocess
 import pytest
 
 from fault_injection import inject_fault
-from support import EXECUTABLE, SUCCESS, run_interlock, try_statement, wait_until
+from local_cluster import EXECUTABLE, wait_until
+from servers import run_interlock
+from support import SUCCESS, try_statement
 
 ROW_COUNT = 600
 
@@ -31,7 +33,7 @@ def count_bookings(cluster):
 def is_start_refused(cluster):
     cluster.start_node(1)
     process = cluster.processes[1, 1]
-    assert wait_until(lambda: process.poll() is not None or cluster.is_healthy(), 60)
+    wait_until(lambda: process.poll() is not None or cluster.is_healthy(), 60)
     if process.poll() is None:
         return False
     assert process.returncode > 0
@@ -92,7 +94,7 @@ def test_forced_recovery_accepts_a_log_whose_end_is_unknown(start_cluster):
 def test_restored_node_does_not_start_without_its_rows(start_cluster, tmp_path):
     cluster = create_bookings(start_cluster)
     run_interlock("backup", "--url", cluster.get_url(), "--output-dir", tmp_path / "backup")
-    restored = start_cluster(is_manual=True, is_bootstrapped=False)
+    restored = start_cluster(is_manual=True, is_started=False)
     run_interlock("restore", "--backup", tmp_path / "backup", *restored.get_node_options(1, 1))
     rows_directory = restored.get_data_directory(1, 1) / "rows"
     moved_directory = rows_directory.rename(tmp_path / "moved_rows")

@@ -7,8 +7,9 @@ import time
 import pytest
 from psycopg.errors import SerializationFailure
 
+from local_cluster import poll_until, wait_until
 from support import (CONNECTION_FAILURE, RETRYABLE_ABORTS, SUCCESS, create_counters, fetch_value,
-                     start_call, try_statement, wait_until)
+                     start_call, try_statement)
 
 INCREMENT = "UPDATE counters SET amount = amount + 1 WHERE site = 2 AND id = 1"
 
@@ -19,12 +20,12 @@ def test_long_read_that_began_in_a_short_partition_has_no_time_limit(start_clust
     reader, writer = cluster.connect(), cluster.connect()
     create_counters(writer, 2, 10)
     if is_partitioned:
-        cluster.run_local("partition", "--site", 2)
+        cluster.run_command("partition", site=2)
     reader.execute("BEGIN READ ONLY DEFERRABLE")
     reader.execute("SELECT count(*) FROM counters WHERE site = 1")
-    cluster.run_local("heal")
+    cluster.run_command("heal")
     for _ in range(19):
-        assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 10)
+        wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 10)
         assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
         time.sleep(1)
 
@@ -34,13 +35,13 @@ def test_long_read_does_not_miss_a_write_of_a_silent_site(start_cluster, wait_s)
     cluster = start_cluster(2)
     reader, writer = cluster.connect(), cluster.connect(2)
     create_counters(writer, 2, 10)
-    cluster.run_local("partition", "--site", 2)
-    assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 20)
+    cluster.run_command("partition", site=2)
+    wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 20)
     reader.execute("BEGIN READ ONLY DEFERRABLE")
     reader.execute("SELECT count(*) FROM counters WHERE site = 1")
-    cluster.run_local("heal")
+    cluster.run_command("heal")
     other = cluster.connect()
-    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
     time.sleep(wait_s)  # A site keeps recent versions for 15 s.
     with contextlib.suppress(SerializationFailure):
         assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 1
@@ -52,13 +53,13 @@ def test_long_read_ignores_a_later_write_of_a_silent_site(start_cluster):
     cluster = start_cluster(2)
     reader, writer = cluster.connect(), cluster.connect(2)
     create_counters(writer, 2, 10)
-    cluster.run_local("partition", "--site", 2)
+    cluster.run_command("partition", site=2)
     reader.execute("BEGIN READ ONLY DEFERRABLE")
     reader.execute("SELECT count(*) FROM counters WHERE site = 1")
-    assert wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 20)
-    cluster.run_local("heal")
+    wait_until(lambda: try_statement(writer, INCREMENT) == SUCCESS, 20)
+    cluster.run_command("heal")
     other = cluster.connect()
-    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
     assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
 
 
@@ -68,13 +69,13 @@ def test_long_read_survives_partition_just_after_its_start(start_cluster):
     create_counters(writer, 2, 10)
     start_time = time.monotonic()
     reader.execute("BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM counters")
-    cluster.run_local("partition", "--site", 2)
+    cluster.run_command("partition", site=2)
     for _ in range(12):
         try_statement(writer, INCREMENT)
         time.sleep(1)
-    cluster.run_local("heal")
+    cluster.run_command("heal")
     other = cluster.connect()
-    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
+    wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 20)
     try:
         assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
     except SerializationFailure:
@@ -89,22 +90,22 @@ def test_long_read_survives_a_leader_that_installed_a_snapshot(start_cluster):
     cluster = start_cluster(2, 3, settings=["raft.checkpoint_entries=100",
                                             "raft.retained_log_mib=0"])
     leader = cluster.find_node("leader", 2)
-    reader, writer = cluster.connect(), cluster.connect(2, leader)
+    reader, writer = cluster.connect(1, 1), cluster.connect(2, leader)
     create_counters(writer, 2, 10)
     reader.execute("BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM counters")
     for follower in {1, 2, 3} - {leader}:
         def has_installed_snapshot(node=follower):
-            cluster.run_local("pause", "--site", 2, "--node", node)
+            cluster.run_command("pause", site=2, node=node)
             deadline = time.monotonic() + 3  # The leader then no longer keeps its log for it.
             while time.monotonic() < deadline:
                 try_statement(writer, INCREMENT)
-            cluster.run_local("resume", "--site", 2, "--node", node)
-            return wait_until(lambda: "installed a snapshot" in cluster.read_log(2, node), 10)
+            cluster.run_command("resume", site=2, node=node)
+            return poll_until(lambda: "installed a snapshot" in cluster.read_log(2, node), 10)
 
-        assert wait_until(has_installed_snapshot, 120)
-    cluster.run_local("restart", "--site", 2, "--node", cluster.find_node("leader", 2))
-    other = cluster.connect()
-    assert wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 60)
+        wait_until(has_installed_snapshot, 120)
+    cluster.run_command("restart", site=2, node=cluster.find_node("leader", 2))
+    other = cluster.connect(1, 1)
+    wait_until(lambda: try_statement(other, "SELECT * FROM counters") == SUCCESS, 60)
     assert fetch_value(reader, "SELECT sum(amount) FROM counters WHERE site = 2") == 0
 
 
@@ -162,6 +163,6 @@ def test_statement_on_a_node_that_becomes_isolated_is_not_canceled(start_cluster
     follower = cluster.find_node("follower")
     connection = cluster.connect(1, follower)
     create_counters(connection, 2, 10)
-    cluster.run_local("partition", "--site", 1, "--node", follower)
+    cluster.run_command("partition", site=1, node=follower)
     expected_sqlstates = (*RETRYABLE_ABORTS, "40003", "57P01", CONNECTION_FAILURE)
     assert try_statement(connection, sql) in expected_sqlstates

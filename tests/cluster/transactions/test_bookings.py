@@ -11,7 +11,7 @@ import pytest
 
 import workload
 from local_cluster import REPOSITORY, wait_until
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
 
 def commit_with_retries(connection, statements):
@@ -30,8 +30,8 @@ def read_values(connection, queries):
 
 
 @pytest.mark.parametrize("arguments", [*workload.WORKLOADS, "service --mirrored"])
-def test_reference_workload_is_correct(create_cluster, arguments):
-    cluster = create_cluster()
+def test_reference_workload_is_correct(start_cluster, arguments):
+    cluster = start_cluster(3, 3, rtt_ms="4:8")
     result = cluster.run_client(
         sys.executable, REPOSITORY / "tools/workload.py", "--workload", *arguments.split(),
         "--endpoints", ",".join(cluster.get_endpoints()), "--rows-per-site=50000", "--warmup=0",
@@ -41,7 +41,7 @@ def test_reference_workload_is_correct(create_cluster, arguments):
 
 def test_opposite_lock_orders_end_in_a_lock_timeout(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer PRIMARY KEY, owner integer) "
-                    + PLACEMENT)
+                    + BY_SITE)
     cluster.execute(f"INSERT INTO {table_name} VALUES (1, 0), (2, 0)")
     barrier = threading.Barrier(2, timeout=60)
 
@@ -75,9 +75,9 @@ def test_racing_clients_sell_exactly_the_last_units(cluster, table_name, guard):
     capacity, client_count = 200, 24
     stock, sales = f"{table_name}_stock", f"{table_name}_sales"
     cluster.execute(f"CREATE TABLE {stock} (site integer PRIMARY KEY, "
-                    f"available integer CHECK (available >= 0)) {PLACEMENT}")
+                    f"available integer CHECK (available >= 0)) {BY_SITE}")
     cluster.execute(f"CREATE TABLE {sales} (site integer, id integer, amount integer, "
-                    f"PRIMARY KEY (site, id)) {PLACEMENT}")
+                    f"PRIMARY KEY (site, id)) {BY_SITE}")
     cluster.execute(f"INSERT INTO {stock} VALUES (2, {capacity})")
     sale_ids = itertools.count()
     queries = [f"SELECT available FROM {stock} WHERE site = 2",
@@ -119,12 +119,12 @@ def test_racing_clients_sell_exactly_the_last_units(cluster, table_name, guard):
         assert read_values(reader, queries) == [0, capacity]
 
 
-def test_acknowledged_bookings_survive_killing_every_node(create_cluster):
-    cluster = create_cluster()
+def test_acknowledged_bookings_survive_killing_every_node(start_cluster):
+    cluster = start_cluster(3, 3, rtt_ms="4:8", uses_driver_defaults=True)
     cluster.execute("CREATE TABLE legs (site integer, booking_id integer, "
-                    f"PRIMARY KEY (site, booking_id)) {PLACEMENT}")
+                    f"PRIMARY KEY (site, booking_id)) {BY_SITE}")
     cluster.execute("CREATE TABLE slots (site integer PRIMARY KEY, "
-                    f"available integer CHECK (available >= 0)) {PLACEMENT}")
+                    f"available integer CHECK (available >= 0)) {BY_SITE}")
     cluster.execute("INSERT INTO slots VALUES (1, 1000000), (2, 1000000), (3, 1000000)")
     booking_ids, acknowledged_ids = itertools.count(), set()
 

@@ -22,8 +22,8 @@ def build_messages(kind):
     }.get(kind, b"")
 
 
-def test_stalled_clients_lose_their_locks_by_the_deadline(create_cluster):
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
+def test_stalled_clients_lose_their_locks_by_the_deadline(start_cluster):
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
     execute_with_retries(cluster, "CREATE TABLE items (site integer, id integer, holder text, "
                          "PRIMARY KEY (site, id)) WITH (site_column = 'site')")
     with contextlib.ExitStack() as stack:

@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from support import SUCCESS, create_counters, fetch_value, start_call, try_statement, wait_until
+from local_cluster import poll_until, wait_until
+from support import SUCCESS, create_counters, fetch_value, start_call, try_statement
 
 
 @pytest.mark.parametrize("write", [
@@ -22,8 +23,8 @@ def test_in_doubt_write_of_one_row_does_not_block_other_rows(start_cluster, writ
     writer.execute("SET lock_timeout = '20s'")
     start_call(try_statement, writer, f"{write}; DELETE FROM counters WHERE site = 1 AND id = 1")
     time.sleep(1)
-    cluster.run_local("partition", "--site", 1)
-    assert wait_until(lambda: fetch_value(other, "SELECT count(*) FROM interlock_in_doubt"), 10)
+    cluster.run_command("partition", site=1)
+    wait_until(lambda: fetch_value(other, "SELECT count(*) FROM interlock_in_doubt"), 10)
     for sql in ("UPDATE counters SET amount = amount + 1 WHERE site = 2 AND id = 7",
                 "INSERT INTO counters VALUES (2, 99, 0)"):
-        assert wait_until(lambda: try_statement(other, sql) == SUCCESS, 10), sql
+        assert poll_until(lambda: try_statement(other, sql) == SUCCESS, 10), sql

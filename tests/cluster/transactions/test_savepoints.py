@@ -2,13 +2,13 @@
 import pytest
 from psycopg import errors
 
-from servers import PLACEMENT
+from support import BY_SITE
 
 
 @pytest.fixture
 def table(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer PRIMARY KEY, units integer "
-                    f"CHECK (units BETWEEN 0 AND 10)) {PLACEMENT};"
+                    f"CHECK (units BETWEEN 0 AND 10)) {BY_SITE};"
                     f"INSERT INTO {table_name} VALUES (1, 5), (2, 5), (3, 5)")
     return table_name
 

@@ -15,8 +15,8 @@ HOT_ROW, WRITTEN_ROW, BLOCKING_ROW = 1, 2, 3
 
 
 @pytest.fixture
-def three_sites(create_cluster):
-    cluster = create_cluster()
+def three_sites(start_cluster):
+    cluster = start_cluster(3, 3, rtt_ms="4:8")
     for sql in ("CREATE TABLE slots (site integer, id integer, holder text, available integer "
                 "CHECK (available >= 0), PRIMARY KEY (site, id)) WITH (site_column = 'site')",
                 *(f"INSERT INTO slots SELECT {site}, id, '', 10 FROM generate_series(1, 3) AS id"

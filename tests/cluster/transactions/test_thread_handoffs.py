@@ -9,7 +9,7 @@ import psycopg
 from fault_support import count_speculative_transactions, execute_with_retries
 from faults.injector import FAULTS, Injector
 from local_cluster import wait_until
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
 SETTINGS = ["raft.checkpoint_entries=100", "raft.retained_log_mib=1"]  # 100 is the minimum.
 ACCOUNT_COUNT = 20
@@ -48,12 +48,12 @@ def run_scans(connection):
         assert execute_until_committed(connection, "SELECT sum(balance) FROM accounts") == [(0,)]
 
 
-def test_transfers_scans_and_bulk_writes_survive_a_restart(create_cluster):
-    cluster = create_cluster(site_count=2, settings=SETTINGS)
+def test_transfers_scans_and_bulk_writes_survive_a_restart(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8", settings=SETTINGS, uses_driver_defaults=True)
     connections = [cluster.connect(site, node) for site in (1, 2) for node in (1, 2, 3)]
     for table, columns in (("accounts", "balance bigint"), ("items", "body text")):
         execute_until_committed(connections[0], f"CREATE TABLE {table} (site integer, id integer, "
-                                f"{columns}, PRIMARY KEY (site, id)) {PLACEMENT}")
+                                f"{columns}, PRIMARY KEY (site, id)) {BY_SITE}")
     execute_until_committed(connections[0], "INSERT INTO accounts SELECT site, id, 0 FROM "
                             f"generate_series(1, 2) site, generate_series(0, {ACCOUNT_COUNT}) id")
     with ThreadPoolExecutor(len(connections)) as executor:
@@ -90,8 +90,8 @@ def check_stale_total(connection):
         assert connection.execute("SELECT sum(balance) FROM accounts").fetchone()[0] in (0, None)
 
 
-def test_statements_on_mirrors_survive_faults(create_cluster):
-    cluster = create_cluster(site_count=2, settings=SETTINGS)
+def test_statements_on_mirrors_survive_faults(start_cluster):
+    cluster = start_cluster(2, 3, rtt_ms="4:8", settings=SETTINGS)
     for table, column in (("accounts", "balance"), ("stocks", "sold")):
         execute_with_retries(cluster, f"""
             CREATE TABLE {table} (site integer, id integer, {column} bigint, PRIMARY KEY (site, id))

@@ -4,9 +4,8 @@ import os
 
 import pytest
 
-from local_cluster import EXECUTABLE
-from support import SUCCESS, fetch_value, try_statement, try_transaction, wait_until
-from test_rolling_upgrade import PREVIOUS_EXECUTABLE
+from local_cluster import EXECUTABLE, poll_until
+from support import SUCCESS, fetch_value, try_statement, try_transaction
 
 
 @pytest.mark.skipif("INTERLOCK_PREVIOUS_EXECUTABLE" not in os.environ,
@@ -14,10 +13,10 @@ from test_rolling_upgrade import PREVIOUS_EXECUTABLE
 @pytest.mark.parametrize("speculation", ["off", pytest.param("on", marks=pytest.mark.xfail(
     strict=True, raises=AssertionError,
     reason="BUG-01: a node of 0.3.0 does not validate the rows that it moves"))])
-def test_row_move_through_earlier_release_keeps_concurrent_update(create_cluster, speculation):
+def test_row_move_through_earlier_release_keeps_concurrent_update(start_cluster, speculation):
     """Site 1 runs 0.3.0, and moves a row to site 2, which runs this build."""
-    cluster = create_cluster(site_count=2, nodes_per_site=1, start=False)
-    cluster.executable = PREVIOUS_EXECUTABLE
+    cluster = start_cluster(2, rtt_ms="4:8", is_started=False, uses_driver_defaults=True)
+    cluster.executable = os.environ["INTERLOCK_PREVIOUS_EXECUTABLE"]
     cluster.start()
     cluster.execute("CREATE TABLE wagons (site integer, id integer, load integer, "
                     "PRIMARY KEY (site, id)) WITH (site_column = 'site', mirrored = true)")
@@ -31,7 +30,7 @@ def test_row_move_through_earlier_release_keeps_concurrent_update(create_cluster
         # A move takes locks while the mirror lags, so this makes several attempts.
         for wagon_id in range(1, 21):
             row = f"site = 1 AND id = {wagon_id}"
-            wait_until(lambda: fetch_value(
+            poll_until(lambda: fetch_value(
                 mover, "SELECT bool_and(is_ready AND lag_ms < 200) FROM interlock_mirrors"), 10)
             if not try_transaction(mover, "BEGIN", f"UPDATE wagons SET site = 2 WHERE {row}"):
                 continue

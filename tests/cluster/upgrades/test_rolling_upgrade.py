@@ -16,7 +16,7 @@ import pytest
 
 from faults.injector import Injector
 from local_cluster import EXECUTABLE, wait_until
-from servers import PLACEMENT, RETRYABLE_ERRORS
+from support import BY_SITE, RETRYABLE_ERRORS
 
 PREVIOUS_EXECUTABLE = Path(os.environ.get("INTERLOCK_PREVIOUS_EXECUTABLE", EXECUTABLE))
 ACCOUNT_COUNT = 60
@@ -24,14 +24,14 @@ BULK_ROW_COUNT = 1200  # Enough for an insert to lock a range of hidden keys.
 COMMITS_PER_STEP = 5  # Of each client, between two restarts.
 SCHEMA = [
     f"""CREATE TABLE accounts (site integer, id integer, balance bigint CHECK (balance > -1000000),
-        updated_at timestamptz, PRIMARY KEY (site, id)) {PLACEMENT}""",
+        updated_at timestamptz, PRIMARY KEY (site, id)) {BY_SITE}""",
     f"""CREATE TABLE transfers (site integer, id bigserial, token integer, state integer,
-        PRIMARY KEY (site, id), UNIQUE (site, token)) {PLACEMENT}""",
+        PRIMARY KEY (site, id), UNIQUE (site, token)) {BY_SITE}""",
     "CREATE INDEX ON transfers (state)",
     "CREATE TABLE events (site integer, token integer, number integer)",
     "CREATE INDEX ON events (token)",
     f"""CREATE TABLE totals (site integer, id integer, amount bigint, PRIMARY KEY (site, id))
-        {PLACEMENT}""",
+        {BY_SITE}""",
     f"""INSERT INTO accounts SELECT 1 + n % 3, n, 0, now()
         FROM generate_series(0, {ACCOUNT_COUNT - 1}) n""",
     """CREATE FUNCTION add_amount(account integer, amount integer) RETURNS void LANGUAGE plpgsql
@@ -141,8 +141,8 @@ def check_tables(connection, load):
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
-def test_acknowledged_writes_survive(create_cluster, is_mirrored):
-    cluster = create_cluster(start=False)
+def test_acknowledged_writes_survive(start_cluster, is_mirrored):
+    cluster = start_cluster(3, 3, rtt_ms="4:8", is_started=False, uses_driver_defaults=True)
     cluster.executable = PREVIOUS_EXECUTABLE
     cluster.start()
     for statement in SCHEMA:

@@ -1,7 +1,6 @@
 """The data, backups, archives and cursors that each release wrote open whole in this build."""
 import datetime
 import shutil
-import tarfile
 from decimal import Decimal
 
 import pytest
@@ -9,6 +8,7 @@ import pytest
 from local_cluster import REPOSITORY, wait_until
 from log_readers import (follow_changes, restore_cluster, run_archive, run_until_exit,
                          wait_for_archive)
+from stored_releases import open_data_directories
 
 FIXTURES = sorted((REPOSITORY / "tests" / "fixtures").glob("*.*.*"))
 for_each_release = pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name)
@@ -30,40 +30,13 @@ def check_contents(cluster, fixture):
                in (cluster.directory / "site1-node1.log").read_text())
 
 
-def read_cluster_id(data_directory):
-    return (data_directory / "identity").read_text().split("cluster_id=")[1].split()[0]
-
-
-def install_data_directories(create_cluster, fixture):
-    """The fixture has no private keys, so it joins a new cluster under that cluster's id."""
-    cluster = create_cluster(site_count=2, nodes_per_site=1)
-    cluster.stop()
-    data_directories = [cluster.directory / f"site{site}-node1" for site in cluster.sites]
-    cluster_id = read_cluster_id(data_directories[0])
-    for directory in data_directories:
-        shutil.rmtree(directory)
-    with tarfile.open(fixture / "data.tar.xz") as archive:
-        archive.extractall(cluster.directory)
-    for directory in data_directories:
-        identity = (directory / "identity").read_text()
-        (directory / "identity").write_text(
-            identity.replace(read_cluster_id(directory), cluster_id))
-    return cluster
-
-
-def open_data_directories(create_cluster, fixture):
-    cluster = install_data_directories(create_cluster, fixture)
-    cluster.start()
-    return cluster
-
-
 @for_each_release
-def test_data_directories_open(create_cluster, fixture):
-    check_contents(open_data_directories(create_cluster, fixture), fixture)
+def test_data_directories_open(start_cluster, fixture):
+    check_contents(open_data_directories(start_cluster, fixture), fixture)
 
 
-def test_implicit_sequence_keeps_its_layout_when_its_table_is_partitioned(create_cluster):
-    cluster = open_data_directories(create_cluster, FIXTURES[0])
+def test_implicit_sequence_keeps_its_layout_when_its_table_is_partitioned(start_cluster):
+    cluster = open_data_directories(start_cluster, FIXTURES[0])
     check_contents(cluster, FIXTURES[0])
     cluster.execute("ALTER TABLE events ADD site integer DEFAULT 1, SET (site_column = 'site')")
     for site in cluster.sites:
@@ -73,17 +46,17 @@ def test_implicit_sequence_keeps_its_layout_when_its_table_is_partitioned(create
 
 
 @for_each_release
-def test_backup_restores(create_cluster, fixture):
-    cluster = create_cluster(site_count=2, start=False)
+def test_backup_restores(start_cluster, fixture):
+    cluster = start_cluster(2, 3, rtt_ms="4:8", is_started=False, uses_driver_defaults=True)
     cluster.run_command("up", "--restore", fixture / "backup", "--base-port", cluster.base_port,
                         "--rtt-ms", cluster.rtt_ms)
     check_contents(cluster, fixture)
 
 
 @for_each_archive
-def test_archive_restores_and_is_not_continued_by_the_restored_cluster(create_cluster, fixture,
+def test_archive_restores_and_is_not_continued_by_the_restored_cluster(start_cluster, fixture,
                                                                        tmp_path):
-    cluster, _ = restore_cluster(create_cluster, fixture, "latest")
+    cluster, _ = restore_cluster(start_cluster, fixture, "latest")
     check_contents(cluster, fixture)
     assert cluster.execute(READ_BALANCES) == [(-50,), (50,)]
     archive = shutil.copytree(fixture / "archive", tmp_path / "archive")
@@ -93,23 +66,23 @@ def test_archive_restores_and_is_not_continued_by_the_restored_cluster(create_cl
 
 
 @for_each_archive
-def test_archive_restores_whole_transactions_at_earlier_times(create_cluster, fixture):
-    _, end_time = restore_cluster(create_cluster, fixture, "latest")
-    cluster, _ = restore_cluster(create_cluster, fixture,
+def test_archive_restores_whole_transactions_at_earlier_times(start_cluster, fixture):
+    _, end_time = restore_cluster(start_cluster, fixture, "latest")
+    cluster, _ = restore_cluster(start_cluster, fixture,
                                  end_time - datetime.timedelta(seconds=2.3))
     (debit,), (credit,) = cluster.execute(READ_BALANCES)
     assert 0 < credit == -debit < 50
 
 
 @for_each_archive
-def test_archive_mirrors_and_cursor_continue_after_the_upgrade(create_cluster, fixture, tmp_path):
-    cluster = open_data_directories(create_cluster, fixture)
+def test_archive_mirrors_and_cursor_continue_after_the_upgrade(start_cluster, fixture, tmp_path):
+    cluster = open_data_directories(start_cluster, fixture)
     for name in ("archive", "backup"):
         shutil.copytree(fixture / name, tmp_path / name)
     with run_archive(cluster, tmp_path):
         cluster.execute("UPDATE accounts SET balance = balance * 2")
         wait_for_archive(cluster)
-    restored, _ = restore_cluster(create_cluster, tmp_path, "latest")
+    restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
     assert restored.execute(READ_BALANCES) == [(-100,), (100,)]
 
     cursor = (fixture / "cursor.txt").read_text().strip()

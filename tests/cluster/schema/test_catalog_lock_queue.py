@@ -85,7 +85,7 @@ def test_block_without_change_takes_no_lock(start_cluster, template, is_outage):
     administrator.execute(f"CREATE TABLE seats (site integer) {BY_SITE}")
     sessions = {site: cluster.connect(site) for site in (2, 3)}
     if is_outage:
-        cluster.run_local("kill", "--site", 1)
+        cluster.run_command("kill", site=1)
         time.sleep(3)
     for site, session in sessions.items():
         session.execute(f"BEGIN; INSERT INTO seats VALUES ({site})")

@@ -1,0 +1,30 @@
+"""Opens the data directories in tests/fixtures."""
+import shutil
+import tarfile
+
+
+def read_cluster_id(data_directory):
+    return (data_directory / "identity").read_text().split("cluster_id=")[1].split()[0]
+
+
+def install_data_directories(start_cluster, fixture):
+    """The fixture has no private keys, so it joins a new cluster under that cluster's id."""
+    cluster = start_cluster(2, rtt_ms="4:8", uses_driver_defaults=True)
+    cluster.stop()
+    data_directories = [cluster.directory / f"site{site}-node1" for site in cluster.sites]
+    cluster_id = read_cluster_id(data_directories[0])
+    for directory in data_directories:
+        shutil.rmtree(directory)
+    with tarfile.open(fixture / "data.tar.xz") as archive:
+        archive.extractall(cluster.directory)
+    for directory in data_directories:
+        identity = (directory / "identity").read_text()
+        (directory / "identity").write_text(
+            identity.replace(read_cluster_id(directory), cluster_id))
+    return cluster
+
+
+def open_data_directories(start_cluster, fixture):
+    cluster = install_data_directories(start_cluster, fixture)
+    cluster.start()
+    return cluster
