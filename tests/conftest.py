@@ -12,6 +12,7 @@ pytest.register_assert_rewrite("support")
 
 from servers import run_cluster, run_postgresql  # noqa: E402
 
+pytest_plugins = ["costs", "scheduling"]
 PRIVATE_CLUSTER_TIMEOUT_SECONDS = 600
 
 
