@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
 #include "kv/access.h"
 #include "kv/column_update.h"
 #include "kv/key_range.h"
@@ -158,6 +159,11 @@ class OperationExecutor {
   // Returns a value that changes whenever list_mirrored_tables() may. It reads one row.
   virtual std::string read_catalog_version(const RowReader& /*rows*/) const { return {}; }
   virtual std::vector<MirroredTable> list_mirrored_tables(const RowReader& /*rows*/) const {
+    return {};
+  }
+
+  // Returns the rows of the view interlock_jobs for `site`. Throws Error.
+  virtual proto::TextTable list_jobs(SiteId /*site*/, const RowReader& /*rows*/) const {
     return {};
   }
 

@@ -8,7 +8,7 @@ namespace interlock::kv {
 
 struct ViewColumn {
   std::string_view name;
-  std::string_view type_name;  // A SQL type: bigint, integer, double precision, boolean or text.
+  std::string_view type_name;  // A SQL type: a number, boolean, text or timestamptz.
 };
 
 // A view whose rows are the results of the site call `name` at each site. The first column is

@@ -26,6 +26,7 @@ void MaintenanceService::poll_replica() {
     term_ = status.raft.term;
     maintenance_.emplace(gateway_.get_service(), replica_.get_query_resources(),
                          status.repair_term.get_value(), generate_seed(), net::read_clock,
+                         net::read_wall_clock,
                          [](std::string_view message) { spdlog::info("{}", message); });
   }
   replica_.read_local_rows([this](const kv::RowReader& store) {

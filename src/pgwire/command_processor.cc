@@ -249,6 +249,11 @@ void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) 
   }
 }
 
+void CommandProcessor::flush_notices() {
+  stream_.get_output() += std::exchange(deferred_notices_, {});
+  stream_.send_output();
+}
+
 void CommandProcessor::deallocate_statement(std::string_view name) {
   if (name.empty()) {
     statements_.erase_named();

@@ -142,6 +142,7 @@ class CommandProcessor final : private sql::SessionClient {
   void prepare_commit() override { stream_.prepare_commit(); }
   void record_commit() override { has_batch_committed_ = true; }
   void send_notice(sql::NoticeLevel level, const Error& notice) override;
+  void flush_notices() override;
   void discard_notices() override { deferred_notices_.clear(); }
   void deallocate_statement(std::string_view name) override;
   void close_portal(std::string_view name) override;

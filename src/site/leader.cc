@@ -83,6 +83,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     tuner_,
                     backup_,
                     resources.row_store,
+                    resources.executor,
                     resources.mirror_controller,
                     exporter_,
                     resources.state,

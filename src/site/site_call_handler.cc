@@ -129,6 +129,22 @@ void estimate_row_count(const SiteCallHandler& handler, const proto::SiteCall& c
       [on_result, row_count] { on_result(make_value_table(*row_count)); });
 }
 
+// A scan sorts the store's recent writes, which would delay the replica thread under load.
+void list_jobs(const SiteCallHandler& handler, const SiteCallHandler::Callback& on_result) {
+  const auto table = std::make_shared<Result<proto::TextTable>>(proto::TextTable());
+  handler.context.run_in_background(
+      txn::WorkKind::operation,
+      [&executor = handler.executor, &rows = handler.row_store, site = handler.context.site,
+       table] {
+        try {
+          *table = executor.list_jobs(site, rows);
+        } catch (const Error& error) {
+          *table = error;
+        }
+      },
+      [on_result, table] { on_result(std::move(*table)); });
+}
+
 Result<proto::TextTable> read_prepared_writes(const SiteCallHandler& handler,
                                               const proto::SiteCall& call) {
   if (call.arguments_size() != 2)
@@ -209,6 +225,7 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   if (call.name() == kv::site_call::estimate_row_count) {
     return estimate_row_count(*this, call, on_result);
   }
+  if (call.name() == "interlock_jobs") return list_jobs(*this, on_result);
   if (call.name() == kv::site_call::estimate_sizes) return estimate_sizes(*this, call, on_result);
   if (call.name() == kv::site_call::read_prepared_writes)
     return on_result(read_prepared_writes(*this, call));

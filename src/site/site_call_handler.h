@@ -33,6 +33,7 @@ struct SiteCallHandler {
   tuner::Tuner& tuner;
   BackupSource& backup;
   const kv::RowStore& row_store;
+  const kv::OperationExecutor& executor;
   const MirrorController& mirror_controller;
   LogExporter& exporter;
   const ReplicatedState& state;

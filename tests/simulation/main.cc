@@ -123,6 +123,8 @@ int main(int argument_count, char** arguments) {
                          "Start no more seeds after this many failures");
   application.add_flag("--mirrors", options.has_mirrors,
                        "Mirror the tables, and check the mirrors");
+  application.add_flag("--job-clients", options.has_job_clients,
+                       "Add the job runner, and clients that check jobs");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
   application.add_flag("--column-clients", options.has_column_clients,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulation/maintenance_service.h"
 #include "sql/execute/operation_executor.h"
 
 namespace interlock::simulation {
@@ -84,6 +85,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                                   .executor = executor_.get()},
                                  *this);
   server_ = pgwire::create_server({.is_authentication_enabled = false}, *gateway_, *this);
+  if (scenario.has_job_runner) maintenance_ = std::make_unique<MaintenanceService>(*this);
   schedule_turn(Duration(0));
 }
 
@@ -219,6 +221,8 @@ support::RowMap Process::get_mirror_rows(SiteId source) const {
 
 void Process::send_gateway_reply(proto::GatewayReply reply) {
   schedule_task(thread_latency_, [this, reply = std::move(reply)]() mutable {
+    if (reply.gateway_index() == MaintenanceService::gateway_index)
+      return maintenance_->receive_reply(std::move(reply));
     gateway_->receive_reply(std::move(reply));
   });
 }
@@ -243,7 +247,10 @@ void Process::send_request(proto::GatewayRequest request) {
   });
 }
 
-WallTime Process::get_wall_time() const { return WallTime(get_time().time_since_epoch()); }
+WallTime Process::get_wall_time() const {
+  // The machines' clocks are days apart, which would expire the records of finished jobs.
+  return WallTime((scenario_.has_job_runner ? context_.get_time() : get_time()).time_since_epoch());
+}
 
 void Process::fill_secure_random(std::span<char> bytes) {
   for (char& byte : bytes) byte = static_cast<char>(context_.random.draw_bits());
@@ -290,6 +297,7 @@ void Process::schedule_turn(Duration delay) {
 void Process::run_turn() {
   if (get_time() >= server_->get_next_deadline()) server_->run_timers();
   if (get_time() >= gateway_->get_next_deadline()) gateway_->run_timers();
+  if (maintenance_) maintenance_->run_timers();
   replica_->process_pending_work();
   check_invariants();
   gateway_->set_isolated(replica_->get_status().is_isolated);
@@ -298,8 +306,9 @@ void Process::run_turn() {
   on_progress_();
 
   const TimePoint now = get_time();
-  const TimePoint deadline = std::min({replica_->get_next_deadline(), gateway_->get_next_deadline(),
-                                       server_->get_next_deadline(), now + 1h});
+  const TimePoint deadline = std::min(
+      {replica_->get_next_deadline(), gateway_->get_next_deadline(), server_->get_next_deadline(),
+       maintenance_ ? maintenance_->get_next_deadline() : now + 1h});
   overdue_turn_count_ = deadline <= now ? overdue_turn_count_ + 1 : 0;
   if (overdue_turn_count_ > max_overdue_turn_count) {
     throw Violation("busy loop: the next deadline of {} stays in the past", machine_.address);

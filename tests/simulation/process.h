@@ -15,6 +15,8 @@
 
 namespace interlock::simulation {
 
+class MaintenanceService;
+
 // The client's end of a connection. The process holds it until the connection ends.
 struct ClientSocket {
   std::function<void(std::string_view)> on_bytes;
@@ -62,6 +64,7 @@ class Process final : site::ReplicaEnvironment,
 
  private:
   class ClientTransport;
+  friend class MaintenanceService;
 
   TimePoint get_time() const override { return machine_.clock.get_time(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
@@ -136,6 +139,7 @@ class Process final : site::ReplicaEnvironment,
   std::unique_ptr<site::Replica> replica_;
   std::unique_ptr<txn::Gateway> gateway_;
   std::unique_ptr<pgwire::Server> server_;
+  std::unique_ptr<MaintenanceService> maintenance_;  // If Scenario::has_job_runner.
   std::map<ConnectionId, std::unique_ptr<ClientTransport>> transports_;
 };
 

@@ -11,6 +11,7 @@
 #include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "raft/options.h"
+#include "sql/session/schema_maintenance.h"
 #include "tuner/tuner_options.h"
 #include "txn/contention_options.h"
 
@@ -74,6 +75,8 @@ struct Scenario {
   // Unlike the others, these two are rarely blocked, so they stay active during a fault.
   SiteId audited_site_count = 0;
   bool has_schema_changes = false;
+  bool has_job_runner = false;  // Each leader runs sql::SchemaMaintenance.
+  sql::SchemaMaintenance::TypeFactory list_other_job_types;
   bool has_upgrade = false;  // The nodes start at the previous cluster version.
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.

@@ -12,6 +12,7 @@
 #include "simulation/column_clients.h"
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
+#include "simulation/job_clients.h"
 #include "simulation/limit_client.h"
 #include "simulation/mirror_checker.h"
 #include "simulation/progress_clients.h"
@@ -23,10 +24,15 @@ namespace {
 
 constexpr std::size_t limit_clients_per_site = 2;
 
-Scenario draw_scenario(Random& random, const SimulationOptions& options) {
+Scenario draw_scenario(Random& random, const SimulationOptions& options,
+                       CountingJobs& counting_jobs) {
   Scenario scenario =
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
   scenario.has_upgrade = options.has_upgrade;
+  if (options.has_job_clients) {
+    scenario.has_job_runner = true;
+    scenario.list_other_job_types = std::bind_front(&CountingJobs::list_types, &counting_jobs);
+  }
   return scenario;
 }
 
@@ -34,7 +40,8 @@ class Simulation {
  public:
   Simulation(Context& context, const SimulationOptions& options)
       : context_(context),
-        scenario_(draw_scenario(context.random, options)),
+        counting_jobs_(context),
+        scenario_(draw_scenario(context.random, options, counting_jobs_)),
         cluster_(context, scenario_),
         fault_injector_(context, scenario_, cluster_),
         workload_(context, scenario_),
@@ -48,6 +55,7 @@ class Simulation {
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
+    if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
@@ -92,6 +100,9 @@ class Simulation {
     if (progress_clients_) {
       for (Task<>& task : progress_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
+    if (job_clients_) {
+      for (Task<>& task : job_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
@@ -101,6 +112,7 @@ class Simulation {
     wait_for_convergence();
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
+    if (job_clients_) check_jobs();
     start_task(wait_for_idle_sites());
     wait_for_tasks("locks left: a site still has locks or transactions", 10s);
     for (TransactionClient& client : clients_) start_task(client.resolve_outcomes());
@@ -122,6 +134,16 @@ class Simulation {
 
  private:
   void start_task(Task<> task) { tasks_.emplace_back(std::move(task)).start(); }
+
+  void check_jobs() {
+    start_task(job_clients_->wait_for_jobs());
+    wait_for_tasks("stuck job: a job is still unfinished", 120s);
+    start_task(job_clients_->check_outcomes());
+    wait_for_tasks("unavailable: the results of the jobs cannot be read", 30s);
+    context_.loop.run_for(2s);  // Each site learns the decisions of the last steps.
+    wait_for_convergence();
+    job_clients_->check_stored_rows();
+  }
 
   // Rethrows the first exception of a task.
   void wait_for_tasks(std::string_view violation, Duration timeout) {
@@ -159,6 +181,9 @@ class Simulation {
     if (column_clients_) {
       std::ranges::move(column_clients_->get_setup_statements(), std::back_inserter(statements));
     }
+    if (job_clients_) {
+      std::ranges::move(job_clients_->get_setup_statements(), std::back_inserter(statements));
+    }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -195,6 +220,7 @@ class Simulation {
   }
 
   Context& context_;
+  CountingJobs counting_jobs_;
   const Scenario scenario_;
   Cluster cluster_;
   FaultInjector fault_injector_;
@@ -211,6 +237,7 @@ class Simulation {
   std::deque<LimitClient> limit_clients_;
   std::optional<ColumnClients> column_clients_;
   std::optional<ProgressClients> progress_clients_;
+  std::optional<JobClients> job_clients_;
   std::vector<Task<>> tasks_;
 };
 

@@ -13,6 +13,7 @@ struct SimulationOptions {
   bool has_limit_clients = false;     // Adds LimitClients, which makes it a different run.
   bool has_progress_clients = false;  // Likewise for ProgressClients.
   bool has_column_clients = false;    // Likewise for ColumnClients.
+  bool has_job_clients = false;       // Likewise for JobClients.
   bool has_mirrors = false;           // So does mirroring the tables.
   bool has_upgrade = false;
   bool skips_invariants = false;  // Lets a defect reach the checks of the clients' history.

@@ -24,7 +24,9 @@ Json convert_optional(const std::optional<double>& value) { return value ? Json(
 // Transaction ids stay strings, because JavaScript's numbers have only 53 bits.
 Json convert_value(const kv::ViewColumn& column, const std::string& text) {
   if (text.empty()) return {};
-  if (column.type_name == "text" || column.name.ends_with("_id")) return text;
+  if (column.type_name == "text" || column.type_name == "timestamptz" ||
+      column.name.ends_with("_id"))
+    return text;
   if (column.type_name == "boolean") return text == "t";
   const Json number = Json::parse(text, nullptr, false);
   return number.is_number() ? number : Json();

@@ -53,8 +53,8 @@ void CatalogChange::drop_key_space(KeySpace key_space) {
 
 void CatalogChange::drop_job(KeySpace key_space) {
   dropped_ranges.push_back(get_backfill_marker_range(key_space));
-  writes[make_job_owner_key(key_space)] = std::nullopt;
-  writes[make_job_progress_key(key_space)] = std::nullopt;
+  writes[make_job_owner_key(static_cast<JobId>(key_space))] = std::nullopt;
+  writes[make_job_progress_key(static_cast<JobId>(key_space))] = std::nullopt;
 }
 
 void CatalogChange::put_routine(const Routine& routine) {

@@ -27,6 +27,14 @@ kv::KeyRange make_prefix_range(const std::string& prefix) { return {prefix, pref
 
 std::string encode_table_id(std::uint64_t table_id) { return encode_version(table_id); }
 
+// Release 0.3.1 takes any row that starts with a job's id to mean that the job is unfinished.
+constexpr std::string_view job_record_tag = "\xfe";
+
+std::string make_job_key(std::string_view tag, JobId id, char letter) {
+  return make_key_prefix(job_key_space).append(tag) +
+         encode_version(static_cast<std::uint64_t>(id)) + letter;
+}
+
 }  // namespace
 
 KeySpace make_key_space(std::uint64_t random_bits) {
@@ -138,24 +146,28 @@ std::string make_table_lease_key(std::uint64_t table_id) {
 
 kv::KeyRange get_job_range() { return get_key_range(job_key_space); }
 
-kv::KeyRange get_job_range(KeySpace index) {
-  return make_prefix_range(make_key_prefix(job_key_space) + make_key_prefix(index));
-}
+std::string make_job_record_key(JobId id) { return make_job_key(job_record_tag, id, 'r'); }
 
-std::string make_job_owner_key(KeySpace index) { return get_job_range(index).begin + 'o'; }
+std::string make_job_owner_key(JobId id) { return make_job_key({}, id, 'o'); }
 
-std::string make_job_progress_key(KeySpace index) { return get_job_range(index).begin + 'p'; }
+std::string make_job_progress_key(JobId id) { return make_job_key({}, id, 'p'); }
 
 kv::KeyRange get_backfill_marker_range(KeySpace index) {
-  return make_prefix_range(make_key_prefix(backfill_marker_key_space) + make_key_prefix(index));
+  // A marker's suffix is random, so it can start with 0xff.
+  const std::string prefix = make_key_prefix(backfill_marker_key_space) + make_key_prefix(index);
+  return {prefix, prefix + std::string(sizeof(std::uint64_t) + 1, '\xff')};
 }
 
 std::string make_schema_lock_key() { return make_key_prefix(schema_lock_key_space); }
 
 std::string make_recovery_key() { return make_key_prefix(recovery_key_space); }
 
-KeySpace get_job_key_space(std::string_view key) {
-  return KeySpace{load_big_endian(key.substr(kv::key_space_size, kv::key_space_size))};
+std::string make_recovery_epoch_key() { return make_recovery_key() + 'e'; }
+
+JobId get_job_id(std::string_view key) {
+  key.remove_prefix(kv::key_space_size);
+  if (key.starts_with(job_record_tag)) key.remove_prefix(job_record_tag.size());
+  return JobId{load_big_endian(key.substr(0, sizeof(JobId)))};
 }
 
 }  // namespace interlock::sql

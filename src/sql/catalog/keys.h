@@ -79,16 +79,19 @@ std::string make_schema_lock_key();
 
 // Its row has the term of the last forced recovery that the site has repaired.
 std::string make_recovery_key();
+// Its row changes at every site when the repair after a forced recovery starts.
+std::string make_recovery_epoch_key();
 
-// The rows of the jobs that build indexes (sql/ddl/index_build.h). They are outside the catalog
-// range, and each job's are at one site.
+// Positive as a bigint, and unique in the cluster among unfinished jobs.
+enum class JobId : std::uint64_t {};
+// The rows of jobs (sql/catalog/job_rows.h).
 kv::KeyRange get_job_range();
-kv::KeyRange get_job_range(KeySpace index);
-std::string make_job_owner_key(KeySpace index);
-std::string make_job_progress_key(KeySpace index);
+std::string make_job_record_key(JobId id);
+std::string make_job_owner_key(JobId id);
+std::string make_job_progress_key(JobId id);
+// Returns the job of a key in get_job_range().
+JobId get_job_id(std::string_view key);
 // The rows by which a job verifies that a site still has the entries of its backfill.
 kv::KeyRange get_backfill_marker_range(KeySpace index);
-// Returns the index of a key in get_job_range().
-KeySpace get_job_key_space(std::string_view key);
 
 }  // namespace interlock::sql

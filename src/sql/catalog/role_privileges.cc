@@ -91,6 +91,11 @@ Roles RolePrivileges::list_memberships(bool only_inherited) const {
   return roles;
 }
 
+bool RolePrivileges::can_signal(std::string_view other) const {
+  if (RolePrivileges(catalog_, other).is_superuser()) return is_superuser();
+  return has_privileges_of(other) || has_privileges_of(predefined_role::signal_backend);
+}
+
 bool RolePrivileges::has_privileges_of(std::string_view other) const {
   return is_superuser() || find_by_name(inherited_roles_, other);
 }

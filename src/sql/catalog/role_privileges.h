@@ -73,6 +73,8 @@ class RolePrivileges {
   bool is_superuser() const { return role_->is_administrator; }
   // True if the privileges of `other` apply without SET ROLE.
   bool has_privileges_of(std::string_view other) const;
+  // True if the role may cancel the statements and jobs of `other`, and end its sessions.
+  bool can_signal(std::string_view other) const;
   // True if it may SET ROLE to `other`.
   bool is_member_of(std::string_view other) const {
     return is_superuser() || has_membership(other);

@@ -1,10 +1,10 @@
 #include "sql/ddl/index_build.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <array>
 #include <map>
 #include <set>
-#include <string_view>
 #include <utility>
 
 #include "base/serialization.h"
@@ -12,15 +12,14 @@
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/jobs/job_store.h"
+#include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
 namespace {
 
-constexpr std::uint64_t chunk_row_count = 5000;  // Below lock escalation.
 // A chunk takes a site's replica thread about 8 ms, so more would delay other transactions.
 constexpr std::int64_t concurrent_chunk_count = 8;
-constexpr Duration backoff_increment = 25ms;
-constexpr Duration max_backoff = 1s;
 
 void append_spans(proto::IndexJob& job, std::span<const SiteSpan> spans) {
   for (const SiteSpan& span : spans) {
@@ -44,104 +43,80 @@ void erase_site_items(auto& items, SiteId site) {
               items.end());
 }
 
-// An index expression can raise almost any error for a row, so this lists the classes that have
-// another cause: connections, transactions, resources, locks, cancellation and system failures.
-bool is_caused_by_rows(const Error& error) {
-  constexpr auto other_classes =
-      std::to_array<std::string_view>({"08", "25", "40", "53", "55", "57", "58", "XX"});
-  return !is_transient_failure(error) &&
-         std::ranges::count(other_classes, std::string_view(error.code).substr(0, 2)) == 0;
+proto::IndexJob make_initial_progress(const Table& table, SiteId site_count) {
+  proto::IndexJob job;
+  append_spans(job, get_row_spans(table, site_count));
+  return job;
+}
+
+Task<std::vector<JobDefinition>> list_missing_index_builds(JobContext& context) {
+  const Catalog catalog = co_await context.read_home_catalog();
+  std::vector<JobDefinition> definitions;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const Index& index : table->indexes) {
+      if (index.state != IndexState::building) continue;
+      std::optional<JobDefinition> definition =
+          co_await find_missing_index_build(context, *table, index.key_space);
+      if (definition) definitions.push_back(std::move(*definition));
+    }
+  }
+  co_return definitions;
 }
 
 }  // namespace
 
-IndexBuild::IndexBuild(JobContext& context, Catalog catalog, KeySpace key_space,
-                       std::uint32_t max_attempt_count)
+IndexBuild::IndexBuild(JobContext& context, std::optional<Catalog> catalog)
     : context_(context),
-      catalog_(std::move(catalog)),
-      key_space_(key_space),
-      max_attempt_count_(max_attempt_count),
-      owner_id_(encode_version(context.get_environment().draw_random_bits())),
-      table_(find_indexed_table(catalog_, key_space)),
-      job_(make_initial_job(*table_, context.get_site_count())) {}
+      is_catalog_current_(catalog.has_value()),
+      catalog_(std::move(catalog).value_or(Catalog())) {}
 
-proto::Operation IndexBuild::record_job(proto::IndexJob job) {
-  job_ = std::move(job);
-  is_recorded_ = true;
-  job_.set_checkpoint_count(job_.checkpoint_count() + 1);
-  return make_put_operation({{make_job_owner_key(key_space_), owner_id_},
-                             {make_job_progress_key(key_space_), serialize_message(job_)}});
-}
-
-void IndexBuild::request_rollback() {
-  is_rollback_requested_ = true;
-  failure_count_ = 0;
-}
-
-IndexBuild::State IndexBuild::get_state() const {
-  if (table_ == nullptr) return State::removed;
-  if (table_->indexes[find_index_position(*table_, key_space_)].state == IndexState::ready) {
-    return State::published;
+Task<> IndexBuild::run(JobSteps& steps) {
+  const bool is_first_attempt = is_catalog_current_;
+  const Index* index = co_await load_state(steps);
+  if (index == nullptr) {
+    throw JobFailure{
+        Error(error_code::object_not_in_prerequisite_state,
+              "the index was dropped, or its table truncated, while it was being built")};
   }
-  return is_taken_over_ && !is_rollback_requested_ ? State::taken_over : State::building;
+  if (index->state == IndexState::ready) co_return co_await steps.commit_success();
+  // Release 0.3.1 records a rollback only here.
+  if (job_.is_rolling_back())
+    throw JobFailure{Error(error_code::object_not_in_prerequisite_state, "its statement failed")};
+  if (!is_first_attempt) co_await restart_sites_without_markers();
+  if (!job_.is_validated()) co_await validate_rows(steps, *index);
+  while (!job_.spans().empty()) co_await backfill_next_chunks(steps);
+  co_await finish_build(steps);
 }
 
-Task<IndexBuild::State> IndexBuild::run_steps() {
-  // A failed step may have committed, or may have met a newer catalog or another owner.
-  for (bool is_current = true; !is_current || get_state() == State::building;) {
-    try {
-      if (std::exchange(is_current, true)) {
-        co_await run_next_step();
-        failure_count_ = 0;
-      } else {
-        co_await context_.sleep_for(std::min(max_backoff, backoff_increment * failure_count_));
-        co_await reload_state();
-      }
-    } catch (const Error& error) {
-      // A rollback follows a cancellation, and must outlast it.
-      const bool should_retry = is_transient_failure(error) || is_rollback_requested_;
-      if (!should_retry || ++failure_count_ >= max_attempt_count_) throw;
-      is_current = false;
-    }
+Task<> IndexBuild::roll_back(JobSteps& steps) {
+  const Index* index = co_await load_state(steps);
+  if (index == nullptr) co_return co_await steps.commit_last_step(SiteOperations());
+  if (index->state == IndexState::ready) co_return co_await steps.commit_success();
+  // This step needs only the home site, and keeps a leader of release 0.3.1 from publishing the
+  // index. It is repeated after a failure, so that such a leader sees a live owner.
+  const bool is_heartbeat = job_.is_rolling_back();
+  job_.set_is_rolling_back(true);
+  co_await commit_progress(steps, {}, is_heartbeat);
+  co_await finish_build(steps);
+}
+
+Task<const Index*> IndexBuild::load_state(JobSteps& steps) {
+  key_space_ = static_cast<KeySpace>(steps.get_job_id());
+  if (!std::exchange(is_catalog_current_, false)) {
+    Catalog catalog = co_await context_.read_home_catalog();
+    // Another schema change has failed the step, which is no reason to give up.
+    if (catalog.get_version() != catalog_.get_version()) steps.reset_failure_count();
+    catalog_ = std::move(catalog);
   }
-  co_return get_state();
-}
-
-Task<std::optional<Error>> IndexBuild::run_steps_or_roll_back() {
-  std::optional<Error> violation;
-  try {
-    co_await run_steps();
-    co_return violation;
-  } catch (const Error& error) {
-    if (!is_caused_by_rows(error)) throw;
-    violation = error;
-  }
-  request_rollback();
-  co_await run_steps();
-  co_return violation;
-}
-
-Task<> IndexBuild::run_next_step() {
-  if (is_rollback_requested_ && !job_.is_rolling_back()) return record_rollback();
-  if (job_.is_rolling_back()) return finish_build();
-  if (!job_.is_validated()) return validate_rows();
-  return job_.spans().empty() ? finish_build() : backfill_next_chunks();
-}
-
-Task<> IndexBuild::reload_state() {
-  SiteOperations operations;
-  operations.push_back({context_.get_home_site(), make_catalog_read_operation()});
-  operations.push_back({context_.get_home_site(), make_scan_operation(get_job_range(key_space_))});
-  const OperationResults results = co_await context_.run_transaction(std::move(operations));
-  Catalog catalog = decode_catalog(results[0]);
-  if (catalog.get_version() != catalog_.get_version()) failure_count_ = 0;
-  catalog_ = std::move(catalog);
   table_ = find_indexed_table(catalog_, key_space_);
-  is_taken_over_ = is_recorded_ && std::ranges::count(decode_scanned_rows(results[1]), owner_id_,
-                                                      &KeyValue::value) == 0;
-  // A rollback must need only the home site.
-  if (get_state() == State::building && !is_rollback_requested_ && !job_.is_rolling_back())
-    co_await restart_sites_without_markers();
+  if (table_ == nullptr) co_return nullptr;
+  if (steps.get_progress().empty()) {
+    job_ = make_initial_progress(*table_, context_.get_site_count());
+  } else if (!parse_message(steps.get_progress(), job_)) {
+    throw_malformed_encoding();
+  }
+  context_.estimate_row_count(*table_);  // The sites answer during the first step.
+  co_return &table_->indexes[find_index_position(*table_, key_space_)];
 }
 
 Task<> IndexBuild::restart_sites_without_markers() {
@@ -171,46 +146,33 @@ void IndexBuild::append_marker_checks(SiteId site, SiteOperations& operations) c
   }
 }
 
-// This needs only the home site. The table's version shows that the index is not yet published.
-Task<> IndexBuild::record_rollback() {
-  proto::IndexJob job = job_;
-  job.set_is_rolling_back(true);
-  if (is_recorded_) {
-    SiteOperations operations;
-    operations.push_back({context_.get_home_site(), make_table_check_operation(*table_)});
-    operations.push_back(
-        {context_.get_home_site(),
-         make_put_operation({{make_job_owner_key(key_space_), owner_id_},
-                             {make_job_progress_key(key_space_), serialize_message(job)}})});
-    co_await context_.run_transaction(std::move(operations));
-  }
-  job_ = std::move(job);
-}
-
-Task<> IndexBuild::validate_rows() {
-  const Index& index = table_->indexes[find_index_position(*table_, key_space_)];
+Task<> IndexBuild::validate_rows(JobSteps& steps, const Index& index) {
   for (const std::uint32_t column : index.columns) {
     if (!index.is_primary) break;
     const RowValidation validation = make_not_null_validation(*table_, column);
-    SiteOperations operations = build_validation_operations(
-        table_, validation, context_.get_site_count(), context_.get_environment());
-    const std::size_t result_count = operations.size();
-    // The checkpoint's lock keeps other drivers out for as long as the scan takes.
-    if (is_recorded_) operations.push_back({context_.get_home_site(), make_checkpoint_operation()});
-    const OperationResults results = co_await context_.run_transaction(std::move(operations));
+    // As a step, the scan locks the job, which keeps other drivers out for as long as it takes.
+    const OperationResults results = co_await commit_progress(
+        steps,
+        build_validation_operations(table_, validation, context_.get_site_count(),
+                                    context_.get_environment()),
+        /*is_heartbeat=*/true);
+    std::optional<Error> violation;
     try {
-      check_validation_results(validation, std::span(results).first(result_count));
-    } catch (const Error&) {
-      job_.add_nullable_columns(column);  // The job of an adopted index does not list it.
-      throw;
+      check_validation_results(validation, results);
+    } catch (const Error& error) {
+      violation = error;
     }
+    if (!violation) continue;
+    job_.add_nullable_columns(column);  // The job of an adopted index does not list it.
+    co_await commit_progress(steps);
+    throw JobFailure{*violation};
   }
   job_.set_is_validated(true);
 }
 
 // Each transaction takes one span of each site. The last span of a site also yields the bounds of
 // the next chunks.
-Task<> IndexBuild::backfill_next_chunks() {
+Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
   const Program program = make_backfill_program(table_, key_space_);
   std::vector<std::vector<SiteSpan>> round_spans;
   std::vector<SiteOperations> rounds;
@@ -230,7 +192,7 @@ Task<> IndexBuild::backfill_next_chunks() {
     Arguments arguments{.spans = {&span.span, 1}};
     if (!span.is_chunk) {
       arguments.series.last = concurrent_chunk_count - 1;
-      arguments.limit = chunk_row_count;
+      arguments.limit = steps.get_step_row_count();
     }
     round_spans[index].push_back(span);
     rounds[index].push_back({span.site});
@@ -245,10 +207,6 @@ Task<> IndexBuild::backfill_next_chunks() {
           {span.site, make_put_operation({make_marker_row(key_space_, first_marker_id + index)})});
     }
   }
-  if (is_recorded_) {
-    rounds.emplace_back().push_back({context_.get_home_site(), make_checkpoint_operation()});
-    round_spans.emplace_back();
-  }
 
   const RoundResults results = co_await context_.run_transactions(std::move(rounds));
   std::optional<Error> failure;
@@ -257,7 +215,8 @@ Task<> IndexBuild::backfill_next_chunks() {
     const std::vector<SiteSpan>& spans = round_spans[index];
     if (results[index].has_value()) {
       append_remainders(spans, *results[index], remainders);
-      if (!spans.empty()) failure_count_ = 0;
+      for (const proto::OperationResult& result : std::span(*results[index]).first(spans.size()))
+        job_.set_visited_row_count(job_.visited_row_count() + result.row_count());
       for (const SiteSpan& span : spans) {
         if (writes_markers) marker_ids[span.site].push_back(first_marker_id + index);
       }
@@ -276,11 +235,13 @@ Task<> IndexBuild::backfill_next_chunks() {
       marker.set_id(id);
     }
   }
+  const bool has_advanced = std::ranges::any_of(results, &Result<OperationResults>::has_value);
+  co_await commit_progress(steps, {}, /*is_heartbeat=*/!has_advanced);
   if (failure) throw *failure;
 }
 
-// Publishes or removes the index at every site, and erases the job.
-Task<> IndexBuild::finish_build() {
+// Publishes or removes the index at every site.
+Task<> IndexBuild::finish_build(JobSteps& steps) {
   Table table = *table_;
   const std::uint32_t position = find_index_position(table, key_space_);
   CatalogChange change;
@@ -294,7 +255,6 @@ Task<> IndexBuild::finish_build() {
   } else {
     table.indexes[position].state = IndexState::ready;
     change.drop_job(key_space_);
-    if (is_recorded_) operations.push_back({context_.get_home_site(), make_checkpoint_operation()});
   }
   Environment& environment = context_.get_environment();
   table.version = environment.draw_random_bits();
@@ -308,25 +268,57 @@ Task<> IndexBuild::finish_build() {
     if (!job_.is_rolling_back()) append_marker_checks(site, operations);
     operations.push_back({site, operation});
   }
-  co_await context_.run_transaction(std::move(operations));
-  catalog_ = catalog_.apply_change(change);
-  table_ = find_indexed_table(catalog_, key_space_);
+  co_await steps.commit_last_step(std::move(operations));
 }
 
-// It fails with stale_catalog if this driver is no longer the owner.
-proto::Operation IndexBuild::make_checkpoint_operation() {
+Task<OperationResults> IndexBuild::commit_progress(JobSteps& steps, SiteOperations operations,
+                                                   bool is_heartbeat) {
+  constexpr double max_fraction = 0.99;  // The estimate may be too low.
   job_.set_checkpoint_count(job_.checkpoint_count() + 1);
-  proto::Operation operation =
-      make_put_operation({{make_job_progress_key(key_space_), serialize_message(job_)}});
-  *operation.mutable_version_checks() =
-      make_check_operation(make_job_owner_key(key_space_), owner_id_).version_checks();
-  return operation;
+  const double row_count = context_.estimate_row_count(*table_) *
+                           (table_->is_replicated ? context_.get_site_count().get_value() : 1);
+  const double fraction =
+      row_count == 0 ? 0 : static_cast<double>(job_.visited_row_count()) / row_count;
+  return steps.commit_step(std::move(operations), {serialize_message(job_),
+                                                   std::min(fraction, max_fraction), is_heartbeat});
 }
 
-proto::IndexJob make_initial_job(const Table& table, SiteId site_count) {
-  proto::IndexJob job;
-  append_spans(job, get_row_spans(table, site_count));
-  return job;
+JobDefinition define_index_build(const Table& table, KeySpace key_space, SiteId site_count,
+                                 std::optional<std::vector<std::uint32_t>> nullable_columns) {
+  proto::IndexJob job = make_initial_progress(table, site_count);
+  if (nullable_columns) {
+    job.mutable_nullable_columns()->Add(nullable_columns->begin(), nullable_columns->end());
+    job.set_is_validated(nullable_columns->empty());
+  }
+  return {.id = static_cast<JobId>(key_space),
+          .kind = JobKind::index_build,
+          .description =
+              fmt::format(R"(build of index "{}" on "{}")",
+                          table.indexes[find_index_position(table, key_space)].name, table.name),
+          .progress = serialize_message(job)};
+}
+
+Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context, const Table& table,
+                                                            KeySpace key_space) {
+  // Every leader may find the index, so all put its job at the same site.
+  constexpr SiteId adopting_site = 1;
+  const std::optional<UnfinishedJob> job =
+      co_await find_unfinished_job(context, static_cast<JobId>(key_space));
+  if (job) co_return std::nullopt;
+  // The job may have ended since the caller read `table`.
+  SiteOperations check;
+  check.push_back({adopting_site, make_table_check_operation(table)});
+  co_await context.run_transaction(std::move(check));
+  JobDefinition definition =
+      define_index_build(table, key_space, context.get_site_count(), std::nullopt);
+  definition.site = adopting_site;
+  co_return definition;
+}
+
+JobType make_index_build_type(LeaderJobContext& context) {
+  return {.kind = JobKind::index_build,
+          .create_job = [&context] { return std::make_unique<IndexBuild>(context); },
+          .list_required_jobs = [&context] { return list_missing_index_builds(context); }};
 }
 
 std::shared_ptr<const Table> find_indexed_table(const Catalog& catalog, KeySpace key_space) {

@@ -8,75 +8,60 @@
 
 #include "proto/index_job.pb.h"
 #include "sql/ddl/backfill.h"
-#include "sql/jobs/job_context.h"
+#include "sql/jobs/job.h"
 
 namespace interlock::sql {
 
-// Drives an index in the state `building` to its end: published or removed.
+// The job that takes an index in the state `building` to its end: published or removed. Its id is
+// the index's key space, and its progress a proto::IndexJob.
 //
 // Every write maintains such an index, so the backfill visits each row once, in short transactions.
-// Each step is idempotent and names the table's version. So other DDL may commit between any two
-// steps, a step with an unknown outcome is simply repeated, and two drivers do no harm.
-//
-// The job is two rows at one site, its home. The progress row lets another driver resume, and its
-// changes show that the owner is alive. The owner row decides who may publish: a driver that has
-// recorded a rollback under its own id knows that the index will never be published, even if the
-// other sites are unreachable. A driver without these rows is *unrecorded*.
+// Those are idempotent and name the table's version. So they run concurrently and outside the job's
+// steps, and other DDL may commit between any two. A change that drops the index also erases the
+// job's owner and progress, and the next driver records the failure.
 //
 // A forced recovery can remove the end of a site's log, with entries that the job counts as
 // written. So each transaction of the backfill writes a *marker* row, and requires those of the
 // site's previous step, as does the publication. A site that lacks one is backfilled again.
-//
-// The tasks throw Error.
-class IndexBuild {
+class IndexBuild final : public Job {
  public:
-  enum class State { building, published, removed, taken_over };
+  // `catalog`, if any, is that of the transaction which creates the job.
+  explicit IndexBuild(JobContext& context, std::optional<Catalog> catalog = std::nullopt);
 
-  // `catalog` has the index `key_space`. A step is tried `max_attempt_count` times in a row.
-  IndexBuild(JobContext& context, Catalog catalog, KeySpace key_space,
-             std::uint32_t max_attempt_count);
-
-  // Makes this driver the owner of `job`. Returns the operation that records that at the home site.
-  proto::Operation record_job(proto::IndexJob job);
-
-  // Runs steps until the state is not `building`, and returns it.
-  Task<State> run_steps();
-  // As run_steps(), but if the rows do not allow the index, removes it and returns the reason.
-  Task<std::optional<Error>> run_steps_or_roll_back();
-  // Makes the next steps remove the index, whoever owns the job, unless it has been published.
-  void request_rollback();
-  // True once the index can no longer be published.
-  bool is_rollback_durable() const { return is_recorded_ && job_.is_rolling_back(); }
-
-  State get_state() const;
-  const Catalog& get_catalog() const { return catalog_; }
+  Task<> run(JobSteps& steps) override;
+  Task<> roll_back(JobSteps& steps) override;
 
  private:
-  Task<> run_next_step();
-  Task<> reload_state();
+  // Returns the index, or null if it is gone.
+  Task<const Index*> load_state(JobSteps& steps);
   Task<> restart_sites_without_markers();
-  Task<> record_rollback();
-  Task<> validate_rows();
-  Task<> backfill_next_chunks();
-  Task<> finish_build();
-  proto::Operation make_checkpoint_operation();
+  Task<> validate_rows(JobSteps& steps, const Index& index);
+  Task<> backfill_next_chunks(JobSteps& steps);
+  Task<> finish_build(JobSteps& steps);
+  Task<OperationResults> commit_progress(JobSteps& steps, SiteOperations operations = {},
+                                         bool is_heartbeat = false);
   void append_marker_checks(SiteId site, SiteOperations& operations) const;
 
   JobContext& context_;
+  bool is_catalog_current_;
   Catalog catalog_;
-  const KeySpace key_space_;
-  const std::uint32_t max_attempt_count_;
-  const std::string owner_id_;
+  KeySpace key_space_{};
   std::shared_ptr<const Table> table_;  // In `catalog_`. Null once the index is gone.
   proto::IndexJob job_;
-  bool is_recorded_ = false;
-  bool is_taken_over_ = false;
-  bool is_rollback_requested_ = false;
-  std::uint32_t failure_count_ = 0;  // Since the last progress.
 };
 
-// Returns the job of an index of `table` that has visited no row.
-proto::IndexJob make_initial_job(const Table& table, SiteId site_count);
+// Returns the job of the index `key_space` of `table`, which has visited no row. A rollback removes
+// NOT NULL from `nullable_columns`. Without them, the columns of a primary key count as unchecked.
+JobDefinition define_index_build(const Table& table, KeySpace key_space, SiteId site_count,
+                                 std::optional<std::vector<std::uint32_t>> nullable_columns);
+
+// Returns the job to create if the unfinished index `key_space` of `table` has none at any site.
+// Such indexes come from release 0.1, from a repair, or from a job that a site has lost.
+Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context, const Table& table,
+                                                            KeySpace key_space);
+
+// `context` must outlive the result.
+JobType make_index_build_type(LeaderJobContext& context);
 
 // Returns the table that has the index `key_space`, or null.
 std::shared_ptr<const Table> find_indexed_table(const Catalog& catalog, KeySpace key_space);

@@ -11,40 +11,15 @@
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/jobs/job_driver.h"
+#include "sql/jobs/job_store.h"
+#include "sql/jobs/statement_job_context.h"
 
 namespace interlock::sql {
 namespace {
 
-// With the backoff of IndexBuild, a statement outlasts a failover and gives up after about 6 s.
-constexpr std::uint32_t max_attempt_count = 20;
+constexpr std::uint32_t max_attempt_count = JobDriver::max_statement_failure_count;
 constexpr Duration poll_interval = 200ms;
-
-class StatementJobContext final : public JobContext {
- public:
-  explicit StatementJobContext(StatementContext& session) : session_(session) {}
-
-  SiteId get_home_site() const override { return session_.get_home_site(); }
-  SiteId get_site_count() const override { return session_.get_site_count(); }
-  ClusterVersion get_cluster_version() const override { return session_.get_cluster_version(); }
-  Environment& get_environment() override { return session_.get_environment(); }
-  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override {
-    return session_.run_autonomous_transactions(std::move(rounds));
-  }
-  Task<> sleep_for(Duration duration) override { return session_.sleep_for(duration); }
-
- private:
-  StatementContext& session_;
-};
-
-// A step's error can name the step's transaction id, which means nothing to the client.
-Error make_step_error(const Error& error, std::string_view index_name) {
-  if (!is_transient_failure(error)) return error;
-  Error result(error_code::serialization_failure,
-               fmt::format("could not build index \"{}\"", index_name));
-  result.detail =
-      error.is_retryable() ? error.message : "A leader changed, or a site is unavailable.";
-  return result;
-}
 
 Error make_unknown_outcome_error(std::string_view index_name) {
   Error error(error_code::statement_completion_unknown,
@@ -58,19 +33,19 @@ Error make_unknown_outcome_error(std::string_view index_name) {
 Task<Catalog> wait_for_index_build(JobContext& context, KeySpace key_space) {
   for (std::uint32_t failure_count = 0;;) {
     try {
-      const std::vector<std::vector<KeyValue>> job_rows =
-          co_await context.scan_each_site(get_job_range(key_space));
-      if (std::ranges::all_of(job_rows, &std::vector<KeyValue>::empty)) {
-        Catalog catalog = co_await context.read_home_catalog();
-        if (find_indexed_table(catalog, key_space) == nullptr) co_return catalog;
-        // Unless it is published, the index has no job, and so may have no driver.
-        IndexBuild build(context, std::move(catalog), key_space, max_attempt_count);
-        co_await build.run_steps_or_roll_back();
-        co_return build.get_catalog();
+      Catalog catalog = co_await context.read_home_catalog();
+      const std::shared_ptr<const Table> table = find_indexed_table(catalog, key_space);
+      if (table == nullptr ||
+          table->indexes[find_index_position(*table, key_space)].state == IndexState::ready) {
+        co_return catalog;
       }
+      const std::optional<JobDefinition> missing_job =
+          co_await find_missing_index_build(context, *table, key_space);
+      if (missing_job) co_await create_job_if_absent(context, *missing_job);
       failure_count = 0;
     } catch (const Error& error) {
-      if (!is_transient_failure(error) || ++failure_count >= max_attempt_count) throw;
+      if (!is_transient_failure(error)) throw;
+      if (++failure_count >= max_attempt_count) throw make_stalled_job_error(error);
     }
     co_await context.sleep_for(poll_interval);
   }
@@ -86,89 +61,70 @@ class IndexAddition {
         index_(table_.indexes.back()) {}
 
   Task<> add_index() {
-    co_await start_build();
-    std::optional<Error> failure;
-    try {
-      if (co_await finish_build()) co_return;
-      failure = Error(error_code::object_not_in_prerequisite_state,
-                      "the index was dropped, or its table truncated, while it was being built");
-    } catch (const Error& error) {
-      failure = make_step_error(error, index_.name);
-    }
-    if (!co_await roll_back_build()) co_return;
-    throw *failure;
-  }
-
- private:
-  // Adds the index in the state `building`, and its job, in one transaction.
-  Task<> start_build() {
     table_.indexes.back().state = IndexState::building;
     CatalogChange change;
     change.put_table(table_);
-    const std::shared_ptr<const Table> original = schema_.get_catalog().find_table(table_.name);
-    proto::IndexJob job = make_initial_job(table_, context_.get_site_count());
-    for (const std::uint32_t column : index_.list_used_columns()) {
-      if (table_.columns[column].is_not_null && !original->columns[column].is_not_null) {
-        job.add_nullable_columns(column);
-      }
-    }
-    job.set_is_validated(job.nullable_columns().empty());
-
+    const JobDefinition definition = define_job();
     SiteOperations operations = co_await schema_.build_change_operations(change);
-    build_.emplace(context_, schema_.get_catalog().apply_change(change), index_.key_space,
-                   max_attempt_count);
-    operations.push_back({context_.get_home_site(), build_->record_job(std::move(job))});
+    const Catalog catalog = schema_.get_catalog().apply_change(change);
+    IndexBuild build(context_, catalog);
+    JobDriver driver(context_, build, definition.id, JobDriver::Role::statement);
+    operations.push_back({definition.site, driver.make_creation_operation(definition)});
+    co_await start_build(std::move(operations));
+    schema_.get_session().release_schema_lock();
+    // This makes the session reload its shared catalog after the statement.
+    schema_.set_catalog(catalog);
 
+    const JobDriver::Outcome outcome = co_await driver.drive_job();
+    if (outcome == JobDriver::Outcome::succeeded) co_return;
+    if (outcome == JobDriver::Outcome::failed) throw driver.get_error();
+    if (outcome == JobDriver::Outcome::unknown) throw make_unknown_outcome_error(index_.name);
+    // The job never existed, or it has ended and its record has expired.
+    const Catalog final_catalog = co_await wait_for_index_build(context_, index_.key_space);
+    if (find_indexed_table(final_catalog, index_.key_space) == nullptr)
+      throw_error(error_code::serialization_failure, "could not build index \"{}\"", index_.name);
+  }
+
+ private:
+  JobDefinition define_job() {
+    const std::shared_ptr<const Table> original = schema_.get_catalog().find_table(table_.name);
+    std::vector<std::uint32_t> nullable_columns;
+    for (const std::uint32_t column : index_.list_used_columns()) {
+      if (table_.columns[column].is_not_null && !original->columns[column].is_not_null)
+        nullable_columns.push_back(column);
+    }
+    JobDefinition definition =
+        define_index_build(table_, index_.key_space, context_.get_site_count(), nullable_columns);
+    definition.site = context_.get_home_site();
+    definition.user_name = schema_.get_session().get_user_name();
+    definition.step_row_count = schema_.get_session().get_job_step_row_count();
+    return definition;
+  }
+
+  // `operations` add the index in the state `building`, and its job. Returns once they have
+  // committed, or can no longer commit.
+  Task<> start_build(SiteOperations operations) {
     bool may_have_committed = false;
     for (std::uint32_t attempt_count = 1;; ++attempt_count) {
       try {
         if (attempt_count > 1) co_await context_.sleep_for(poll_interval);
         co_await context_.run_transaction(operations);
-        break;
+        co_return;
       } catch (const Error& error) {
         if (error.code == error_code::statement_completion_unknown) may_have_committed = true;
-        // The build's first step finds out whether the catalog has the index.
-        if (error.code == error_code::stale_catalog && may_have_committed) break;
+        if (error.code == error_code::stale_catalog && may_have_committed) co_return;
         if (error.code == error_code::stale_catalog) throw;
         if (!is_transient_failure(error) || attempt_count == max_attempt_count) {
           throw may_have_committed ? make_unknown_outcome_error(index_.name) : error;
         }
       }
     }
-    is_start_certain_ = !may_have_committed;
-    schema_.get_session().release_schema_lock();
-    // This makes the session reload its shared catalog after the statement.
-    schema_.set_catalog(build_->get_catalog());
-  }
-
-  // Returns false if another statement has dropped the index.
-  Task<bool> finish_build() {
-    const IndexBuild::State state = co_await build_->run_steps();
-    if (state == IndexBuild::State::published) co_return true;
-    if (state == IndexBuild::State::removed && is_start_certain_) co_return false;
-    // A background driver took this one for dead. Or the index never existed.
-    const Catalog catalog = co_await wait_for_index_build(context_, index_.key_space);
-    if (find_indexed_table(catalog, index_.key_space) != nullptr) co_return true;
-    throw Error(error_code::serialization_failure, "The build was interrupted.");
-  }
-
-  // Returns false if it is too late, because the index has been published.
-  Task<bool> roll_back_build() {
-    build_->request_rollback();
-    try {
-      co_return co_await build_->run_steps() != IndexBuild::State::published;
-    } catch (const Error&) {
-      if (!build_->is_rollback_durable()) throw make_unknown_outcome_error(index_.name);
-    }
-    co_return true;
   }
 
   SchemaContext& schema_;
   StatementJobContext context_;
   Table table_;
   const Index index_;
-  std::optional<IndexBuild> build_;
-  bool is_start_certain_ = true;
 };
 
 std::optional<Index> find_awaited_index(
@@ -245,12 +201,8 @@ Task<> wait_for_index_builds(SchemaContext& context,
                   index->name);
     }
     context.get_session().release_schema_lock();
-    try {
-      Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
-      context.set_catalog(std::move(catalog));
-    } catch (const Error& error) {
-      throw make_step_error(error, index->name);
-    }
+    Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
+    context.set_catalog(std::move(catalog));
   }
 }
 

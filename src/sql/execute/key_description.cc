@@ -51,6 +51,8 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
   }
   if (get_catalog_range().contains(key) || key == make_schema_lock_key())
     return {"catalog", schema_key_text};
+  if (get_job_range().contains(key))
+    return {"job", fmt::format("({})", static_cast<std::uint64_t>(get_job_id(key)))};
   return {"unknown", fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
 }
 

@@ -14,6 +14,7 @@
 #include "proto/catalog.pb.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
+#include "sql/catalog/job_rows.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/column_update.h"
 #include "sql/execute/fragment_run.h"
@@ -165,6 +166,10 @@ class Executor final : public kv::OperationExecutor {
                      return true;
                    });
     return tables;
+  }
+
+  proto::TextTable list_jobs(SiteId site, const kv::RowReader& rows) const override {
+    return format_job_view(site, rows);
   }
 
   kv::KeyDescription describe_key(std::string_view key, const kv::RowReader& rows) override {

@@ -164,9 +164,11 @@ Catalog decode_catalog(const proto::OperationResult& result) {
   return Catalog(decode_scanned_rows(result));
 }
 
-proto::Operation make_put_operation(const std::vector<KeyValue>& rows) {
+proto::Operation make_put_operation(const std::vector<KeyValue>& rows,
+                                    std::span<const std::string> erased_keys) {
   proto::Operation operation = make_operation(Opcode::put);
   for (const auto& [key, row] : rows) add_write(operation, {kv::WriteKind::put, key, row});
+  for (const std::string& key : erased_keys) add_write(operation, {kv::WriteKind::erase, key, {}});
   return operation;
 }
 

@@ -21,8 +21,9 @@ proto::Operation make_get_operation(const std::string& key);
 proto::Operation make_unlocked_scan_operation(const kv::KeyRange& range);
 std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);
 
-// Writes `rows`.
-proto::Operation make_put_operation(const std::vector<KeyValue>& rows);
+// Writes `rows`, and erases `erased_keys`.
+proto::Operation make_put_operation(const std::vector<KeyValue>& rows,
+                                    std::span<const std::string> erased_keys = {});
 // Takes OperationResult.replicated_locks in another copy of their tables. Throws Error.
 proto::Operation make_lock_replication_operation(std::string_view locks);
 // Applies OperationResult.replicated_writes to another copy of their table.

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "base/task.h"
+#include "sql/catalog/keys.h"
 #include "sql/jobs/job_context.h"
 
 // The contract between the job runner and each kind of job. docs/jobs.md has the design.
@@ -16,15 +18,14 @@
 // it at a time: the statement that created it, or else that site's leader. Every task throws Error.
 namespace interlock::sql {
 
-// Positive as a bigint, and unique in the cluster among unfinished jobs.
-enum class JobId : std::uint64_t {};
-
 // The values are stored. A kind other than index_build needs cluster version 5, unless a leader of
 // an earlier release can safely ignore its jobs.
 enum class JobKind : std::uint32_t {
   index_build = 0,
   forced_recovery = 1,
 };
+
+inline constexpr std::uint32_t max_step_row_count = 5000;  // Below lock escalation.
 
 // What is stored when a job is created.
 struct JobDefinition {
@@ -36,12 +37,18 @@ struct JobDefinition {
   // If false, the job never rolls back: it cannot be canceled, and every error is retried.
   bool is_cancelable = true;
   std::string progress;  // The first value of JobSteps::get_progress().
+  std::uint32_t step_row_count = max_step_row_count;  // The setting interlock.job_step_rows.
+  // For a cancelable job that cannot tell whether a forced recovery has lost its steps or changed
+  // its rows: the result of read_recovery_epoch(). No step of run() commits once the job's site has
+  // another epoch, and the job rolls back.
+  std::optional<std::string> recovery_epoch;
 };
 
 // What a step stores together with its own writes.
 struct JobCheckpoint {
   std::string progress;  // In the format of the job's kind. Keep it to a few kilobytes.
   double fraction_completed = 0;
+  bool is_heartbeat = false;  // The job has not advanced, so its failures keep counting.
 };
 
 // Thrown by Job::run() to end the job with `error`, whatever its code.
@@ -61,6 +68,8 @@ class JobSteps {
   virtual ~JobSteps() = default;
 
   virtual JobId get_job_id() const = 0;
+  // Returns how many rows of one site a transaction of the job should lock.
+  virtual std::uint32_t get_step_row_count() const = 0;
   // Returns the progress of the last committed step.
   virtual const std::string& get_progress() const = 0;
 
@@ -74,6 +83,12 @@ class JobSteps {
   // As commit_step(), but the same transaction ends the job and erases its progress.
   virtual Task<> commit_last_step(SiteOperations operations) = 0;
   virtual Task<> commit_last_step(JobTransaction& transaction) = 0;
+  // Ends the job as succeeded, even during its rollback, because its work is found complete. A
+  // driver of release 0.3.1 can have completed it, which neither reads nor writes the job's state.
+  virtual Task<> commit_success() = 0;
+
+  // Counts as progress, for a statement that gives up after a series of failures.
+  virtual void reset_failure_count() = 0;
 };
 
 // The work of one job, for one driver. The object lasts until that driver stops, so it may keep

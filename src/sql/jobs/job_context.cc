@@ -1,5 +1,6 @@
 #include "sql/jobs/job_context.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "sql/execute/raw_operations.h"
@@ -48,6 +49,18 @@ Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange
 bool is_transient_failure(const Error& error) {
   return error.is_retryable() || error.code == error_code::stale_catalog ||
          error.code == error_code::statement_completion_unknown;
+}
+
+Duration get_job_backoff(std::uint32_t failure_count) {
+  return std::min<Duration>(1s, 25ms * failure_count);
+}
+
+Error make_stalled_job_error(const Error& last_failure) {
+  Error error(error_code::serialization_failure, "the statement's job could not make progress");
+  // The other errors can name a step's transaction id, which means nothing to the client.
+  error.detail = last_failure.is_retryable() ? last_failure.message
+                                             : "A leader changed, or a site is unavailable.";
+  return error;
 }
 
 }  // namespace interlock::sql

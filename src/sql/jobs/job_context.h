@@ -37,6 +37,12 @@ class JobContext {
   virtual SiteId get_site_count() const = 0;
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
+  // Returns the wall time as a timestamptz.
+  std::int64_t read_clock() { return get_environment().clock(); }
+  // Returns the last estimate, or 0 before the first, and refreshes it in the background.
+  virtual double estimate_row_count(const Table& table) = 0;
+  // Sends `message` to whoever waits for the job: a client, or the log.
+  virtual void report_progress(std::string message) = 0;
 
   // These two throw Error (57014) if the client cancels its statement.
   // Runs each of `rounds` as a transaction of its own, concurrently.
@@ -59,9 +65,15 @@ class LeaderJobContext : public JobContext {
   // Throws Error.
   virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
   virtual void log_event(std::string_view message) = 0;
+  void report_progress(std::string message) final { log_event(message); }
 };
 
 // True if the same transaction may succeed later. That includes an unknown outcome.
 bool is_transient_failure(const Error& error);
+// Returns the delay before the next attempt, after `failure_count` failures in a row.
+Duration get_job_backoff(std::uint32_t failure_count);
+// Returns the error of a statement that gives up after transient failures, of which `last_failure`
+// is the latest.
+Error make_stalled_job_error(const Error& last_failure);
 
 }  // namespace interlock::sql

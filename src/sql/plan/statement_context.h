@@ -79,6 +79,8 @@ class StatementContext : public RoundRunner {
   // These send a NOTICE or a WARNING to the client.
   virtual void add_notice(std::string message) = 0;
   virtual void add_warning(std::string message) = 0;
+  // As add_notice(), but the client gets it at once, even if the statement is later repeated.
+  virtual void send_progress_notice(std::string /*message*/) {}
   // A statement that sends any number of those awaits this after each. It returns once the client
   // can take more.
   virtual Task<> drain_notices() { co_return; }
@@ -122,6 +124,8 @@ class StatementContext : public RoundRunner {
     co_return;
   }
   virtual kv::QueryResources& get_query_resources() = 0;
+  // See RowCountCache::get_row_count().
+  virtual double estimate_row_count(const Table& /*table*/) { return 0; }
 
   virtual SessionScope get_session_scope() = 0;
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
@@ -136,6 +140,8 @@ class StatementContext : public RoundRunner {
     co_return;
   }
   virtual std::uint32_t get_process_id() const { return 0; }
+  virtual std::string get_user_name() const { return {}; }            // Who has logged in.
+  virtual std::uint32_t get_job_step_row_count() const { return 0; }  // interlock.job_step_rows.
 
   // Takes the schema lock, unless the transaction has it. Schema changes queue for that one lock
   // before they lock the catalog at every site, so they neither deadlock nor outdate each other.

@@ -40,16 +40,11 @@ Task<std::optional<proto::SessionRow>> read_session_row(Session& session, std::i
 void check_can_signal(Session& session, const proto::SessionRow& target, bool is_termination) {
   const RolePrivileges privileges = session.get_authorization().get_privileges();
   const std::string role = session.get_authorization().to_role(target.user_name());
-  const bool is_superuser = RolePrivileges(*session.get_catalog(), role).is_superuser();
-  if (is_superuser ? privileges.is_superuser()
-                   : privileges.has_privileges_of(role) ||
-                         privileges.has_privileges_of(predefined_role::signal_backend)) {
-    return;
-  }
+  if (privileges.can_signal(role)) return;
   Error error(error_code::insufficient_privilege, is_termination
                                                       ? "permission denied to terminate process"
                                                       : "permission denied to cancel query");
-  error.detail = is_superuser
+  error.detail = RolePrivileges(*session.get_catalog(), role).is_superuser()
                      ? "The session of an administrator needs the SUPERUSER attribute."
                      : "It needs the privileges of the session's user, or of pg_signal_backend.";
   throw error;

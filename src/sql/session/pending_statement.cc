@@ -331,6 +331,25 @@ void PendingStatement::add_notice(std::string message) {
                        Error(error_code::successful_completion, std::move(message)));
 }
 
+void PendingStatement::send_progress_notice(std::string message) {
+  if (session_.get_client().is_output_full()) return;
+  add_notice(std::move(message));
+  session_.get_client().flush_notices();
+}
+
+double PendingStatement::estimate_row_count(const Table& table) {
+  Engine& engine = session_.get_engine();
+  return engine.row_count_cache.get_row_count(table, engine.environment.get_time());
+}
+
+std::string PendingStatement::get_user_name() const {
+  return session_.get_authorization().get_user_name();
+}
+
+std::uint32_t PendingStatement::get_job_step_row_count() const {
+  return std::stoul(session_.get_settings().get_value("interlock.job_step_rows"));
+}
+
 Task<> PendingStatement::drain_notices() {
   if (!session_.get_client().is_output_full()) co_return;
   const Future<bool> drained;

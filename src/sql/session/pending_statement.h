@@ -73,7 +73,11 @@ class PendingStatement final : public StatementContext {
   DeferredChecks& get_deferred_checks() override;
   void add_notice(std::string message) override;
   void add_warning(std::string message) override;
+  void send_progress_notice(std::string message) override;
   Task<> drain_notices() override;
+  double estimate_row_count(const Table& table) override;
+  std::string get_user_name() const override;
+  std::uint32_t get_job_step_row_count() const override;
   Task<bool> acquire_table_lease(std::shared_ptr<const Table> table, bool refuses_waits) override;
   Task<> wait_for_table_leases(std::vector<std::shared_ptr<const Table>> tables) override;
   std::uint32_t get_process_id() const override;

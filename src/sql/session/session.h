@@ -44,6 +44,7 @@ class SessionClient {
   virtual void prepare_commit() = 0;
   virtual void record_commit() = 0;  // Called once it has succeeded.
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
+  virtual void flush_notices() = 0;    // Sends them now, instead of with the next result.
   virtual void discard_notices() = 0;  // Those of the running statement, which starts again.
   // An empty `name` means all. These throw Error for an unknown name.
   virtual void deallocate_statement(std::string_view name) = 0;

@@ -1,6 +1,7 @@
 #include "sql/session/setting_definitions.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/ascii.h"
+#include "sql/jobs/job.h"
 #include "sql/parse/relation_name.h"
 #include "sql/session/settings.h"
 #include "sql/types/environment.h"
@@ -83,6 +85,13 @@ Normalized normalize_float_digits(std::string_view value) {
   return select_choice(value, {"1", "2", "3"});  // Each selects the shortest exact form.
 }
 
+Normalized normalize_step_row_count(std::string_view value) {
+  std::uint32_t count = 0;
+  if (!absl::SimpleAtoi(std::string(value), &count) || count == 0 || count > max_step_row_count)
+    return std::nullopt;
+  return std::to_string(count);
+}
+
 Normalized normalize_isolation(std::string_view value) {
   const bool is_level = select_choice(value, {"serializable", "repeatable read", "read committed",
                                               "read uncommitted"})
@@ -152,6 +161,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"idle_session_timeout", "0", normalize_duration, durations},
     {"in_hot_standby", "off", nullptr, "", true},
     {"integer_datetimes", "on", nullptr, "", true},
+    {"interlock.job_step_rows", "5000", normalize_step_row_count, "an integer from 1 to 5000"},
     {"interlock.max_staleness", "0", normalize_duration, durations},
     {"interlock.speculation", "on", normalize_boolean, booleans},
     {"IntervalStyle", "postgres", normalize_interval_style, "postgres or iso_8601", true},

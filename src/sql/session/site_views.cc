@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "kv/site_calls.h"
+#include "sql/session/job_views.h"
 #include "sql/session/session.h"
 #include "sql/types/text_format.h"
 
@@ -29,6 +30,7 @@ Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view
     }
   }
   co_await hide_keys(session, view, rows);
+  if (view.name == "interlock_jobs") co_await hide_other_users_jobs(session, view, rows);
   co_return rows;
 }
 

@@ -7,6 +7,7 @@
 #include "sql/session/activity_views.h"
 #include "sql/session/advisory_locks.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/job_views.h"
 #include "sql/session/privilege_functions.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/sequence_functions.h"
@@ -43,7 +44,7 @@ class SessionObjects final : public SystemObjects {
     for (const auto functions :
          {get_session_functions(), get_sequence_functions(), get_catalog_functions(),
           get_advisory_lock_functions(), get_privilege_functions(), get_activity_functions(),
-          get_size_functions()}) {
+          get_size_functions(), get_job_functions()}) {
       for (const SessionFunction& function : functions) {
         if (function.name == name && function.argument_types.size() == argument_count) {
           return &function;

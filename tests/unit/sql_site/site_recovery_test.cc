@@ -37,6 +37,7 @@ class InDoubtContext : public RepairContext {
   Environment& get_environment() override { return environment_; }
   Task<> sleep_for(Duration) override { co_return; }
   void log_event(std::string_view) override {}
+  double estimate_row_count(const Table&) override { return 0; }
 
   Task<proto::TextTable> call_site(proto::SiteCall) override {
     proto::TextTable table;

@@ -181,6 +181,23 @@ function renderLogReaders(status) {
   ], [...new Map(rows.map(row => [row.kind + row.reader_id, row])).values()], describeEmpty(status, "No backup"));
 }
 
+function renderJobs(status) {
+  const maxEndedCount = 5;
+  const jobs = status.views.interlock_jobs;
+  const endedJobs = jobs.filter(job => job.end_time !== null).sort((a, b) => b.end_time.localeCompare(a.end_time));
+  const stateClasses = {"running": "accent", "succeeded": "good", "rolling back": "warning", "failed": "bad"};
+  renderTable(getElement("jobs"), [
+    makeSiteColumn("Site", "site"),
+    makeTextColumn("Job", "job_id"),
+    makeWrappedColumn("Description", job => job.description),
+    makeTextColumn("User", "user_name"),
+    {title: "Started", render: job => job.start_time === null ? null : formatTime(job.start_time)},
+    {title: "State", render: ({state}) => createElement("span", `badge ${stateClasses[state] ?? ""}`, state)},
+    {title: "Completed", isNumber: true, render: job => `${Math.floor(100 * job.fraction_completed)}%`},
+    makeWrappedColumn("Error", job => job.error),
+  ], [...jobs.filter(job => job.end_time === null), ...endedJobs.slice(0, maxEndedCount)], describeEmpty(status, "No jobs"));
+}
+
 function renderDetails(status) {
   const {views} = status;
   renderTable(getElement("in-doubt"), [
@@ -247,6 +264,7 @@ async function refreshStatus() {
   renderHotRows(status);
   renderMirrors(status);
   renderLogReaders(status);
+  renderJobs(status);
   renderDetails(status);
   renderTrials(status);
   renderMissingSites(status);
