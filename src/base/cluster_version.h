@@ -17,7 +17,7 @@ enum class ClusterVersion : std::uint32_t {
 };
 
 // Stored data may be older, but no running node: a leader activates this version as it starts.
-inline constexpr ClusterVersion min_active_cluster_version = ClusterVersion::v2;
+inline constexpr ClusterVersion min_active_cluster_version = ClusterVersion::v4;
 inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v5;
 
 constexpr std::uint32_t to_integer(ClusterVersion version) {

@@ -41,7 +41,6 @@ struct Access {
     return reads.intersects(adds) || assigns.intersects(get_reserved_columns());
   }
 
-  Access widen_to_row() const { return is_read_only() ? shared : exclusive; }
   // Returns the part that is locked without the values of a reservation.
   constexpr Access omit_reservation() const { return {reads, assigns}; }
   // Returns the access that reads and assigns the counters instead of reserving them.
@@ -77,7 +76,6 @@ inline constexpr Access Access::exclusive{ColumnMask::all, ColumnMask::all};
 const char* get_access_name(const Access& access);
 
 Access get_access(const proto::Lock& lock);
-// Any `access` but Access::shared and Access::exclusive needs cluster version 3 to leave a node.
 void set_access(proto::Lock& lock, const Access& access);
 
 }  // namespace interlock::kv

@@ -83,8 +83,7 @@ class TransactionView : public WorkMeter {
   // it is only for key spaces that the same transaction removes from the catalog.
   virtual void drop_range(const KeyRange& range) = 0;
 
-  // When the transaction reached this site's leader. Returns nullopt anywhere else, and before
-  // cluster version 4.
+  // When the transaction reached this site's leader. Returns nullopt anywhere else.
   virtual std::optional<LeaderTime> get_arrival_time() const { return std::nullopt; }
 
  protected:

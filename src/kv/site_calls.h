@@ -31,12 +31,12 @@ inline constexpr std::string_view estimate_row_count = "estimate_row_count";
 // Arguments: the two bounds of each of many key ranges. Returns a row for each: the site, and the
 // estimated counts of rows and bytes.
 inline constexpr std::string_view estimate_sizes = "estimate_sizes";
-// Cluster version 4. Arguments: the two bounds of a key range. Returns one value: a write batch
+// Arguments: the two bounds of a key range. Returns one value: a write batch
 // of what prepared transactions write in it.
 inline constexpr std::string_view read_prepared_writes = "read_prepared_writes";
-// Cluster version 4. Returns one value: the site's encoded proto::SiteLineage.
+// Returns one value: the site's encoded proto::SiteLineage.
 inline constexpr std::string_view read_lineage = "read_lineage";
-// Cluster version 4. Returns one value: the SiteLineage.site_id of every site, in decimal between
+// Returns one value: the SiteLineage.site_id of every site, in decimal between
 // commas. It is 0 for a site that the called one has not heard of.
 inline constexpr std::string_view list_site_ids = "list_site_ids";
 // Cluster version 5. Returns one value: the newest proto::Topology that the leader knows, in

@@ -36,15 +36,10 @@ void SessionDirectory::survey_sessions(const proto::SessionRequest& request,
   message.set_call_id(next_call_id_++);
   *message.mutable_request() = request;
   Call& call = calls_[message.call_id()] = {net::read_clock(), {}, std::move(on_survey)};
-  const bool can_ask_peers = replica_.get_report().status.cluster_version >= ClusterVersion::v3;
   for (const NodeAddress node : replica_.get_report().topology->list_nodes()) {
     if (request.process_id() != 0 && kv::get_process_node(request.process_id()) != node) continue;
     call.survey.silent_nodes.push_back(node);
-    if (can_ask_peers || node == address_) {
-      send_message(node, message);
-    } else {
-      suspected_nodes_.insert(node);
-    }
+    send_message(node, message);
   }
 }
 

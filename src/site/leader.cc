@@ -418,7 +418,6 @@ void Leader::update_site_health() {
 }
 
 void Leader::advance_tuner() {
-  tuner_.set_cluster_version(log_.get_cluster_version());
   tuner::TunerOutput output = tuner_.advance_time(context_.now);
   for (SiteId site = 1; output.broadcast && context_.is_valid_site(site); ++site) {
     if (site != context_.site) {

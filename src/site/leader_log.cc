@@ -45,10 +45,8 @@ void LeaderLog::propose_records(LogicalTime closed_timestamp) {
   if (!has_unproposed_records()) return;
   entry_.set_closed_timestamp(closed_timestamp);
   entry_.set_format_version(to_integer(cluster_version_));
-  if (cluster_version_ >= ClusterVersion::v3) {
-    entry_.set_proposal_time_us(environment_.get_wall_time().time_since_epoch().count());
-  }
-  if (cluster_version_ >= ClusterVersion::v4) lineage_guard_.add_heard_positions(entry_);
+  entry_.set_proposal_time_us(environment_.get_wall_time().time_since_epoch().count());
+  lineage_guard_.add_heard_positions(entry_);
   raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
   unapplied_entry_bytes_.push_back(std::exchange(entry_bytes_, 0));

@@ -265,7 +265,7 @@ void LogExporter::sweep_timeouts() {
   absl::erase_if(sessions_, [&](const auto& entry) { return entry.second->expiry < context_.now; });
   std::optional<proto::LogReaders> readers =
       registry_.take_record(resources_.environment.get_wall_time());
-  if (!readers || !context_.is_version_active(ClusterVersion::v3)) return;
+  if (!readers) return;
   proto::Record record;
   *record.mutable_log_readers() = std::move(*readers);
   context_.log.append_record(std::move(record), nullptr);

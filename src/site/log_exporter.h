@@ -51,7 +51,6 @@ class LogExporter {
   void record_backup(Duration age);
   bool drop_reader(std::uint32_t reader_id) { return registry_.drop_reader(reader_id); }
   proto::TextTable get_reader_rows() const;
-  // Unlike the logged list, it also covers the readers of cluster version 2.
   LogIndex get_needed_index() const { return site::get_needed_index(registry_.get_readers()); }
 
  private:

@@ -435,10 +435,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void report_incompatible_node(NodeAddress source, ClusterVersion supported_version) {
     if (!incompatible_nodes_.insert(source).second) return;
     if (supported_version < min_active_cluster_version) {
-      return environment_.log_event(
-          fmt::format("ignoring site {} node {}, which runs release 0.2.0 or earlier: stop every "
-                      "node of that release, upgrade it, and start it again",
-                      source.site, source.node));
+      return environment_.log_event(fmt::format(
+          "ignoring site {} node {}, which runs release 0.3.0 or earlier (cluster version {}): "
+          "stop every node of that release, upgrade it, and start it again",
+          source.site, source.node, to_integer(supported_version)));
     }
     environment_.log_event(
         fmt::format("ignoring site {} node {}, which supports cluster version {} where this node "

@@ -148,9 +148,7 @@ TunerOutput Tuner::advance_time(TimePoint now) {
       report.mutable_trial()->set_number(last_trial_number_);
       report.mutable_trial()->set_outcome(Trial::DISCARDED);
     }
-    if (cluster_version_ >= ClusterVersion::v3) {
-      *output.broadcast.emplace().mutable_report() = std::move(report);
-    }
+    *output.broadcast.emplace().mutable_report() = std::move(report);
   }
   if (std::exchange(is_state_dirty_, false)) {
     proto::TunerState& state = output.state.emplace();

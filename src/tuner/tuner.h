@@ -7,7 +7,6 @@
 #include <span>
 #include <string_view>
 
-#include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/random.h"
@@ -63,8 +62,6 @@ class Tuner {
   }
   // Sets the typical round trip to another site, the unit of steps and of the backoff.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
-  // Below version 3 the site keeps its table and sends nothing.
-  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   // Does the work that is due. Call it at get_next_deadline(); an earlier call is cheap.
   [[nodiscard]] TunerOutput advance_time(TimePoint now);
@@ -96,9 +93,7 @@ class Tuner {
     std::optional<TimeoutsMs> candidate;  // Set if this site takes part.
   };
 
-  bool is_learning() const {
-    return options_.mode != TunerMode::off && !is_pinned_ && cluster_version_ >= ClusterVersion::v3;
-  }
+  bool is_learning() const { return options_.mode != TunerMode::off && !is_pinned_; }
   bool is_cooperating() const { return is_learning() && options_.mode == TunerMode::cooperative; }
   SiteLoads sum_recent_loads() const;
   PeerGroup find_peers() const { return find_peer_group(site_, sum_recent_loads(), reports_); }
@@ -130,7 +125,6 @@ class Tuner {
   Random random_;
   TimePoint now_;
   Duration round_trip_time_ = 100ms;
-  ClusterVersion cluster_version_ = ClusterVersion::v2;
   std::bitset<max_site_count + 1> unreachable_sites_;
 
   TimeoutsMs table_;

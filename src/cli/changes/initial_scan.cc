@@ -28,10 +28,6 @@ void scan_table(LogFollower& follower, SiteId site, const TableEncoder& encoder,
   std::string key = sql::make_key_prefix(encoder.get_table().get_primary_key().key_space);
   while (!key.empty() && !stop_token.stop_requested()) {
     const proto::LogPage page = follower.copy_rows(key, timestamp);
-    if (page.read_timestamp() != timestamp) {
-      throw_error(error_code::feature_not_supported,
-                  "--initial-scan is not supported until the leader of site {} is upgraded", site);
-    }
     kv::visit_writes(page.copy().rows(), [&](const kv::Write& put) {
       line += line.empty() ? std::string_view(header) : ",";
       encoder.append_upsert(line, site, key_index, put);

@@ -42,18 +42,10 @@ SiteId ClusterEndpoints::fetch_site_count() const {
 
 SqlConnection ClusterEndpoints::connect_to_site(std::size_t index, SiteId site) const {
   SqlConnection connection(connection_strings_[index], response_timeout);
-  try {
-    const std::array parameters{std::to_string(site), std::string(kv::site_call::list_site_ids)};
-    merge_site_ids(site,
-                   connection.execute("SELECT interlock_call_site($1, $2, NULL, NULL)", parameters)
-                       .at(0)
-                       .at(0));
-  } catch (const Error& error) {
-    // Release 0.3.0 lacks the call, and refuses any unknown one to a role that is no superuser.
-    if (error.code != error_code::undefined_function &&
-        error.code != error_code::insufficient_privilege)
-      throw;
-  }
+  const std::array parameters{std::to_string(site), std::string(kv::site_call::list_site_ids)};
+  merge_site_ids(
+      site,
+      connection.execute("SELECT interlock_call_site($1, $2, NULL, NULL)", parameters).at(0).at(0));
   return connection;
 }
 

@@ -246,7 +246,7 @@ class TriggerBinder {
     const auto can_omit_check = [&](const Expression& check, const Values& row) {
       return is_last && is_checked_by_write(check, row);
     };
-    // Any other write can call the trigger instead, also before cluster version 4.
+    // Any other write can call the trigger instead.
     const bool allows_let = is_conflict_update_;
     std::optional<InlinedTrigger> inlined = inline_trigger(
         *call.get_if<logical::Call>(), event_ != Trigger::on_delete, allows_let, can_omit_check);

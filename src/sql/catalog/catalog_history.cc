@@ -62,17 +62,14 @@ std::string make_definition_undo_batch(const Catalog& catalog, const CatalogChan
 
 kv::KeyRange get_catalog_history_range() { return get_key_range(history_key_space); }
 
-void add_history_row(const Catalog& catalog, ClusterVersion cluster_version,
-                     CatalogChange& change) {
-  if (cluster_version < ClusterVersion::v3) return;
+void add_history_row(const Catalog& catalog, CatalogChange& change) {
   absl::btree_map<std::uint64_t, const Table*> replaced_tables;  // Null for a new one.
   for (const auto& [key, row] : change.writes) {
     if (get_catalog_row_kind(key) == CatalogRowKind::table) {
       replaced_tables[load_big_endian(get_catalog_key_suffix(key))] = nullptr;
     }
   }
-  const std::string definitions =
-      cluster_version >= ClusterVersion::v4 ? make_definition_undo_batch(catalog, change) : "";
+  const std::string definitions = make_definition_undo_batch(catalog, change);
   if (replaced_tables.empty() && definitions.empty()) return;
   for (const auto& [name, table] : catalog.get_tables()) {
     if (replaced_tables.contains(table->id)) replaced_tables[table->id] = table.get();

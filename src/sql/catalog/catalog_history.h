@@ -7,7 +7,6 @@
 #include <string>
 #include <string_view>
 
-#include "base/cluster_version.h"
 #include "kv/key_range.h"
 #include "sql/catalog/catalog.h"
 
@@ -22,7 +21,7 @@ using RowsByKey = absl::btree_map<std::string, std::string>;
 kv::KeyRange get_catalog_history_range();
 
 // Makes `change`, whose version is set, also store the descriptors that it replaces in `catalog`.
-void add_history_row(const Catalog& catalog, ClusterVersion cluster_version, CatalogChange& change);
+void add_history_row(const Catalog& catalog, CatalogChange& change);
 
 // Collects history rows, in any order, to undo the changes after one catalog version.
 class CatalogRollback {

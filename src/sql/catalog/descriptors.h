@@ -301,7 +301,7 @@ struct User {
   bool is_administrator = false;
   bool can_login = true;
   std::uint64_t id = 0;  // Random. It distinguishes the user from a dropped one of the same name.
-  // These need cluster version 3.
+  // A user that was stored before cluster version 3 has those of make_unrestricted_user().
   bool inherits_privileges = true;
   bool can_create_roles = false;
   bool can_create_databases = false;         // Only for display.

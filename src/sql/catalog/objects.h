@@ -68,7 +68,7 @@ void update_object_records(const Catalog& catalog, CatalogChange& change, bool i
 std::uint32_t reserve_type_oid(const Catalog& catalog, std::string_view name,
                                CatalogChange& change);
 
-// Adds to `change` the rows of make_table_name_key() that it affects. Needs cluster version 4.
+// Adds to `change` the rows of make_table_name_key() that it affects.
 void update_relation_names(const Catalog& catalog, CatalogChange& change);
 
 }  // namespace interlock::sql

@@ -119,7 +119,6 @@ std::size_t find_column_position(const CatalogObject& relation, std::string_view
 
 Task<> set_comment(SchemaContext& context) {
   const PgQuery__CommentStmt& node = *context.get_node().comment_stmt;
-  context.require_version_3("COMMENT");
   // The first change of cluster version 3 gives every object its record.
   if (context.get_catalog().get_object_records().empty()) {
     CatalogChange empty_change;

@@ -73,11 +73,8 @@ void check_routine_name(SchemaContext& context, const Routine& routine) {
   // sequence functions are bound before the call is resolved.
   if (!is_catalog_name(name) || name == "gen_random_uuid" || takes_relation_name(name))
     throw std::move(error);
-  if (context.get_session().get_cluster_version() >= ClusterVersion::v4 &&
-      RolePrivileges(context.get_catalog(), context.get_role()).is_superuser()) {
-    return;
-  }
-  error.hint = "A superuser can create such a routine, once every node is upgraded.";
+  if (RolePrivileges(context.get_catalog(), context.get_role()).is_superuser()) return;
+  error.hint = "A superuser can create such a routine.";
   throw std::move(error);
 }
 
@@ -99,7 +96,7 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
   if (query != nullptr) add_query_columns(context, *query, editor);
-  apply_replicated_option(context, {node.options, node.n_options}, editor.get_table());
+  apply_replicated_option({node.options, node.n_options}, editor.get_table());
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
@@ -307,14 +304,6 @@ Task<> create_routine(SchemaContext& context) {
   routine.header->is_catalog_overload =
       existing != nullptr ? existing->header && existing->header->is_catalog_overload
                           : is_catalog_name(context.get_catalog().split_name(routine.name).name);
-  if (context.get_session().get_cluster_version() < ClusterVersion::v4) {
-    const auto has_checks = [&](const std::string& name) {
-      return !name.empty() && has_constraints(*context.get_catalog().find_type(name));
-    };
-    refuse_if(std::ranges::any_of(routine.header->domain_names, has_checks),
-              "a parameter or result of a domain with constraints, before every node is upgraded,");
-    routine.header.reset();
-  }
   if (existing != nullptr) {
     refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
                                   &RoutineParameter::type, &RoutineParameter::type),

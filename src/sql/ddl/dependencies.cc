@@ -69,10 +69,6 @@ bool should_complete_bindings(SchemaContext& context) {
          kind == PG_QUERY__NODE__NODE_DROP_OWNED_STMT;
 }
 
-bool has_version_4(SchemaContext& context) {
-  return context.get_session().get_cluster_version() >= ClusterVersion::v4;
-}
-
 // Runs `bind` for stored text, unless that refers to a dropped object: then every use fails
 // already.
 void try_binding(SchemaContext& context, absl::FunctionRef<void(BindContext&)> bind) {
@@ -88,8 +84,7 @@ void try_binding(SchemaContext& context, absl::FunctionRef<void(BindContext&)> b
 }
 
 void complete_view(SchemaContext& context, View& view) {
-  if (view.bindings.is_complete || !has_version_4(context) || !should_complete_bindings(context))
-    return;
+  if (view.bindings.is_complete || !should_complete_bindings(context)) return;
   try_binding(context, [&](BindContext& bind_context) {
     NameBindings bindings = view.bindings;
     bind_view(bind_context, view, &bindings);
@@ -148,7 +143,6 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
     if (updated.header) dropped = follow_change(context, updated.header->bindings, after);
     if (updated.bindings && !dropped) dropped = follow_change(context, *updated.bindings, after);
     if (updated.bindings && !dropped) dropped = find_required_key(context, updated, dropped_keys);
-    if (!has_version_4(context) && !routine->header) updated.header.reset();
     if (dropped) {
       report_cascade(context, (routine->is_procedure ? "procedure " : "function ") + name,
                      *dropped);
@@ -190,8 +184,7 @@ bool update_default(SchemaContext& context, const Catalog& after, const Table& t
     column.default_text.clear();
     return true;
   }
-  if (column.default_bindings ? bindings == *column.default_bindings : !has_version_4(context))
-    return false;
+  if (column.default_bindings == bindings) return false;
   column.default_bindings = std::move(bindings);
   return true;
 }
@@ -218,7 +211,7 @@ void record_environment(SchemaContext& context, NameBindings& bindings) {
   const Environment& environment = context.get_session().get_environment();
   bindings.time_zone = environment.time_zone.name();
   bindings.timestamp = environment.transaction_timestamp;
-  bindings.is_complete = has_version_4(context);
+  bindings.is_complete = true;
 }
 
 Routine complete_routine(SchemaContext& context, Routine routine) {

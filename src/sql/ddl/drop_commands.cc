@@ -119,8 +119,7 @@ Task<> truncate_tables(SchemaContext& context) {
     table.original_key_space = {};
     table.rewrites.clear();
     // A rewrite without a source tells a repair that the earlier rows are not needed.
-    if (context.get_session().get_cluster_version() >= ClusterVersion::v4)
-      table.rewrites.emplace_back();
+    table.rewrites.emplace_back();
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
       change.drop_key_space(index.key_space);

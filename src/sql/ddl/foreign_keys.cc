@@ -108,7 +108,6 @@ void replace_converted_keys(SchemaContext& context, CatalogChange& change) {
 ForeignKey bind_foreign_key(SchemaContext& context, const Table& child,
                             const PgQuery__Constraint& constraint,
                             std::vector<std::uint32_t> columns) {
-  context.require_version_3("FOREIGN KEY");
   const auto [schema, name] = context.get_catalog().split_name(child.name);
   const QualifiedName parent_name = get_qualified_name(*constraint.pktable);
   // The catalog lacks a table that is being created.

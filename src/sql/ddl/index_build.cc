@@ -198,9 +198,8 @@ Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
     rounds[index].push_back({span.site});
     program.build_operation(arguments, context_.get_environment(), rounds[index].back().operation);
   }
-  const bool writes_markers = context_.get_cluster_version() >= ClusterVersion::v4;
   const std::uint64_t first_marker_id = context_.get_environment().draw_random_bits();
-  for (std::size_t index = 0; writes_markers && index < rounds.size(); ++index) {
+  for (std::size_t index = 0; index < rounds.size(); ++index) {
     for (const SiteSpan& span : round_spans[index]) {
       append_marker_checks(span.site, rounds[index]);
       rounds[index].push_back(
@@ -218,7 +217,7 @@ Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
       for (const proto::OperationResult& result : std::span(*results[index]).first(spans.size()))
         job_.set_visited_row_count(job_.visited_row_count() + result.row_count());
       for (const SiteSpan& span : spans) {
-        if (writes_markers) marker_ids[span.site].push_back(first_marker_id + index);
+        marker_ids[span.site].push_back(first_marker_id + index);
       }
       continue;
     }
@@ -259,9 +258,9 @@ Task<> IndexBuild::finish_build(JobSteps& steps) {
   Environment& environment = context_.get_environment();
   table.version = environment.draw_random_bits();
   change.put_table(table);
-  if (context_.get_cluster_version() >= ClusterVersion::v4) update_relation_names(catalog_, change);
+  update_relation_names(catalog_, change);
   change.version = catalog_.make_next_version(environment.draw_random_bits());
-  add_history_row(catalog_, context_.get_cluster_version(), change);
+  add_history_row(catalog_, change);
   change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_.get_version(), change);
   for (SiteId site = 1; site <= context_.get_site_count(); ++site) {

@@ -49,11 +49,9 @@ std::optional<bool> read_mirrored_option(NodeList options) {
   return read_boolean_option(options, mirrored_option_name);
 }
 
-void apply_replicated_option(SchemaContext& context, NodeList options, Table& table) {
+void apply_replicated_option(NodeList options, Table& table) {
   table.is_replicated = read_boolean_option(options, replicated_option_name).value_or(false);
-  if (!table.is_replicated) return;
-  refuse_other_placements(options);
-  context.require_version_3("a replicated table");
+  if (table.is_replicated) refuse_other_placements(options);
 }
 
 void alter_table_options(TableEditor& editor, const PgQuery__AlterTableCmd& command) {

@@ -16,7 +16,7 @@ inline constexpr std::string_view replicated_option_name = "replicated";
 std::optional<bool> read_mirrored_option(NodeList options);
 
 // For a new `table`, whose other placement options are set.
-void apply_replicated_option(SchemaContext& context, NodeList options, Table& table);
+void apply_replicated_option(NodeList options, Table& table);
 
 // Applies ALTER TABLE ... SET (...) or RESET (...).
 void alter_table_options(TableEditor& editor, const PgQuery__AlterTableCmd& command);

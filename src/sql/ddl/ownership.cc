@@ -230,7 +230,6 @@ void update_access(SchemaContext& context, CatalogChange& change) {
   const Catalog& before = context.get_catalog();
   const Catalog after = before.apply_change(change);
   const RolePrivileges privileges(before, context.get_role());
-  const bool can_store = context.get_session().get_cluster_version() >= ClusterVersion::v3;
   decltype(change.writes) writes;
   for (const auto& [key, row] : change.writes) {
     const std::optional<OwnedObject> old_object = find_object(before, key);
@@ -253,8 +252,7 @@ void update_access(SchemaContext& context, CatalogChange& change) {
       const std::optional<OwnedObject> renamed = find_renamed_object(context, change, object->kind);
       const Access access =
           renamed ? get_access(before, *renamed) : make_default_access(before, *object, owner);
-      if (can_store && access != get_access(before, *object))
-        writes[object->access_key] = encode_access(access);
+      if (access != get_access(before, *object)) writes[object->access_key] = encode_access(access);
     } else if (old_object && !object && before.find_access(old_object->access_key) != nullptr) {
       writes[old_object->access_key] = std::nullopt;
     } else if (object && object->kind == ObjectKind::table) {

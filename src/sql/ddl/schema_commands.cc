@@ -62,7 +62,6 @@ Task<> create_schema(SchemaContext& context) {
   // Empty for CURRENT_USER.
   const std::string_view owner = node.authrole != nullptr ? node.authrole->rolename : "";
   const std::string_view name = is_set(node.schemaname) ? node.schemaname : owner;
-  context.require_version_3("CREATE SCHEMA");
   refuse_if(
       name.empty() || (node.authrole != nullptr &&
                        node.authrole->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER),

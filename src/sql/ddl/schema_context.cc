@@ -17,54 +17,9 @@
 #include "sql/ddl/sequence_commands.h"
 #include "sql/execute/advisory_lock.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/expression/builtin_function.h"
 
 namespace interlock::sql {
 namespace {
-
-// True if a node of cluster version 2 cannot decode a call of `function`.
-bool needs_version_3(const BuiltinFunction& function) {
-  const std::string_view name = function.name;
-  const std::vector<TypeId>& types = function.parameter_types;
-  if (name == "regexp_count" || name == "regexp_replace") {
-    return std::ranges::count(types, TypeId::integer) > 0;
-  }
-  if (name == "substring") return std::ranges::count(types, TypeId::text) == 3;
-  return name == "regexp_instr" || name == "regexp_substr" || name == "pg_size_pretty" ||
-         name == record_text_function_name;
-}
-
-// Throws Error if a node of cluster version 2 cannot decode `type`.
-void check_version_2_type(Type type) {
-  const Type element = type.is_array() ? type.get_element() : type;
-  refuse_if(
-      element.is_object_reference() || type.is_vector() || type.id == TypeId::numbered_element,
-      fmt::format("type {} in a definition before every node is upgraded", format_type(type)));
-}
-
-// Throws Error if a row that `change` writes would keep a node of cluster version 2 from loading
-// the catalog.
-void check_version_2_rows(const CatalogChange& change) {
-  const Catalog catalog = Catalog().apply_change(change);
-  for (const auto& [name, view] : catalog.get_views())
-    std::ranges::for_each(view->columns, check_version_2_type, &ViewColumn::type);
-  for (const auto& [name, routine] : catalog.get_routines())
-    std::ranges::for_each(routine->parameters, check_version_2_type, &RoutineParameter::type);
-  const auto check_node = [](const Expression& node) {
-    check_version_2_type(node.type);
-    if (node.function == nullptr) return;
-    refuse_if(needs_version_3(*node.function),
-              fmt::format("{} in a table's definition before every node is upgraded",
-                          node.function->get_signature()));
-  };
-  for (const auto& [name, table] : catalog.get_tables()) {
-    for (const CheckConstraint& check : table->checks) visit_nodes(check.condition, check_node);
-    for (const Column& column : table->columns) {
-      check_version_2_type(column.type);
-      if (column.default_value) visit_nodes(*column.default_value, check_node);
-    }
-  }
-}
 
 // The tables that keep the rows of several sites after a forced recovery share a key space, and a
 // change drops its ranges at every site. So only the last of them may drop it.
@@ -78,10 +33,6 @@ void keep_shared_key_spaces(const Catalog& catalog, CatalogChange& change) {
   std::erase_if(change.dropped_ranges,
                 [&](const kv::KeyRange& range) { return prefixes.contains(range.begin); });
 }
-
-}  // namespace
-
-namespace {
 
 std::shared_ptr<const Statement> prepare_text(std::string_view text,
                                               const PrepareEnvironment& environment) {
@@ -222,11 +173,6 @@ PrepareEnvironment SchemaContext::make_environment() const {
           .checks_function_bodies = checks_function_bodies_};
 }
 
-void SchemaContext::require_version_3(std::string_view construct) const {
-  refuse_if(session_.get_cluster_version() < ClusterVersion::v3,
-            fmt::format("{} before every node is upgraded", construct));
-}
-
 Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& change) {
   check_change_permitted(*this, change);
   update_sequences(*this, change);
@@ -235,29 +181,20 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
   update_arbiter_names(*this, change);
   update_dependents(*this, change);
   update_triggers(*this, change);
-  if (session_.get_cluster_version() >= ClusterVersion::v3) {
-    update_object_records(*catalog_, change,
-                          get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
-  }
+  update_object_records(*catalog_, change,
+                        get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   update_access(*this, change);
-  if (session_.get_cluster_version() >= ClusterVersion::v4)
-    update_relation_names(*catalog_, change);
+  update_relation_names(*catalog_, change);
   catalog_->check_size(change);
   change.version = catalog_->make_next_version(draw_id());
-  if (session_.get_cluster_version() < ClusterVersion::v3) {
-    check_version_2_rows(change);
-  }
-  add_history_row(*catalog_, session_.get_cluster_version(), change);
+  add_history_row(*catalog_, change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
   proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
   operation.set_precedence(
       choose_precedence(get_node(), RolePrivileges(*catalog_, role_).is_superuser()));
   std::vector<std::shared_ptr<const Table>> leasable_tables;
-  if (session_.get_cluster_version() >= ClusterVersion::v4) {
-    for (const auto& [name, table] : catalog_->get_tables()) {
-      if (change.writes.contains(make_table_version_key(table->id)))
-        leasable_tables.push_back(table);
-    }
+  for (const auto& [name, table] : catalog_->get_tables()) {
+    if (change.writes.contains(make_table_version_key(table->id))) leasable_tables.push_back(table);
   }
   if (!leasable_tables.empty()) {
     Task<> wait = session_.wait_for_table_leases(leasable_tables);

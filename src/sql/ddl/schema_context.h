@@ -32,9 +32,6 @@ class SchemaContext {
   // Resolves names in the catalog as it was when the statement began.
   BindContext& get_bind_context() { return bind_context_; }
 
-  // Refuses `construct` while a node may be unable to read what it stores.
-  void require_version_3(std::string_view construct) const;
-
   // Returns a new id or version.
   std::uint64_t draw_id() { return session_.get_environment().draw_random_bits(); }
   KeySpace draw_key_space();

@@ -147,7 +147,7 @@ void TableEditor::assign_domain(std::uint32_t position, const UserType& domain) 
   }
   if (!domain.column.is_not_null || column.is_not_null) return;
   set_not_null(position, true);
-  column.is_not_null_inherited = context_.get_session().get_cluster_version() >= ClusterVersion::v4;
+  column.is_not_null_inherited = true;
 }
 
 Expression TableEditor::bind_row_expression(const Table& table, const Node& node,
@@ -160,7 +160,6 @@ Expression TableEditor::bind_row_expression(const Table& table, const Node& node
 }
 
 StoredExpression TableEditor::bind_immutable(const Node& node, std::string_view construct) {
-  context_.require_version_3(fmt::format("an {}", construct));
   Expression value = bind_row_expression(edit_.table, node, construct);
   if (uses_environment(value) || converts_enum_label(value)) {
     throw_error(error_code::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
@@ -270,9 +269,7 @@ void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   check_new_constraint(name);
   CheckConstraint check{name, std::move(condition), deparse_expression(*constraint.raw_expr),
                         constraint.skip_validation != 0};
-  if (check.is_not_valid) {
-    context_.require_version_3("NOT VALID");
-  } else {
+  if (!check.is_not_valid) {
     edit_.validations.push_back(make_check_validation(table, check));
   }
   const auto follows = [&](const CheckConstraint& other) {
@@ -392,7 +389,6 @@ void TableEditor::add_index(IndexDefinition definition) {
   } else if (is_name_used(definition.name)) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
   }
-  if (!definition.included_columns.empty()) context_.require_version_3("INCLUDE");
   check_key_types(definition);
   if (!table.indexes.empty()) place_unique_key(definition);
   definition.key_space = context_.draw_key_space();
@@ -414,7 +410,6 @@ void TableEditor::place_unique_key(Index& index) {
   const bool is_global =
       index.is_unique && table.fixed_site == 0 &&
       std::ranges::count(index.columns, table.get_primary_key().columns.front()) == 0;
-  if (is_global) context_.require_version_3("a unique key without the site column");
   index.global_site_count = is_global ? context_.get_session().get_site_count() : SiteId{};
   for (const Expression& key : index.list_keys(table)) {
     refuse_if(is_global && key.type.is_array(), "an array in a unique key without the site column");
@@ -516,8 +511,7 @@ void TableEditor::set_not_null(std::uint32_t position, bool is_not_null) {
     }
     const auto domain = context_.get_catalog().find_type(column.domain_name);
     column.is_not_null = domain != nullptr && domain->column.is_not_null;
-    column.is_not_null_inherited =
-        column.is_not_null && context_.get_session().get_cluster_version() >= ClusterVersion::v4;
+    column.is_not_null_inherited = column.is_not_null;
     const auto key = std::ranges::find_if(table.indexes, &Index::is_primary);
     if (key == table.indexes.end() || std::ranges::count(key->columns, position) == 0) return;
     throw_error(error_code::invalid_table_definition, "column \"{}\" is in a primary key",

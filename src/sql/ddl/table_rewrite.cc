@@ -145,16 +145,13 @@ Table suspend_unvalidated_checks(Table table) {
 }
 
 Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
-  context.require_version_3("rewriting a table");
   Table& table = edit.table;
   const std::shared_ptr<const Table> original = context.get_catalog().find_table_by_id(table.id);
   table.original_key_space = original->get_original_key_space();
-  if (context.get_session().get_cluster_version() >= ClusterVersion::v4) {
-    if (table.rewrites.size() == max_recorded_rewrite_count)
-      table.rewrites.erase(table.rewrites.begin());
-    table.rewrites.push_back(
-        describe_rewrite(edit, *original, context.get_session().get_environment()));
-  }
+  if (table.rewrites.size() == max_recorded_rewrite_count)
+    table.rewrites.erase(table.rewrites.begin());
+  table.rewrites.push_back(
+      describe_rewrite(edit, *original, context.get_session().get_environment()));
   const std::vector<Table> sources = make_source_tables(context, *original);
   CatalogChange change;
   for (const Index& index : std::span(original->indexes).subspan(1))

@@ -56,7 +56,6 @@ Task<> store_triggers(SchemaContext& context, Table table) {
 
 Task<> create_trigger(SchemaContext& context) {
   const PgQuery__CreateTrigStmt& node = *context.get_node().create_trig_stmt;
-  context.require_version_3("CREATE TRIGGER");
   refuse_if(node.row == 0, "a trigger FOR EACH STATEMENT");
   refuse_if(node.isconstraint != 0, "CREATE CONSTRAINT TRIGGER");
   refuse_if(node.n_transition_rels != 0, "REFERENCING in a trigger");

@@ -29,7 +29,6 @@ namespace {
 constexpr std::int64_t enum_value_gap = std::int64_t{1} << 24;
 
 std::string make_type_name(SchemaContext& context, QualifiedName name) {
-  context.require_version_3("a user-defined type");
   const Catalog& catalog = context.get_catalog();
   std::string stored_name = catalog.make_new_name(name);
   if (catalog.find_type(stored_name) || catalog.find_table(stored_name) ||

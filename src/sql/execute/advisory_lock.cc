@@ -26,13 +26,14 @@ constexpr std::uint64_t exclusive_flag = 1;
 constexpr std::uint64_t waiting_flag = 2;
 constexpr std::uint64_t renewal_time_flag = 4;
 constexpr std::uint64_t reservation_flag = 8;
+// Stands for the wall clock timestamps that operations and entries had before cluster version 4.
+constexpr std::uint64_t unused_wall_time = 0;
 
 // The row is a sequence of these.
 struct Entry {
   std::uint64_t session_id = 0;
   std::uint64_t id = 0;
   bool is_exclusive = false;
-  std::uint64_t expiry_time = 0;  // It counts only without `renewal_time`.
   bool is_waiting = false;
   bool is_reservation = false;
   std::optional<kv::LeaderTime> renewal_time;
@@ -43,7 +44,7 @@ void append_entry(std::string& output, const Entry& entry) {
   const std::uint64_t flags =
       (entry.is_exclusive ? exclusive_flag : 0) | (entry.is_waiting ? waiting_flag : 0) |
       (entry.is_reservation ? reservation_flag : 0) | (entry.renewal_time ? renewal_time_flag : 0);
-  for (const std::uint64_t field : {entry.session_id, entry.id, flags, entry.expiry_time})
+  for (const std::uint64_t field : {entry.session_id, entry.id, flags, unused_wall_time})
     append_varint(output, field);
   if (!entry.renewal_time) return;
   append_varint(output, entry.renewal_time->clock_id);
@@ -56,7 +57,7 @@ Entry consume_entry(std::string_view& input) {
   entry.is_exclusive = (flags & exclusive_flag) != 0;
   entry.is_waiting = (flags & waiting_flag) != 0;
   entry.is_reservation = (flags & reservation_flag) != 0;
-  entry.expiry_time = consume_varint(input);
+  consume_varint(input);  // See unused_wall_time.
   if ((flags & renewal_time_flag) != 0)
     entry.renewal_time = kv::LeaderTime{consume_varint(input), Duration(consume_varint(input))};
   return entry;
@@ -74,12 +75,11 @@ std::string read_lock_row(const std::string& key, Action action, kv::Transaction
   return row;
 }
 
-bool is_expired(const Entry& entry, const std::optional<kv::LeaderTime>& leader_time,
-                std::uint64_t wall_time) {
-  if (!entry.renewal_time) return entry.expiry_time < wall_time;
+bool is_expired(const Entry& entry, const std::optional<kv::LeaderTime>& leader_time) {
   Duration duration = entry.is_waiting ? waiter_lease_duration : advisory_lease_duration;
   if (entry.is_reservation) duration = reservation_duration;
-  return leader_time && leader_time->compute_time_since(*entry.renewal_time) > duration;
+  return leader_time && entry.renewal_time &&
+         leader_time->compute_time_since(*entry.renewal_time) > duration;
 }
 
 std::uint64_t count_blockers(const std::vector<Entry>& entries, const Entry& own) {
@@ -141,12 +141,10 @@ proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request
   std::string& arguments = *operation.mutable_arguments();
   append_varint(arguments, static_cast<std::uint64_t>(request.action));
   append_bytes(arguments, request.key);
-  append_varint(arguments, request.current_time);
+  append_varint(arguments, unused_wall_time);
   append_entry(arguments, {.session_id = request.session_id,
                            .id = request.holder_id,
-                           .is_exclusive = request.is_exclusive,
-                           .expiry_time = request.expiry_time});
-  // Release 0.3.0 omits and ignores these.
+                           .is_exclusive = request.is_exclusive});
   append_varint(arguments, request.should_wait ? 1 : 0);
   append_varint(arguments, request.may_pass_waiters ? 1 : 0);
   if (!locks_row(request.action)) return operation;
@@ -172,10 +170,10 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
                                                    kv::TransactionView& view) {
   const auto action = static_cast<Action>(consume_varint(arguments));
   const std::string key(consume_bytes(arguments));
-  const std::uint64_t wall_time = consume_varint(arguments);
+  consume_varint(arguments);  // See unused_wall_time.
   Entry own = consume_entry(arguments);
-  const bool should_wait = !arguments.empty() && consume_varint(arguments) != 0;
-  own.may_pass_waiters = !arguments.empty() && consume_varint(arguments) != 0;
+  const bool should_wait = consume_varint(arguments) != 0;
+  own.may_pass_waiters = consume_varint(arguments) != 0;
   const std::optional<kv::LeaderTime> leader_time = view.get_arrival_time();
   own.renewal_time = leader_time;
 
@@ -185,7 +183,7 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
     Entry entry = consume_entry(unread);
     // A lease from before cluster version 4 starts again.
     if (!entry.renewal_time) entry.renewal_time = leader_time;
-    if ((entry.id == own.id && !entry.is_reservation) || !is_expired(entry, leader_time, wall_time))
+    if ((entry.id == own.id && !entry.is_reservation) || !is_expired(entry, leader_time))
       entries.push_back(entry);
   }
   if (action == Action::inspect || action == Action::exclude)

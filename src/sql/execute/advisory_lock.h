@@ -11,17 +11,15 @@ namespace interlock::sql {
 
 // An advisory lock outlives transactions, so it is not a lock of the lock table, but a row that
 // lists its holders and waiters in the order of their arrival. Each has a lease, which it renews.
-// The site measures leases with kv::LeaderTime, so no two clocks are compared. Before cluster
-// version 4 it uses the gateways' wall clocks, and lists no waiters.
+// The site measures leases with kv::LeaderTime, so no two clocks are compared.
 
 inline constexpr Duration advisory_lease_duration = 60s;
 
 struct AdvisoryLockRequest {
-  // `poll` neither locks nor changes the row. It may only follow a result with blockers, because a
-  // site before cluster version 4 would take it for `release`.
-  // The last three need cluster version 4. `inspect` reports the holders without a lock. `exclude`
-  // fails with stale_catalog if there is one, and otherwise locks the row. `reserve` reports them
-  // too, and then lists a waiter that is never granted and soon expires, so it needs no release.
+  // `poll` neither locks nor changes the row. `inspect` reports the holders without a lock.
+  // `exclude` fails with stale_catalog if there is one, and otherwise locks the row. `reserve`
+  // reports them too, and then lists a waiter that is never granted and soon expires, so it needs
+  // no release.
   enum class Action : std::uint8_t {
     acquire = 0,
     renew = 1,
@@ -39,9 +37,6 @@ struct AdvisoryLockRequest {
   bool is_exclusive = true;
   bool should_wait = false;  // A refused `acquire` joins the waiters, or renews its lease there.
   bool may_pass_waiters = false;  // Only holders block its `acquire`.
-  // Timestamps of the gateway's wall clock.
-  std::uint64_t current_time = 0;
-  std::uint64_t expiry_time = 0;
 };
 
 struct AdvisoryLockResult {

@@ -85,7 +85,6 @@ class Encoder {
     write(table->id);
     write(table->version);
   }
-  // A site before cluster version 3 reads the locking clause as a boolean, and so as FOR UPDATE.
   void write(const Scan& scan) {
     write(static_cast<const TableColumns&>(scan));
     write(scan.is_for_update ? 1 : 2 * static_cast<int>(scan.is_for_share));

@@ -36,8 +36,7 @@ struct Fragment {
   std::optional<ScanMethod> given_method;
 };
 
-// Appends an encoding of `fragment`, with only the subqueries that it evaluates. It needs
-// ClusterVersion::v2.
+// Appends an encoding of `fragment`, with only the subqueries that it evaluates.
 void encode_fragment(const Fragment& fragment, std::string& output);
 
 using TableFinder =

@@ -20,12 +20,12 @@ enum class Opcode : char {
   change_catalog = 4,
   // 5 is reserved.
   read_catalog_unlocked = 6,
-  get = 8,               // Since cluster version 2.
-  sequence_counter = 7,  // Since cluster version 2.
-  run_fragment = 9,      // Since cluster version 2. See encode_fragment().
-  put = 16,              // Since cluster version 2.
-  scan_unlocked = 17,    // Since cluster version 2.
-  advisory_lock = 40,    // Since cluster version 3.
+  get = 8,
+  sequence_counter = 7,
+  run_fragment = 9,  // See encode_fragment().
+  put = 16,
+  scan_unlocked = 17,
+  advisory_lock = 40,
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

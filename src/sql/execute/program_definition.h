@@ -41,7 +41,7 @@ struct ProgramDefinition {
   bool is_descending = false;  // Visit the keys in reverse order.
   bool is_for_update = false;
   bool is_for_share = false;
-  LockWait lock_wait = LockWait::wait;  // Of a select. Any other needs cluster version 2.
+  LockWait lock_wait = LockWait::wait;  // Of a select.
   // Leave out the conjuncts that the spans imply: they would prevent a reservation.
   std::optional<Expression> filter;
   // The select list or the RETURNING list. If `is_aggregate`, the group keys.
@@ -58,22 +58,21 @@ struct ProgramDefinition {
 
   ConflictAction conflict_action = ConflictAction::fail;
   // The ascending positions of the unique indexes that ON CONFLICT names, which have equal keys.
-  // The first with a conflict applies. Empty means all. More than one needs cluster version 4.
+  // The first with a conflict applies. Empty means all.
   std::vector<std::uint32_t> conflict_index_positions;
   // One for each table column, cast to its type. Column 0 is the number, and so it is in `filter`.
   // Not for ConflictAction::do_update.
   std::vector<Expression> series_columns;
   // ON CONFLICT DO UPDATE reports the rows whose site column it changes, even if no constraint
-  // needs a report (changed_rows.h). Needs cluster version 4.
+  // needs a report (changed_rows.h).
   bool moves_conflicting_rows = false;
   // ON CONFLICT DO UPDATE reports a change without rows for each row that `filter` rejects, so the
-  // changes correspond to Arguments::rows. Needs cluster version 4.
+  // changes correspond to Arguments::rows.
   bool reports_rejected_rows = false;
   // ON CONFLICT DO UPDATE reports the primary key of each row that it changes
-  // (plan/written_keys.h). Needs cluster version 4.
+  // (plan/written_keys.h).
   bool reports_old_keys = false;
-  // clock_timestamp() grows by a microsecond after each written row (plan/clock_wait.h). Needs
-  // cluster version 4.
+  // clock_timestamp() grows by a microsecond after each written row (plan/clock_wait.h).
   bool advances_clock = false;
 };
 

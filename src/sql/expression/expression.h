@@ -43,7 +43,7 @@ enum class ExpressionKind : std::uint8_t {
   in_array = 40,
   subquery = 41,  // See Subquery in sql/logical/logical_plan.h. Never stored.
   // A volatile value, a check and the result. The last two have the value as `bound_value`, outside
-  // any subquery, and the result has it once. Never stored, and needs cluster version 4.
+  // any subquery, and the result has it once. Never stored.
   checked_let = 42,
   bound_value = 43,
 };

@@ -46,7 +46,7 @@ enum class LockWait : std::uint8_t {
   wait = 0,
   skip = 1,
   fail = 2,
-  peek = 3,  // As skip, but it locks nothing: the gateway claims the rows. Needs cluster version 3.
+  peek = 3,  // As skip, but it locks nothing: the gateway claims the rows.
 };
 
 struct Assignment {

@@ -362,8 +362,7 @@ OperatorPointer GatewayCompiler::place_claim(const LogicalNode& node, const Dema
   const bool omits_rows = node.get_if<logical::Filter>() != nullptr ||
                           (join != nullptr && join->kind != logical::JoinKind::left);
   const bool is_limited = demand.may_stop_early || demand.row_bound;
-  if (scan == nullptr || version_ < ClusterVersion::v3 || !(is_limited || omits_rows))
-    return nullptr;
+  if (scan == nullptr || !(is_limited || omits_rows)) return nullptr;
   LogicalNode& input = derived_nodes_.emplace_back(node);
   visit_tree(input, [&](LogicalNode& descendant) {
     auto* copy = descendant.get_if<logical::Scan>();

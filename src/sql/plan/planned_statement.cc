@@ -213,9 +213,8 @@ class PlannedStatement final : public Statement {
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
                        logical.result_columns});
     for (const auto& [key, row] : logical.definitions) {
-      // An earlier site cannot check that a row is absent. A schema change checks the whole
-      // catalog, and may itself have created the row.
-      if (!row.empty() || (version >= ClusterVersion::v4 && !logical.is_nested))
+      // A schema change checks the whole catalog, and may itself have created an absent row.
+      if (!row.empty() || !logical.is_nested)
         plan->definition_checks.push_back(make_check_operation(key, row));
     }
     plan->scope_changes = logical.scope_changes;

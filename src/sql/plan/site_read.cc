@@ -242,8 +242,7 @@ class SiteRead : public Operator {
   virtual const Program* find_locking_program() const { return nullptr; }
 
   bool may_defer_error(const Execution& execution) const {
-    return execution.is_running_in_advance && !is_write() &&
-           execution.cluster_version >= ClusterVersion::v4;
+    return execution.is_running_in_advance && !is_write();
   }
 
   std::string make_memo_key(const Execution& execution, std::span<const Stream> streams) const {

@@ -341,7 +341,7 @@ void UpsertBatches::check_key_order(const OperationResults& results,
     row_count += results[index].row_count();
     unread = results[index++].changed_rows();
   }
-  // Before cluster version 4, the rows that DO UPDATE has rejected are unknown.
+  // Unless the site reports the rows that it skips, the changes do not correspond to `sites`.
   if (row_count != sites.size() && !plan_.program.get_definition().reports_rejected_rows) return;
 
   const Table& table = plan_.program.get_table();

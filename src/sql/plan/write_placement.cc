@@ -34,27 +34,6 @@ void convert_conflict_expression(Expression& expression, const logical::Insert& 
   });
 }
 
-// Sites before cluster version 4 cannot evaluate a checked_let. They check only the stored row.
-void remove_checked_lets(Expression& expression) {
-  rewrite_nodes(expression, [](Expression& let) {
-    if (let.kind != ExpressionKind::checked_let) return;
-    Expression result = std::move(let.arguments[2]);
-    rewrite_nodes(result, [&](Expression& node) {
-      if (node.kind == ExpressionKind::bound_value) node = let.arguments[0];
-    });
-    let = std::move(result);
-  });
-}
-
-bool may_move_rows(const logical::Modify& modify) {
-  return modify.table->fixed_site == 0 &&
-         std::ranges::any_of(modify.assignments, [&](const Assignment& assignment) {
-           return assignment.column == modify.table->get_primary_key().columns.front() &&
-                  assignment.value !=
-                      make_column(modify.first_column + assignment.column, assignment.value.type);
-         });
-}
-
 // Only a trigger can assign the site column another value than that of one of the two rows. Those
 // differ only if the arbiter is a global key, whose changes the site reports anyway.
 bool has_trigger_that_moves_rows(const logical::Insert& insert) {
@@ -76,17 +55,15 @@ bool must_report_old_keys(const LogicalNode& write, const std::optional<Statemen
          });
 }
 
-ProgramDefinition define_insertion(const LogicalNode& write, ClusterVersion version,
+ProgramDefinition define_insertion(const LogicalNode& write,
                                    const std::optional<StatementScope>& scope) {
   const auto& insert = *write.get_if<logical::Insert>();
-  std::vector<std::uint32_t> arbiters = insert.conflict_index_positions;
-  if (version < ClusterVersion::v4 && arbiters.size() > 1) arbiters.resize(1);
   return {.kind = ProgramKind::insert,
           .assignments = insert.assignments,
           .conflict_action = insert.conflict_action,
-          .conflict_index_positions = std::move(arbiters),
+          .conflict_index_positions = insert.conflict_index_positions,
           .moves_conflicting_rows = has_trigger_that_moves_rows(insert),
-          .reports_old_keys = version >= ClusterVersion::v4 && must_report_old_keys(write, scope)};
+          .reports_old_keys = must_report_old_keys(write, scope)};
 }
 
 // Returns the condition that the stored row equals the one that the gateway has read.
@@ -224,25 +201,19 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
 
   const ChangeReporter reporter(
       *table->table, insert != nullptr
-                         ? define_insertion(write, version_, scope_)
+                         ? define_insertion(write, scope_)
                          : define_modification(*write.get_if<logical::Modify>(), {}, false));
   const WriteCompletion::TablePlan* completion = nullptr;
   if (reporter.is_needed()) {
     completion = &completion_->add_table(*get_plan().catalog, table->table,
                                          insert == nullptr || !insert->assignments.empty());
   }
-  const bool advances_clock = version_ >= ClusterVersion::v4 && reads_clock_for_rows(write) &&
-                              may_write_several_rows(write);
+  const bool advances_clock = reads_clock_for_rows(write) && may_write_several_rows(write);
   returning.advances_clock = advances_clock;
   OperatorPointer placed;
   if (insert != nullptr) {
-    refuse_if(
-        version_ < ClusterVersion::v4 && has_trigger_that_moves_rows(*insert),
-        "ON CONFLICT with a trigger that assigns the site column, before every node is upgraded,");
     placed = compile_insert(write, std::move(returning), subqueries, completion);
   } else {
-    refuse_if(version_ < ClusterVersion::v3 && may_move_rows(*write.get_if<logical::Modify>()),
-              "updating the site column before every node is upgraded");
     const bool is_batch = get_write_mode(write) == logical::WriteMode::batch;
     if (is_batch) placed = place_modify(write, returning);
     // A second round costs less than an exclusive lock on a counter that could be reserved.
@@ -286,16 +257,15 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
                                                 SubqueryExtractor& subqueries,
                                                 const WriteCompletion::TablePlan* completion) {
   const auto& insert = *node.get_if<logical::Insert>();
-  ProgramDefinition definition = define_insertion(node, version_, scope_);
+  ProgramDefinition definition = define_insertion(node, scope_);
   if (!insert.conditions.empty()) definition.filter = make_and(insert.conditions);
   definition.advances_clock = returning.advances_clock;
   definition.reports_rejected_rows =
-      definition.filter && completion != nullptr && version_ >= ClusterVersion::v4 &&
+      definition.filter && completion != nullptr &&
       !list_assigned_global_keys(*completion, insert.assignments).empty();
   const bool is_batch = insert.mode == logical::WriteMode::batch;
   std::vector<ComputedColumn> row_parameters;
   visit_expressions(definition, [&](Expression& expression) {
-    if (version_ < ClusterVersion::v4) remove_checked_lets(expression);
     refuse_if(has_subquery_with_side_effects(get_plan(), expression),
               "a volatile call in ON CONFLICT DO UPDATE");
     rewrite_nodes(expression, [&](Expression& part) {
@@ -303,9 +273,8 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
       const ColumnId id = allocate_column();
       row_parameters.push_back({id, std::exchange(part, make_parameter(id, part.type))});
     });
-    convert_conflict_expression(
-        expression, insert, subqueries,
-        subquery_timing_ == SubqueryTiming::lazy && version_ >= ClusterVersion::v4);
+    convert_conflict_expression(expression, insert, subqueries,
+                                subquery_timing_ == SubqueryTiming::lazy);
   });
   definition.outputs = std::move(returning.outputs);
   const Table& table = *insert.table;

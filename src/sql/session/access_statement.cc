@@ -66,17 +66,6 @@ std::optional<Command> find_command(const Node& node) {
   }
 }
 
-// A node of cluster version 2 would ignore any restriction, so none may be stored.
-void check_enforceable_at_second_version(const CatalogChange& change, std::string_view tag) {
-  for (const auto& [key, row] : change.writes) {
-    if (!row) continue;
-    if (get_catalog_row_kind(key) == CatalogRowKind::user) {
-      if (const User user = decode_user(*row); user == make_unrestricted_user(user)) continue;
-    }
-    throw_unsupported(fmt::format("until every node of the cluster is upgraded, this {}", tag));
-  }
-}
-
 class AccessChange final : public Statement {
  public:
   AccessChange(std::string tag, ParsedStatement parsed, PrepareEnvironment environment,
@@ -128,9 +117,6 @@ std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement&
   if (!command) return nullptr;
   AccessEditor editor(session);
   command->plan(editor, *parsed.node);
-  if (session.get_engine().transactions.get_cluster_version() < ClusterVersion::v3) {
-    check_enforceable_at_second_version(editor.get_change(), command->tag);
-  }
   session.record_access_change();
   return std::make_shared<AccessChange>(std::move(command->tag), parsed,
                                         make_schema_environment(session), editor);

@@ -79,8 +79,6 @@ Task<Result<bool>> AdvisoryLease::acquire_lock(TimePoint deadline) {
 Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
   const TimePoint start_time = get_time();
   request_.action = action;
-  request_.current_time = to_timestamp(engine_.environment.get_wall_time());
-  request_.expiry_time = request_.current_time + advisory_lease_duration / 1us;
   proto::Round round;
   round.set_commit(true);
   if (action == Action::acquire) round.set_lock_timeout_us(row_lock_timeout_.count());

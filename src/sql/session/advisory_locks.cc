@@ -46,9 +46,6 @@ AdvisoryLocks::~AdvisoryLocks() {
 
 Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, bool should_wait) {
   Engine& engine = session.get_engine();
-  co_await session.refresh_catalog(InDoubtChange::ignore);  // It updates the cluster version.
-  refuse_if(engine.transactions.get_cluster_version() < ClusterVersion::v3,
-            "an advisory lock before every node is upgraded");
   if (locks_.size() >= max_lock_count)
     throw_error(error_code::program_limit_exceeded, "a session can hold at most {} advisory locks",
                 max_lock_count);

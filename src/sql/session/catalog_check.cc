@@ -129,12 +129,8 @@ Task<> CatalogChecker::serve_requests() {
 
 Task<CatalogLoad> CatalogChecker::check_version() {
   CatalogLoad check{.is_usable = true};
-  // A restarted node learns the cluster version during its first read.
-  const auto can_mark = [this] {
-    return transactions_.get_cluster_version() >= ClusterVersion::v4;
-  };
-  Result<proto::OperationResult> row = co_await read_version_row(
-      transactions_, ReadMode::snapshot, can_mark() ? &start_timer_ : nullptr);
+  Result<proto::OperationResult> row =
+      co_await read_version_row(transactions_, ReadMode::snapshot, &start_timer_);
   if (!row.has_value() && row.error().code == error_code::query_canceled) {
     row.error().code = error_code::serialization_failure;
     Task<CatalogLoad> bypass = bypass_prepared_change(row.error());
@@ -157,7 +153,7 @@ Task<CatalogLoad> CatalogChecker::check_version() {
     // A usable catalog lacks at most a change that follows the version in `row`.
     if (!load.is_usable) co_return load;
   }
-  if (!check.error || !can_mark()) {
+  if (!check.error) {
     marked_catalog_.reset();
     co_return check;
   }

@@ -46,13 +46,10 @@ proto::SessionReport take_report(Session& session, kv::SessionSurvey survey) {
   for (const NodeAddress node : survey.silent_nodes)
     names.push_back(fmt::format("site {} node {}", node.site, node.node));
   if (!names.empty()) {
-    const bool is_upgraded =
-        session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v3;
     session.send_notice(
         NoticeLevel::warning,
         Error(error_code::warning,
-              fmt::format("the sessions of {} were skipped: {}", fmt::join(names, ", "),
-                          is_upgraded ? "no answer" : "not every node is upgraded")));
+              fmt::format("the sessions of {} were skipped: no answer", fmt::join(names, ", "))));
   }
   return std::move(survey.report);
 }

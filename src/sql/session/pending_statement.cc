@@ -434,8 +434,7 @@ std::uint32_t PendingStatement::get_process_id() const { return session_.get_pro
 Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Precedence precedence) {
   Scheduler& scheduler = session_.get_scheduler();
   TransactionState& transaction = session_.get_transaction();
-  const bool takes_lock =
-      !scheduler.has_schema_lock() && get_cluster_version() >= ClusterVersion::v4;
+  const bool takes_lock = !scheduler.has_schema_lock();
   if (takes_lock) {
     transaction.get_schema_guard().release_lock();
     SiteOperations operations;

@@ -70,8 +70,7 @@ class SchemaChange final : public Statement {
     // A batch that can restart, but may not be repeated for an outdated block, is a repetition.
     const bool is_repeated = !may_repeat_batch_ && session_.get_scheduler().can_restart();
     const bool is_starving = session_.get_transaction().get_schema_guard().get_age() > 0us;
-    bool locks_first = is_block && (is_repeated || is_starving) &&
-                       context.get_cluster_version() >= ClusterVersion::v4;
+    bool locks_first = is_block && (is_repeated || is_starving);
     const AdvisoryLocks& advisory_locks = session_.get_transaction().get_advisory_locks();
     const bool had_advisory_locks = !advisory_locks.is_empty();
     const auto settings = is_block ? session_.get_settings().take_snapshot() : nullptr;

@@ -26,8 +26,7 @@ bool SchemaGuard::begin_statement(Session& session) {
   const bool may_lock =
       !has_requested_lock_ && !scheduler.has_sent_round() && !scheduler.has_pending_statements() &&
       !tracker_->is_empty() &&
-      !(session.get_transaction().is_long_read() && session.get_settings().is_read_only()) &&
-      engine.transactions.get_cluster_version() >= ClusterVersion::v4;
+      !(session.get_transaction().is_long_read() && session.get_settings().is_read_only());
   if (may_lock) {
     const TimePoint now = engine.environment.get_time();
     const auto shared = tracker_->find_starvation(shared_key_, now);

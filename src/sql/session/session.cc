@@ -182,13 +182,10 @@ Task<> Session::check_catalog_for_change() {
   // After a schema change the transaction holds the catalog's lock, so its copy is current.
   if (transaction_.get_catalog()) co_return;
   // A refresh would wait for an open schema change, without the priority of the schema lock.
-  if (engine_.transactions.get_cluster_version() >= ClusterVersion::v4) {
-    co_await confirm_catalog();
-    is_catalog_checked_ = true;
-    check_role_schema();
-    if (!is_catalog_in_doubt()) co_return;
-  }
-  co_await refresh_catalog(InDoubtChange::fail);
+  co_await confirm_catalog();
+  is_catalog_checked_ = true;
+  check_role_schema();
+  if (is_catalog_in_doubt()) co_await refresh_catalog(InDoubtChange::fail);
 }
 
 const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {

@@ -43,8 +43,7 @@ Task<proto::RoundResult> run_probe(Session& session, proto::Round round) {
 }  // namespace
 
 bool uses_table_leases(Session& session) {
-  return session.get_settings().is_read_only() && !session.get_scheduler().has_written() &&
-         session.get_engine().transactions.get_cluster_version() >= ClusterVersion::v4;
+  return session.get_settings().is_read_only() && !session.get_scheduler().has_written();
 }
 
 Task<> acquire_table_lease(Session& session, std::shared_ptr<const Table> table,

@@ -10,7 +10,7 @@
 // deadline and a change of leader, so it holds a shared advisory lock for the table at its home
 // site: a table lease. A schema change waits for the leases before it requests any lock, so its
 // wait delays only new leases without NOWAIT. It then fails with stale_catalog if one was acquired
-// meanwhile. They need cluster version 4.
+// meanwhile.
 namespace interlock::sql {
 
 class Session;

@@ -208,12 +208,6 @@ void plan_create_role(AccessEditor& editor, const Node& node) {
             .id = session.get_environment().draw_random_bits()};
   check_can_manage(editor, user, "create");
   check_new_name(editor, user.name);
-  if (session.get_engine().transactions.get_cluster_version() < ClusterVersion::v3) {
-    user = make_unrestricted_user(user);
-    editor.send_warning(error_code::warning,
-                        "until every node of the cluster is upgraded, a new role is a member of "
-                        "pg_read_all_data and pg_write_all_data");
-  }
   apply_attributes(options, user, session);
   check_can_manage(editor, user, "create");
   editor.get_change().put_user(user);

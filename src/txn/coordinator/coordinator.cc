@@ -374,7 +374,7 @@ void Coordinator::send_requests(Transaction& transaction) {
 // A site that knows only a lower rank would extend the waits for the transaction's locks, so no
 // member of a cycle might time out before it does.
 void Coordinator::send_rank_notices(Transaction& transaction) {
-  if (!has_priority(transaction.rank) || !context_.is_version_active(ClusterVersion::v4)) return;
+  if (!has_priority(transaction.rank)) return;
   for (SiteState& site : transaction.sites) {
     if (site.round_number == 0 || site.rank == transaction.rank) continue;
     site.rank = transaction.rank;
@@ -720,7 +720,7 @@ void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause)
   // A schema change must request no lock on the catalog before it has the schema lock.
   if (cause == AbortCause::failure || transaction.is_preliminary_round ||
       get_rank_class(transaction.rank) == RankClass::schema_change ||
-      !context_.contention.remembers_locks || !context_.is_version_active(ClusterVersion::v3)) {
+      !context_.contention.remembers_locks) {
     *locks = {};
     return;
   }

@@ -241,7 +241,6 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     body.set_remaining_us(
         std::max(attempt.start_time + kv::transaction_timeout - now, Duration{}).count());
     body.set_session_id(attempt.session_id);
-    if (cluster_version_ < ClusterVersion::v4) body.clear_operation_hashes();
     environment_.send_request(std::move(request));
   }
 
@@ -249,7 +248,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     if (!attempt.id) return;
     proto::GatewayRequest request = make_request();
     request.set_abandoned_id(to_integer(*attempt.id));
-    request.set_expects_retry(attempt.expects_retry && cluster_version_ >= ClusterVersion::v4);
+    request.set_expects_retry(attempt.expects_retry);
     environment_.send_request(std::move(request));
     abandon_times_.emplace(*attempt.id, environment_.get_time());
   }
@@ -279,7 +278,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     request.mutable_status()->set_transaction_id(to_integer(*attempt.id));
     request.mutable_status()->set_round_number(attempt.round_number);
     request.mutable_status()->set_abort(is_resolving);
-    request.set_expects_retry(attempt.expects_retry && cluster_version_ >= ClusterVersion::v4);
+    request.set_expects_retry(attempt.expects_retry);
     request.mutable_status()->set_interrupt(attempt.is_interrupted);
     environment_.send_request(std::move(request));
   }

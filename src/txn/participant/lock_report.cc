@@ -13,15 +13,14 @@ using proto::ReportedLock;
 constexpr std::size_t max_reported_lock_count = 48;
 constexpr std::size_t max_report_bytes = std::size_t{16} << 10;
 
-ReportedLock& add_lock(const Branch& branch, const lock::LockRequest& request,
-                       proto::LockReport& report) {
+ReportedLock& add_lock(const lock::LockRequest& request, proto::LockReport& report) {
   ReportedLock& lock = *report.add_locks();
   lock.set_key(request.key.data(), request.key.size());
   if (!request.end_key.empty()) lock.set_end_key(request.end_key.data(), request.end_key.size());
   if (request.is_logged) lock.set_mode(ReportedLock::VERSION);
   if (!request.mode.adds.empty()) lock.set_mode(ReportedLock::RESERVATION);
   if (!request.mode.assigns.empty()) lock.set_mode(ReportedLock::EXCLUSIVE);
-  if (branch.workspace->locks_columns && get_access(lock) != request.mode) {
+  if (get_access(lock) != request.mode) {
     lock.set_read_columns(request.mode.reads.get_bits());
     lock.set_assigned_columns(request.mode.assigns.get_bits());
     lock.set_added_columns(request.mode.adds.get_bits());
@@ -67,7 +66,7 @@ std::string report_held_locks(Branch& branch, const lock::LockTable& lock_table,
   proto::LockReport report;
   std::size_t remaining_bytes = max_report_bytes;
   for (const lock::LockRequest& request : lock_table.get_held_locks(branch.id)) {
-    ReportedLock& lock = add_lock(branch, request, report);
+    ReportedLock& lock = add_lock(request, report);
     if (rows == nullptr || branch.has_large_rows) continue;
     // Otherwise large rows would be read again after every round, only to be left out.
     branch.has_large_rows =
@@ -85,14 +84,14 @@ std::string report_needed_locks(const Branch& branch, const lock::LockTable& loc
       lock_table.get_lock_count(branch.id) + needed_count <= max_reported_lock_count;
   proto::LockReport report;
   if (round.has_stalled)
-    add_lock(branch, round.steps[round.next_step].request, report).set_is_stalled(true);
+    add_lock(round.steps[round.next_step].request, report).set_is_stalled(true);
   // To request the locks of the last round earlier would save no round, and hold them longer.
   if (!is_small || round.request.prepare()) return encode_report(report);
   for (const lock::LockRequest& request : lock_table.get_held_locks(branch.id)) {
-    add_lock(branch, request, report);
+    add_lock(request, report);
   }
   for (std::size_t index = round.next_step; index < round.steps.size(); ++index) {
-    add_lock(branch, round.steps[index].request, report);
+    add_lock(round.steps[index].request, report);
   }
   return encode_report(report);
 }

@@ -250,8 +250,7 @@ void LockWaits::preempt_holders(Branch& branch) {
   if (age < min_preemption_age || wait.has_preempted ||
       get_rank_class(branch.rank) != RankClass::old_retry ||
       context_.now - wait.start_time <
-          max_priority_timeout_with_locks * min_preemption_age.count() / age.count() ||
-      !context_.is_version_active(ClusterVersion::v4)) {
+          max_priority_timeout_with_locks * min_preemption_age.count() / age.count()) {
     return;
   }
   wait.has_preempted = true;
@@ -277,8 +276,7 @@ void LockWaits::send_preemption(const Branch& waiter, TransactionId holder, bool
 
 bool LockWaits::extend_catalog_wait(Branch& branch) {
   const proto::Precedence precedence = get_wait_precedence(branch);
-  if (precedence == proto::PRECEDENCE_NONE || has_fixed_timeout(branch) ||
-      !context_.is_version_active(ClusterVersion::v4)) {
+  if (precedence == proto::PRECEDENCE_NONE || has_fixed_timeout(branch)) {
     return false;
   }
   LockWait& wait = *branch.round->wait;

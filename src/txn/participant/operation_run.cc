@@ -287,8 +287,7 @@ class View final : public kv::TransactionView {
 
   bool can_update_columns(std::string_view key) const {
     const WriteBuffer::UpdateMap& updates = workspace_.writes.get_updates();
-    return workspace_.locks_columns &&
-           (updates.size() + run_.writes.get_updates().size() < max_updated_row_count ||
+    return (updates.size() + run_.writes.get_updates().size() < max_updated_row_count ||
             updates.contains(key)) &&
            find_written_row(key) == nullptr;
   }
@@ -465,7 +464,6 @@ class View final : public kv::TransactionView {
 }  // namespace
 
 kv::Access Workspace::get_needed_lock(std::string_view key, kv::Access access) const {
-  if (!locks_columns) return access.widen_to_row();
   // The transaction's own assignment hides the committed value, so reading it locks nothing more.
   if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared)) {
     access.reads =

@@ -39,11 +39,7 @@ struct Workspace {
   // Returns the lock that `access` to `key` needs, or to a range if `key` is empty.
   kv::Access get_needed_lock(std::string_view key, kv::Access access) const;
 
-  // False if the transaction began here before cluster version 3. It then locks and writes whole
-  // rows, except for declared reservations, which its prepare record lists.
-  bool locks_columns = true;
   std::optional<kv::LeaderTime> arrival_time;  // See kv::TransactionView::get_arrival_time().
-  std::vector<proto::Reservation> logged_reservations;
   std::size_t reservation_count = 0;
   HeldLocks locks;
   WriteBuffer writes;

@@ -28,19 +28,15 @@ std::string PartQueue::take_next_part() {
   return std::move(next.part);
 }
 
-std::uint32_t PartQueue::remove_expected_results(const proto::Part& part, proto::PartResult& result,
-                                                 bool may_lack_changed_rows) {
+std::uint32_t PartQueue::remove_expected_results(const proto::Part& part,
+                                                 proto::PartResult& result) {
   if (expected_results_.empty()) return 0;
   proto::PartResult expected;
   if (!parse_message(expected_results_, expected)) return validated_count_ + 1;
   for (int index = 0; index < expected.results_size(); ++index) {
     if (index == result.results_size()) return validated_count_ + 1;
-    proto::OperationResult& expected_result = *expected.mutable_results(index);
-    if (may_lack_changed_rows && !expected_result.digest().empty() &&
-        expected_result.changed_rows().empty()) {
-      expected_result.set_changed_rows(result.results(index).changed_rows());
-    }
-    if (!is_expected_result(expected_result, result.results(index))) return validated_count_ + 1;
+    if (!is_expected_result(expected.results(index), result.results(index)))
+      return validated_count_ + 1;
     if (!part.operations(index).program().empty()) ++validated_count_;
   }
   result.mutable_results()->DeleteSubrange(0, expected.results_size());

@@ -23,9 +23,7 @@ class PartQueue {
 
   // Removes the expected results from `result`, that of the running `part`. Returns 0, or
   // ExecuteReply.differing_result_number if one differs or its operation has failed.
-  // With `may_lack_changed_rows`, an expected result that has a digest need not have those.
-  std::uint32_t remove_expected_results(const proto::Part& part, proto::PartResult& result,
-                                        bool may_lack_changed_rows);
+  std::uint32_t remove_expected_results(const proto::Part& part, proto::PartResult& result);
 
  private:
   struct WaitingPart {

@@ -134,10 +134,7 @@ void Participant::receive_execute(proto::Execute request) {
     branch->id = id;
     branch->serial = request.serial();
     branch->workspace = std::make_shared<Workspace>();
-    branch->workspace->locks_columns = context_.is_version_active(ClusterVersion::v3);
-    if (context_.is_version_active(ClusterVersion::v4)) {
-      branch->workspace->arrival_time = context_.get_leader_time();
-    }
+    branch->workspace->arrival_time = context_.get_leader_time();
   } else if (branch->state != State::idle || round_number != branch->round_number + 1) {
     return;  // A duplicate.
   }
@@ -193,17 +190,6 @@ kv::SealedWrites Participant::seal_writes(Branch& branch) {
   const std::shared_ptr<Workspace> workspace = std::move(branch.workspace);
   scratch_locks_.Clear();
   std::string writes = workspace->writes.take_write_batch();
-  if (!context_.is_version_active(ClusterVersion::v3)) {
-    // Its updates are exactly the deltas of its reservations on the rows that it has not replaced.
-    const std::string_view updates = kv::get_leading_updates(writes);
-    KeySet keys;
-    kv::visit_writes(updates, [&](const kv::Write& update) { keys.emplace(update.key); });
-    writes.erase(0, updates.size());
-    for (proto::Reservation& reservation : workspace->logged_reservations) {
-      if (keys.contains(reservation.key()))
-        *scratch_locks_.add_reservations() = std::move(reservation);
-    }
-  }
   for (const std::string& key : branch.version_keys) scratch_locks_.add_version_keys(key);
   return {std::move(writes), serialize_message(scratch_locks_)};
 }

@@ -48,9 +48,6 @@ bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wak
   workspace.record_reservation(declared->key);
   workspace.undo_log.record_write(workspace.writes, declared->key);
   workspace.writes.add_update(declared->key, declared->reservation.encode_update());
-  if (!workspace.locks_columns) {
-    workspace.logged_reservations.push_back(round.part->operations(index).reservation());
-  }
   return true;
 }
 
@@ -88,7 +85,6 @@ void revoke_reservation(Branch& branch, std::string_view key, lock::LockTable& l
                         Wakeups& wakeups) {
   revoke_declared_grants(branch, key, lock_table, wakeups);
   append_wakeups(lock_table.revoke_reservation(branch.id, key), wakeups);
-  if (!branch.workspace->locks_columns) branch.workspace->logged_reservations.pop_back();
 }
 
 void revoke_unused_reservations(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups) {

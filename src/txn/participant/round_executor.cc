@@ -248,12 +248,7 @@ void RoundExecutor::continue_round(Branch& branch) {
 
 void RoundExecutor::finish_part(Branch& branch) {
   RoundProgress& round = *branch.round;
-  // A gateway of release 0.3.0 omits them, and in every retry answers from the rows that an earlier
-  // round locked.
-  const bool may_lack_changed_rows =
-      !context_.is_version_active(ClusterVersion::v4) && round.request.round_number() > 1;
-  round.differing_result_number =
-      round.parts.remove_expected_results(*round.part, round.result, may_lack_changed_rows);
+  round.differing_result_number = round.parts.remove_expected_results(*round.part, round.result);
   if (round.differing_result_number != 0) {
     return listener_.on_round_aborted(branch, make_validation_error(context_.site));
   }

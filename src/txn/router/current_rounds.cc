@@ -139,10 +139,7 @@ std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
     return Cause::not_mirrored;
   }
   if (has_changed_schema_) return Cause::not_mirrored;
-  // A site of an earlier version does not validate OperationResult.changed_rows.
-  if (!round.may_speculate() || router_.environment.get_cluster_version() < ClusterVersion::v4) {
-    return Cause::speculation_off;
-  }
+  if (!round.may_speculate()) return Cause::speculation_off;
   if (std::ranges::any_of(fingerprints,
                           std::bind_front(&ValidationFailures::forbids_speculation, &failures_))) {
     return Cause::failed_validation;
@@ -156,10 +153,6 @@ std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
 
 Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
                                              std::span<const Fingerprint> fingerprints) {
-  // A coordinator of an earlier version would not pass on the expected results.
-  if (router_.environment.get_cluster_version() < ClusterVersion::v3) {
-    co_return LocalAnswer{.cause = Cause::speculation_off};
-  }
   if (round.is_schema_change() && locks_catalog(round)) {
     round.set_may_speculate(false);
     co_return LocalAnswer{.cause = Cause::not_mirrored};
@@ -282,7 +275,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
   if (reply.has_error()) throw kv::decode_error(reply.error());
   if (!round.commit()) {
     has_remote_writes_ = reply.has_remote_writes();
-    // A coordinator of cluster version 2 gives no timestamp, and then nothing is compared with it.
+    // A timestamp of 0 would mean that the transaction has taken no locks.
     const LogicalTime timestamp = std::max<std::uint64_t>(reply.timestamp(), 1);
     get_speculation().set_locked_timestamp(timestamp);
     for (const SiteId site : sites) speculation_->get_list(site).mark_sent(timestamp);
@@ -400,10 +393,7 @@ void CurrentRounds::discard_reads() {
 }
 
 void CurrentRounds::check_reads_can_be_validated() const {
-  if (!has_discarded_reads_ && find_sites(&OperationList::has_unsent_error) == 0 &&
-      (!has_snapshot_reads_ || router_.environment.get_cluster_version() >= ClusterVersion::v3)) {
-    return;
-  }
+  if (!has_discarded_reads_ && find_sites(&OperationList::has_unsent_error) == 0) return;
   Error error(error_code::serialization_failure,
               "could not serialize access: rows that the transaction read may have changed");
   error.hint = "Retry the transaction, or read the rows with FOR UPDATE.";

@@ -30,24 +30,6 @@ bool scans_several_sites(const proto::Round& round) {
          }) > 1;
 }
 
-// Returns a round with only the locks of LOCK TABLE in `round`, which has read options.
-proto::Round copy_definition_locks(const proto::Round& round) {
-  proto::Round lock_round;
-  // A stale read must not depend on a lock.
-  if (round.commit() || round.read_options().max_staleness_us() != 0) return lock_round;
-  for (const proto::Part& part : round.parts()) {
-    for (const proto::Operation& operation : part.operations()) {
-      if (!operation.has_locking_clause() || !operation.arguments().empty()) continue;
-      if (lock_round.parts().empty()) lock_round.add_parts()->set_site(part.site());
-      // The read checks the version, which may be that of an earlier snapshot.
-      (*lock_round.mutable_parts(0)->add_operations() = operation).clear_version_checks();
-    }
-  }
-  lock_round.set_lock_timeout_us(round.lock_timeout_us());
-  lock_round.set_has_savepoint(round.has_savepoint());
-  return lock_round;
-}
-
 }  // namespace
 
 RoutedTransaction::RoutedTransaction(Router& router, std::uint32_t session_id)
@@ -102,7 +84,6 @@ void RoutedTransaction::cancel() {
   }
   if (activity_ == Activity::delivering) return;
   if (!round_.has_savepoint()) return abort_transaction(make_canceled_error());
-  if (definition_locker_ && definition_locker_->on_result_) return definition_locker_->cancel();
   // The transaction survives, so only a read of a snapshot can simply be dropped.
   if (activity_ == Activity::running_round && mode_ == Mode::snapshot &&
       !current_.is_round_outstanding()) {
@@ -165,27 +146,7 @@ Task<proto::RoundResult> RoutedTransaction::route_round() {
       (round_.commit() && current_.has_unlocked_results())) {
     return current_.run_round(round_, fingerprints_);
   }
-  proto::Round lock_round = copy_definition_locks(round_);
-  return lock_round.parts().empty() ? run_read() : lock_definitions_and_read(std::move(lock_round));
-}
-
-Task<proto::RoundResult> RoutedTransaction::lock_definitions_and_read(proto::Round lock_round) {
-  const bool has_earlier_locks = definition_locker_ != nullptr;
-  if (!has_earlier_locks) definition_locker_ = std::make_unique<RoutedTransaction>(router_, 0);
-  const Future<Result<proto::RoundResult>> finished;
-  definition_locker_->run_round(lock_round, finished.get_resolver());
-  const Result<proto::RoundResult> result = co_await finished;
-  if (!result.has_value()) {
-    definition_locker_.reset();
-    // A snapshot outlasts the deadline of locks, and a change of the leader.
-    if (!has_earlier_locks || result.error().code != error_code::serialization_failure)
-      throw Error(result.error());
-    Task<proto::RoundResult> retry = lock_definitions_and_read(std::move(lock_round));
-    co_return co_await retry;
-  }
-  if (has_part_error(*result))
-    co_return make_part_errors(round_, kv::decode_error(result->parts(0).error()));
-  co_return co_await run_read();
+  return run_read();
 }
 
 void RoutedTransaction::record_fingerprints() {
@@ -402,7 +363,6 @@ void RoutedTransaction::end_transaction(Error error) {
   mode_ = Mode::ended;
   idle_deadline_ = TimePoint::max();
   reader_.reset();
-  definition_locker_.reset();
   current_.abort_attempt(error_->is_retryable());
 }
 

@@ -65,7 +65,6 @@ class RoutedTransaction final : public kv::Transaction {
   void start_round();
   Task<> run_client_round();
   Task<proto::RoundResult> route_round();
-  Task<proto::RoundResult> lock_definitions_and_read(proto::Round lock_round);
   Task<> choose_read_mode();
   Task<proto::RoundResult> run_read();
   Task<proto::RoundResult> run_exempt_read();
@@ -94,9 +93,6 @@ class RoutedTransaction final : public kv::Transaction {
 
   CurrentRounds current_;
   std::unique_ptr<SnapshotReader> reader_;
-  // Holds the locks of a read-only transaction's LOCK TABLE, which a snapshot must not release.
-  // From cluster version 4 on, the session has a table lease instead.
-  std::unique_ptr<RoutedTransaction> definition_locker_;
   bool has_read_ = false;  // The client has the result of a read.
   bool is_read_exempt_ = false;
   // These tell a repeated statement why its last timestamp may have failed.

@@ -165,7 +165,6 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
 // because the leader's clock had passed that before it logged it.
 Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
                                                  proto::PartResult& result) {
-  if (router_.environment.get_cluster_version() < ClusterVersion::v3) co_return false;
   const TimePoint deadline = router_.environment.get_time() + Router::max_local_wait;
   const LocalCopies::Position position = co_await router_.confirm_position();
   if (!position) co_return false;

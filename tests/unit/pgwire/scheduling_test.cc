@@ -136,19 +136,5 @@ TEST_F(SchedulingTest, OldCatalogRepeatsTheBatchOnlyBeforeItsFirstResult) {
   EXPECT_EQ(exchange(encode_query("ROLLBACK; SELECT * FROM u")), "ROLLBACK, SELECT 0, I");
 }
 
-TEST_F(SchedulingTest, StoredExpressionsUseOnlyFunctionsOfTheActiveClusterVersion) {
-  const std::string add_check = encode_query("ALTER TABLE u ADD CHECK (regexp_instr(s, 'a') > 0)");
-  transactions.cluster_version = ClusterVersion::v2;
-  EXPECT_EQ(exchange(encode_query(
-                "CREATE TABLE u (s text PRIMARY KEY CHECK (regexp_count(s, 'a') > 0))")),
-            "CREATE TABLE, I");
-  EXPECT_EQ(exchange(add_check), "0A000, I");
-  EXPECT_EQ(exchange(encode_query(
-                "ALTER TABLE u ALTER s SET DEFAULT regexp_substr(gen_random_uuid()::text, 'a.')")),
-            "0A000, I");
-  transactions.cluster_version = ClusterVersion::v3;
-  EXPECT_EQ(exchange(add_check), "ALTER TABLE, I");
-}
-
 }  // namespace
 }  // namespace interlock::pgwire

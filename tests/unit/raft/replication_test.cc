@@ -313,21 +313,6 @@ TEST(Replication, BackfillContinuesAfterTheLeaderDropsItsFirstEntries) {
   EXPECT_EQ(site.get_process(3).get_applied_count(), 350);
 }
 
-// Expected to fail, as the remainder of BUG-73. A leader of release 0.3.0 names no log base.
-TEST(Replication, SnapshotWithoutALogBaseIsFollowedByTheEntriesThatReadersNeed) {
-  TestSite site(3, create_small_options());
-  create_truncated_log(site);
-  site.filter = [&](Envelope envelope) {
-    if (!envelope.message.has_snapshot_chunk()) return true;
-    envelope.message.mutable_snapshot_chunk()->clear_log_base_index();
-    site.deliver_message(envelope);
-    return false;
-  };
-  site.wait_for_convergence();
-  const LogIndex base_index = site.get_process(3).log->get_log().get_base_index();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(base_index, site.history.needed_index), "base_index");
-}
-
 // Expected to fail, as the remainder of BUG-73. The member with the whole log cannot campaign.
 TEST(Replication, NodeElectedDuringABackfillGetsTheEntriesThatReadersNeed) {
   TestSite site(3, create_small_options());

@@ -5,31 +5,15 @@
 #include <initializer_list>
 #include <string>
 
-#include "base/cluster_version.h"
 #include "simulation/scripted_cluster.h"
 
 namespace interlock::simulation {
 namespace {
 
-// Restarts the nodes, which start at the minimum version, so that they support `version`.
-void upgrade_nodes(ScriptedCluster& cluster, ClusterVersion version) {
-  Cluster& nodes = cluster.get_cluster();
-  for (auto& [address, node] : nodes.get_nodes()) {
-    node.process.reset();
-    node.machine.supported_version = version;
-    nodes.start_node(node);
-  }
-  cluster.get_context().loop.run_for(10s);
-  ASSERT_TRUE(nodes.is_version_active(version));
-}
-
 // Returns the error code of a DELETE whose privilege was revoked after a schema change of its
 // transaction had timed out, behind a writer that has read pg_catalog.
-std::string delete_after_revocation(ClusterVersion version) {
-  Scenario scenario = make_healthy_scenario(1, 1, 80ms);
-  scenario.has_upgrade = true;
-  ScriptedCluster cluster(1, scenario);
-  upgrade_nodes(cluster, version);
+std::string delete_after_revocation() {
+  ScriptedCluster cluster(1, make_healthy_scenario(1, 1, 80ms));
   const auto run_statements = [&](SqlClient& client, std::initializer_list<const char*> texts) {
     for (const char* text : texts) EXPECT_EQ(cluster.run_query(client, text).error_message, "");
   };
@@ -47,12 +31,8 @@ std::string delete_after_revocation(ClusterVersion version) {
   return (deletion.is_success() ? cluster.run_query(user, "COMMIT") : deletion).error_code;
 }
 
-TEST(FailedSchemaChange, RevocationAppliesAtVersion4) {
-  EXPECT_THAT(delete_after_revocation(ClusterVersion::v4), testing::AnyOf("42501", "40001"));
-}
-
-TEST(FailedSchemaChange, RevocationAppliesAtVersion3) {
-  EXPECT_THAT(delete_after_revocation(ClusterVersion::v3), testing::AnyOf("42501", "40001"));
+TEST(FailedSchemaChange, RevocationApplies) {
+  EXPECT_THAT(delete_after_revocation(), testing::AnyOf("42501", "40001"));
 }
 
 }  // namespace

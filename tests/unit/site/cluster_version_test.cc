@@ -28,14 +28,14 @@ TEST(ClusterVersionTest, UnknownRecordOrVersionStopsTheNode) {
 }
 
 TEST(ClusterVersionTest, UpgradeWaitsForEveryNodeOfEverySite) {
-  SupportedVersions versions({.site = 1, .node = 1}, 2, 2, ClusterVersion::v3);
-  versions.record_site_version(2, ClusterVersion::v3);
-  EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v2);
-  versions.record_node_version(2, ClusterVersion::v3);
-  EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v3);
-  versions.record_site_version(2, ClusterVersion::v2);
-  EXPECT_EQ(versions.get_site_version(), ClusterVersion::v3);
-  EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v2);
+  SupportedVersions versions({.site = 1, .node = 1}, 2, 2, ClusterVersion::v5);
+  versions.record_site_version(2, ClusterVersion::v5);
+  EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v4);
+  versions.record_node_version(2, ClusterVersion::v5);
+  EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v5);
+  versions.record_site_version(2, ClusterVersion::v4);
+  EXPECT_EQ(versions.get_site_version(), ClusterVersion::v5);
+  EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v4);
 }
 
 }  // namespace

@@ -92,7 +92,7 @@ TEST_F(WriteGuardTest, RefusesRowsOfOtherSites) {
   EXPECT_EQ(try_insert(Value(1), Value()), "XX000");
   EXPECT_EQ(try_insert(Value(), Value()), "23502");
   ASSERT_EQ(try_insert(Value(2), Value()), "none");
-  // A gateway before cluster version 4 does not move the row of an upsert.
+  // Without moves_conflicting_rows, the site must refuse an upsert that changes the site column.
   const std::vector<Row> rows = {{Value(2), Value(), Value(0)}};
   const ProgramDefinition upsert{.kind = ProgramKind::insert,
                                  .assignments = {make_assignment(0, make_integer(3))},

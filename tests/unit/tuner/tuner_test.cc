@@ -32,8 +32,6 @@ class TunerTest : public ::testing::Test {
 
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
-    tuners[site]->set_cluster_version(cluster_version);
-    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, 0s);
   }
 
   void run_for(Duration duration) {
@@ -124,7 +122,6 @@ class TunerTest : public ::testing::Test {
   int isolated_site = -1;
   Duration first_site_sync_duration = 1ms;
   int failures_per_step = 0;  // Attempts that need an unreachable site.
-  ClusterVersion cluster_version = ClusterVersion::v3;
 };
 
 TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
@@ -318,18 +315,6 @@ TEST_F(TunerTest, EveryChangeOfATableHasARow) {
   EXPECT_FALSE(tuners[2]->pin_timeouts(std::array{900.0, 7.0}));
   tuners[3]->reset_timeouts();
   check_rows_for(120s);
-}
-
-TEST_F(TunerTest, KeepsItsStoredTableUntilEveryNodeIsUpgraded) {
-  cluster_version = ClusterVersion::v2;
-  for (proto::TunerState& state : states) state.add_timeouts_ms(7);
-  start_sites({});
-  run_for(60s);
-  EXPECT_THAT(tuners[0]->get_timeouts(), Each(7ms));
-  EXPECT_FALSE(tuners[0]->advance_time(now += 1s).broadcast);
-  for (const auto& tuner : tuners) tuner->set_cluster_version(ClusterVersion::v3);
-  run_for(60s);
-  EXPECT_NEAR(get_learned_timeout_ms(0), 100, 50);
 }
 
 TEST_F(TunerTest, NewLeaderContinuesFromTheLoggedTable) {

@@ -11,7 +11,7 @@ namespace interlock::txn {
 namespace {
 
 // The actual result is large enough for a digest, and has the changed rows "actual".
-bool is_validated(const std::string& expected_changed_rows, bool may_lack_changed_rows) {
+bool is_validated(const std::string& expected_changed_rows) {
   proto::PartResult actual;
   actual.add_results()->set_data(std::string(1000, 'x'));
   actual.mutable_results(0)->set_changed_rows("actual");
@@ -24,14 +24,13 @@ bool is_validated(const std::string& expected_changed_rows, bool may_lack_change
   queue.take_next_part();
   proto::Part part;
   part.add_operations();
-  return queue.remove_expected_results(part, actual, may_lack_changed_rows) == 0;
+  return queue.remove_expected_results(part, actual) == 0;
 }
 
-TEST(PartQueueTest, OnlyAnEarlierReleaseMayOmitChangedRows) {
-  EXPECT_TRUE(is_validated("actual", false));
-  EXPECT_FALSE(is_validated("", false));
-  EXPECT_TRUE(is_validated("", true));
-  EXPECT_FALSE(is_validated("other", true));
+TEST(PartQueueTest, ValidatesChangedRowsBesideADigest) {
+  EXPECT_TRUE(is_validated("actual"));
+  EXPECT_FALSE(is_validated(""));
+  EXPECT_FALSE(is_validated("other"));
 }
 
 }  // namespace
