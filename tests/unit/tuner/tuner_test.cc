@@ -32,6 +32,7 @@ class TunerTest : public ::testing::Test {
 
   void start_site(int site, const TunerOptions& options) {
     tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
+    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, 0s);
   }
 
   void run_for(Duration duration) {
