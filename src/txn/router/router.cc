@@ -54,6 +54,7 @@ void Router::receive_position(proto::ReadPosition position) {
 void Router::resend_requests() {
   position_resend_time_ = {};
   snapshot_client.schedule_probes();
+  next_sweep_time_ = {};
 }
 
 TimePoint Router::get_position_request_time() const {
