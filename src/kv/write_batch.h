@@ -11,7 +11,7 @@ enum class WriteKind : char {
   put = 1,
   erase = 2,
   erase_range = 3,
-  //  An update changes some columns (kv/column_update.h). It is
+  // An update changes some columns (kv/column_update.h). It is
   // not idempotent, so row stores ignore it: the record that commits it also has an updated_row,
   // which the leader computed from all earlier records. Versions ignore that one instead, because
   // it can include commits with later timestamps, and lack some with earlier ones.

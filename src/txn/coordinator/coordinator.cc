@@ -625,6 +625,7 @@ bool Coordinator::check_leases(Transaction& transaction) {
   // The home site's lease is its bound, even if the transaction has no locks here: a later leader
   // may report it as aborted, and the participants then release it at that leader's clock.
   if (transaction.timestamp <= context_.log.get_clock_bound()) return is_within_leases;
+  transaction.awaits_clock_bound = true;
   context_.log.append_barrier([this, id = transaction.id] {
     if (Transaction* waiting = find_transaction(id)) try_finish_round(*waiting);
   });
@@ -818,11 +819,17 @@ void Coordinator::sweep_timeouts() {
   });
   const LogicalTime renewal_time = context_.read_clock() + lease_renewal_margin.count();
   std::vector<std::pair<Transaction*, Error>> aborts;
+  std::vector<TransactionId> covered_ids;
   for (const auto& [id, transaction] : transactions_) {
     if (transaction->phase == Phase::committing) continue;
     if (std::optional<Error> error = find_abort_cause(*transaction)) {
       aborts.emplace_back(transaction.get(), std::move(*error));
       continue;
+    }
+    // On a slow log, a sufficient bound is applied a whole write before check_leases()'s barrier.
+    if (transaction->timestamp <= context_.log.get_clock_bound() &&
+        std::exchange(transaction->awaits_clock_bound, false)) {
+      covered_ids.push_back(id);
     }
     for (SiteState& site : transaction->sites) {
       if (site.site != context_.site && (site.is_reply_pending || site.lease < renewal_time)) {
@@ -833,6 +840,7 @@ void Coordinator::sweep_timeouts() {
   for (const auto& [transaction, error] : aborts) {
     abort_transaction(*transaction, kv::encode_error(error));
   }
+  try_finish_rounds(covered_ids);
 }
 
 }  // namespace interlock::txn

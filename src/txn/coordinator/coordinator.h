@@ -134,6 +134,7 @@ class Coordinator {
     Rank rank = lowest_rank;
     TimePoint priority_start_time = TimePoint::max();  // Of the attempt that gave it its priority.
     bool expects_retry = false;
+    bool awaits_clock_bound = false;  // Its timestamp was above the logged bound.
     // The running round is not `request`, but one that must precede it and has no results.
     bool is_preliminary_round = false;
     TimePoint deadline;
