@@ -435,11 +435,15 @@ void LockWaits::expire_waits_for_table_lockers() {
               std::ranges::count(blockers, locker_id) != 0);
     };
     if (std::ranges::none_of(table_lockers_, may_be_held_up)) {
-      const auto is_winning_locker = [&](TransactionId blocker) {
-        return table_lockers_.contains(blocker) &&
-               !is_starving_beside(*branch, *find_branch(branches_, blocker));
+      const auto is_winning_locker = [&, waiter_id = id](TransactionId locker_id) {
+        const Branch* locker = find_branch(branches_, locker_id);
+        if (locker == nullptr || is_starving_beside(*branch, *locker)) return false;
+        // The locker may also wait for this retry, which waits for a third transaction.
+        return std::ranges::count(blockers, locker_id) != 0 ||
+               (locker->round && locker->round->wait &&
+                std::ranges::count(lock_table_.get_blocking_holders(locker_id), waiter_id) != 0);
       };
-      if (std::ranges::none_of(blockers, is_winning_locker)) continue;
+      if (std::ranges::none_of(table_lockers_, is_winning_locker)) continue;
       // An older retry would outlast the locker in a deadlock. Its next attempt waits for this lock
       // without holding others, and keeps its rank.
       branch->round->has_stalled = true;
