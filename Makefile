@@ -8,7 +8,7 @@ CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
 PYTHON_COMMANDS := $(shell grep -rlx '.!/usr/bin/python3' tools --exclude='*.py')
 PYTHON_TOOLS = $(shell find tools -name '*.py') $(PYTHON_COMMANDS)
 
-.PHONY: build demo test planted-defects sanitize lint package configure
+.PHONY: build demo programs test planted-defects sanitizer-builds sanitize lint package configure
 .NOTPARALLEL:
 
 build: configure
@@ -17,23 +17,32 @@ build: configure
 demo: build
 	build/interlock demo $(if $(PORT),--base-port $(PORT))
 
-test: packages-test configure
+programs: packages-test configure
 	cmake --build build --parallel $(JOBS)
+
+test: programs
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS)
 
 planted-defects: packages-test configure
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) tests/simulation/check_planted_defects --jobs $(JOBS)
 
-sanitize: packages-lint packages-test
-	printf '%s\n' address thread | xargs -P 2 -I {} tests/sanitizers/run {} $$(( ($(JOBS) + 1) / 2 ))
+sanitizer-builds: packages-lint packages-test
+	printf '%s\n' address thread | xargs -P 2 -I {} tests/sanitizers/build {} $$(( ($(JOBS) + 1) / 2 ))
 
+sanitize: sanitizer-builds
+	printf '%s\n' address thread | xargs -P 2 -I {} tests/sanitizers/run {} $(JOBS)
+
+# clang-tidy reads the batches that the compiler does. The check of using-declarations sees only a
+# translation unit's main file, so it runs again on each file that has one.
 lint: packages-lint configure
 	clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8 . $(PYTHON_COMMANDS)
 	$(PYTHON) -m mypy $(PYTHON_TOOLS)
 	cmake --build build --parallel $(JOBS) --target interlock_proto
-	run-clang-tidy-19 -p build -quiet -j $(JOBS) '^$(CURDIR)/(src|tests)/'
+	run-clang-tidy-19 -p build -quiet -j $(JOBS) '^$(CURDIR)/(src|tests|build/.*/Unity)/'
+	grep -rlE --include='*.cc' '^ *using [A-Za-z_:]*::\w+;' src tests | xargs -n 1 -P $(JOBS) \
+	  clang-tidy-19 -p build --quiet --checks='-*,misc-unused-using-decls' --extra-arg=-I$(CURDIR)/tests
 
 package: packages-test build
 	cd build && cpack

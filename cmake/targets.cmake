@@ -13,7 +13,8 @@ endforeach()
 # compile time goes to its headers. A batch has files of one directory, so a file-local name must be
 # unique only there, and a new file changes only the batches of its directory.
 function(interlock_batch_sources target)
-  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP
+    UNITY_BUILD_CODE_BEFORE_INCLUDE "// NOLINTNEXTLINE(bugprone-suspicious-include)")
   foreach(source IN LISTS ARGN)
     if(source IN_LIST patched_sources)
       continue()
