@@ -1,0 +1,61 @@
+# The format of flat records
+
+**State: decided, not built.** It becomes part of cluster version 5, and moves to `docs/formats.md` with its code. Sizes are counted from the layout, not measured.
+
+## Problem
+
+A key statement is rebuilt at every stage: an `Operation` with its `Lock`s, `VersionCheck`s, `Reservation` and program bytes in a `Part` in a `Round`; parsed at the leader; copied for the
+participant; parsed there; and turned into a write batch. A profile of ed55474 puts Protobuf at 294 µs and the allocator at 154 µs of a 2,777 µs `statements` booking, with 1,700 allocations. The SQL programs themselves take 15 µs.
+The gateway, the participant and the mirrors will be rewritten separately, so the bytes between them are fixed first.
+
+## Decision
+
+**Everything that depends only on a statement's shape is in a program, which is sent once. A record has only what depends on the values, and ends in the bytes that the log will hold.**
+
+A *program* is today's site program, plus what `Operation` repeats for each run: the table's version checks, the lock's column masks, the reservation's bounds, the flags and the errors.
+Its id is the first 16 bytes of its SHA-256. Users choose the programs' bytes, so a fast hash would let one role's statement run another's.
+
+A *part* is one buffer, in the transaction's arena. Integers are little-endian. Nothing is aligned, and nothing points outside the buffer.
+
+| Size | Field |
+|---|---|
+| 1 | Format version, 1 |
+| 1 | Flags: `may_decline` |
+| varint, varint | `rollback_savepoint`, `savepoint` |
+| varint | Count of programs. Each has its id, and a varint size followed by its definition. The size is 0 if the sender has sent it to this leader's term before |
+| | Records, to the end of the buffer |
+
+| Size | Field of a record |
+|---|---|
+| varint | Size of the rest, so that a reader can skip it |
+| 1 | Kind: 1 is a key statement. 2 is any other operation, and the rest is today's `Operation` |
+| 1 | Flags: it has an expected result; it has a write; its result is not needed |
+| varint | Index of its program in the part |
+| varint | Statement number |
+| varint size, bytes | Arguments, in the row encoding |
+| varint, varint size, bytes | If speculated: the expected row count, and the expected data or its digest |
+| | With a write: one entry of a [write batch](../docs/formats.md#entry-payloads), which is its kind, key and value. Otherwise a varint size and the key |
+
+A record has a write if the gateway can state the change without the row: an insert, a delete, a delta, or an assignment of a known value. The site locks the key with the program's masks, tests the program's conditions and
+bounds on the row, and then **appends those same bytes** to its prepare or commit record. Otherwise the program computes the write. A booking's `UPDATE` of a counter takes about 30 bytes.
+
+A reply has, for each record that needs one, its row count and data, in the same varint form. A validated record needs none.
+
+## Rules
+
+1. **One executor.** A key statement's program is compiled by the same code as any other, and evaluates its expressions with it. The record only omits the steps that have nothing to do. Kind 2 stays for scans, joins and several rows.
+2. **The log never names a program.** Followers, mirrors, feeds and archives repeat no SQL, so the write batch stays as it is, and no stored data needs a migration.
+3. **A missing definition is never an error that a client sees.** A message can be lost, and a site's cache of programs is bounded. The site then answers "unknown program" before it takes a lock, and the coordinator sends that part again with the definitions. That costs one round trip, and only then.
+4. **The site checks each access against its locks,** as today. A wrong mask in a program cannot break isolation.
+5. **The coordinator does not parse records.** It reads a part's keys only to remember the locks of an aborted attempt.
+6. **Every size is checked against the buffer,** once, when a part arrives. The `peer` fuzzer gets the format.
+7. Speculation's list of operations is this buffer. `ROLLBACK TO` appends a marker and never rewrites it, because results seen inside the savepoint are still validated.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| Protobuf arenas and fewer fields | The profile's allocator trials gave at most 7%. Parsing and copying remain, three times |
+| FlatBuffers or Cap'n Proto | They read in place too, but offsets and alignment would about double a 30-byte record, and the write could not be the log's own bytes |
+| Program numbers for each connection | They are shorter, but a part then means nothing outside its connection, and it passes from a gateway through a leader to another. One id for each program of a part costs about 70 bytes a booking and site |
+| Log the records, and run them on followers | Every replica and mirror would need the programs, and stored logs would depend on the executor for ever |
