@@ -1,7 +1,4 @@
 """A change feed that resumes at a cursor prints what an uninterrupted one prints."""
-
-import pytest
-
 from feed_cursors import fetch_cursor, fetch_first_changes
 from forced_recovery import force_recovery, is_repaired
 from local_cluster import REPOSITORY, wait_until
@@ -40,14 +37,12 @@ def test_feed_resumes_after_more_changes_than_the_catalog_history_has(start_clus
     assert (change["table"], change["row"]["price"]) == ("fares", "5")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-91: cluster version 2 stored no earlier definitions")
-def test_feed_resumes_across_a_truncation_at_cluster_version_2(start_cluster):
+def test_feed_needs_an_initial_scan_after_a_truncation_at_cluster_version_2(start_cluster):
     """`tools/write_release_fixture truncated_feed/0.3.0-e16a5e8` wrote the fixture."""
     fixture = REPOSITORY / "tests" / "fixtures" / "truncated_feed" / "0.3.0-e16a5e8"
     cluster = open_data_directories(start_cluster, fixture)
-    if not fetch_first_changes(cluster, (fixture / "cursor.txt").read_text().strip()):
-        pytest.fail("the feed ends before the truncation")
+    cursor = (fixture / "cursor.txt").read_text().strip()
+    assert "--initial-scan" in run_until_exit(cluster, "changes", "--cursor", cursor)
 
 
 def test_feed_prints_no_row_with_names_of_a_later_change(start_cluster):

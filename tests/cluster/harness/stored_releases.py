@@ -1,6 +1,17 @@
 """Opens the data directories in tests/fixtures."""
+import os
 import shutil
 import tarfile
+from pathlib import Path
+
+from local_cluster import EXECUTABLE, wait_until
+
+PREVIOUS_EXECUTABLE = Path(os.environ.get("INTERLOCK_PREVIOUS_EXECUTABLE", EXECUTABLE))
+
+
+def wait_for_latest_version(cluster):
+    wait_until(lambda: "cluster version 5 is active"
+               in (cluster.directory / "site1-node1.log").read_text())
 
 
 def read_cluster_id(data_directory):

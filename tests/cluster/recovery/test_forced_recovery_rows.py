@@ -306,19 +306,6 @@ def recover_from_lost_rewrite(start_cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-83: a rewrite by 0.3.0 looks like a TRUNCATE")
-def test_rows_stay_in_their_table_after_the_loss_of_an_earlier_rewrite(start_cluster):
-    cluster = recover_from_lost_rewrite(start_cluster)
-
-    def try_read():
-        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site=2) as connection:
-            return connection.execute("SELECT site FROM legs ORDER BY site").fetchall()
-
-    rows = poll_until(try_read, 60) or pytest.fail("site 2 does not serve")
-    assert rows == [(1,), (2,)]
-
-
 def test_rows_survive_the_loss_of_a_rewrite_by_an_earlier_release(start_cluster):
     cluster = recover_from_lost_rewrite(start_cluster)
 

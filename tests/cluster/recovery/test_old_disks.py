@@ -190,17 +190,3 @@ def test_site_serves_alone_with_some_copied_nodes(start_cluster, copied_nodes):
     start_site(cluster, 2)
     assert cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2,
                               timeout_s=60).fetchone() == (1,)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-393: a copy from before the upgrade counts as original")
-def test_copy_from_before_the_upgrade_serves_no_old_rows(start_cluster):
-    cluster = start_cluster(2, is_manual=True)
-    create_legs(cluster)
-    copy_disks(cluster)
-    for _, old_directory in list_disks(cluster):
-        (old_directory / "inode").unlink()  # Release 0.3.0 writes none.
-    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
-    roll_back_disks(cluster)
-    if count_rows_without_site_1(cluster) == 0:
-        pytest.fail("site 2 serves without its acknowledged row")

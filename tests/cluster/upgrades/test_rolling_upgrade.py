@@ -1,6 +1,6 @@
 """Every acknowledged write survives the replacement of one node at a time, under load.
 
-The nodes start with INTERLOCK_PREVIOUS_EXECUTABLE, a build of an earlier release. Without it they
+The nodes start with INTERLOCK_PREVIOUS_EXECUTABLE, a build of the previous release. Without it they
 start with this build, and the test is a rolling restart."""
 import collections
 import dataclasses
@@ -9,16 +9,15 @@ import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
 import pytest
 
 from faults.injector import Injector
 from local_cluster import EXECUTABLE, wait_until
+from stored_releases import PREVIOUS_EXECUTABLE, wait_for_latest_version
 from support import BY_SITE, RETRYABLE_ERRORS
 
-PREVIOUS_EXECUTABLE = Path(os.environ.get("INTERLOCK_PREVIOUS_EXECUTABLE", EXECUTABLE))
 ACCOUNT_COUNT = 60
 BULK_ROW_COUNT = 1200  # Enough for an insert to lock a range of hidden keys.
 COMMITS_PER_STEP = 5  # Of each client, between two restarts.
@@ -168,7 +167,8 @@ def test_acknowledged_writes_survive(start_cluster, is_mirrored):
     for client in clients.values():
         client.result()
     print(f"{len(load.acknowledged)} acknowledged, {len(load.unknown)} unknown")
-    cluster.execute("CREATE TYPE upgraded AS ENUM ()")  # Needs the latest cluster version.
+    wait_for_latest_version(cluster)
+    cluster.execute("CREATE TYPE upgraded AS ENUM ()")
     for site in cluster.sites:
         with cluster.connect(site) as connection:
             check_tables(connection, load)

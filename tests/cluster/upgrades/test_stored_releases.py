@@ -5,10 +5,11 @@ from decimal import Decimal
 
 import pytest
 
-from local_cluster import REPOSITORY, wait_until
+from local_cluster import EXECUTABLE, REPOSITORY, wait_until
 from log_readers import (follow_changes, restore_cluster, run_archive, run_until_exit,
                          wait_for_archive)
-from stored_releases import open_data_directories
+from stored_releases import (PREVIOUS_EXECUTABLE, install_data_directories, open_data_directories,
+                             wait_for_latest_version)
 
 FIXTURES = sorted((REPOSITORY / "tests" / "fixtures").glob("*.*.*"))
 for_each_release = pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name)
@@ -19,20 +20,38 @@ READ_BALANCES = "SELECT balance FROM accounts ORDER BY site"
 ARCHIVED_TRANSFER_COUNT = 200
 
 
-def check_contents(cluster, fixture):
+def check_queries(cluster, fixture):
     result = cluster.run_client("psql", "-XAtq", "-v", "ON_ERROR_STOP=1", "-f",
                                 fixture / "queries.sql")
     assert result.stdout == (fixture / "expected.txt").read_text()
     with cluster.connect(site=2, user="clerk", password="fixture") as connection:
         assert connection.execute("SELECT count(*) FROM slots").fetchone() == (980,)
+
+
+def check_contents(cluster, fixture):
+    check_queries(cluster, fixture)
     cluster.run_client("psql", "-Xc", "CREATE TABLE upgraded (document jsonb)")
-    wait_until(lambda: "cluster version 5 is active"
-               in (cluster.directory / "site1-node1.log").read_text())
+    wait_for_latest_version(cluster)
 
 
 @for_each_release
 def test_data_directories_open(start_cluster, fixture):
     check_contents(open_data_directories(start_cluster, fixture), fixture)
+
+
+@pytest.mark.parametrize("site", [1, 2])
+def test_rolling_upgrade_follows_the_one_to_the_previous_release_at_once(start_cluster, site):
+    """`site` is upgraded first, while the other runs the previous release on older data."""
+    fixture = REPOSITORY / "tests" / "fixtures" / "0.3.0"
+    cluster = install_data_directories(start_cluster, fixture)
+    cluster.executable = PREVIOUS_EXECUTABLE
+    cluster.start()
+    cluster.executable = EXECUTABLE
+    for upgraded_site in (site, 3 - site):
+        cluster.run_command("restart", site=upgraded_site)
+        cluster.wait_until_serving()
+        check_queries(cluster, fixture)
+    check_contents(cluster, fixture)
 
 
 def test_implicit_sequence_keeps_its_layout_when_its_table_is_partitioned(start_cluster):
