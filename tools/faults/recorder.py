@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import multiprocessing
+import os
 import time
 import uuid
 from collections.abc import Iterator
@@ -47,6 +48,9 @@ def run_client_process(target: Target, indexes: range, stop_event: Event, path: 
                 lambda index: Client(target, index, recent_ids).run_until(stop_event.is_set),
                 indexes):
             append_records(path, records)
+    # After a fork from a thread that `threading` did not start, such as that of a pytest-xdist
+    # worker, Python 3.11's exit handlers fail with status 1.
+    os._exit(0)
 
 
 @contextlib.contextmanager
@@ -71,8 +75,8 @@ def run_clients(target: Target, clients_per_node: int, process_count: int,
         stop_event.set()
         for process in processes:
             process.join()
-    if any(process.exitcode != 0 for process in processes):
-        raise RuntimeError("a client process failed, so the history is incomplete")
+    if any(exit_codes := [process.exitcode for process in processes]):
+        raise RuntimeError(f"the history is incomplete: the clients have exit_codes={exit_codes}")
 
 
 def find_leftovers(connection: Connection, sites: range) -> list[str]:
