@@ -1,8 +1,8 @@
 # A compiler or clang-tidy process needs up to 1.5 GiB of memory.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { jobs = int($$2 / 1572864); \
                 print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
-# Each cluster test runs several servers.
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# A cluster test uses 0.7 cores on average. tests/cluster/harness/scheduling.py limits costly ones.
+TEST_JOBS ?= $(shell echo $$(( (3 * $(JOBS) + 1) / 4 )))
 PYTHON := /usr/bin/python3
 CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
 PYTHON_COMMANDS := $(shell grep -rlx '.!/usr/bin/python3' tools --exclude='*.py')

@@ -79,3 +79,10 @@ def test_long_units_start_first_and_wait_for_no_other(tmp_path):
     units = [*(f"short_{index}" for index in range(40)), *costs]
     seconds, _ = simulate_run(tmp_path, units, costs, 3, 8, 1000)
     assert seconds < 110  # Another unit of 20 s on the same worker would give 120.
+
+
+def test_limits_leave_no_worker_idle_while_units_fit(tmp_path):
+    costs = {str(index): Cost(10, 2 if index % 4 == 0 else 0.1, 0) for index in range(80)}
+    units = [*costs, *(f"short_{index}" for index in range(160))]
+    seconds, _ = simulate_run(tmp_path, units, costs, 8, 8, 1000)
+    assert seconds < 1.1 * (80 * 10 + 160 * 0.5) / 8

@@ -10,7 +10,7 @@ from xdist.scheduler import LoadScopeScheduling
 
 from costs import Cost, get_unit_name, read_costs
 
-UNRECORDED_COST = Cost(seconds=0, core_count=1, memory_mib=0)
+UNRECORDED_COST = Cost(seconds=0, core_count=0, memory_mib=0)
 UNIT_DIRECTORY = pytest.StashKey[tempfile.TemporaryDirectory]()
 
 

@@ -11,29 +11,19 @@ import schema_generator
 import trigger_generator
 from comparison import SCRIPT_DIRECTORY, Comparison, describe_result, read_statements
 from local_cluster import wait_until
-from servers import run_cluster
-
-
-@pytest.fixture(scope="module")
-def private_cluster():
-    with run_cluster(3, rtt_ms="1:2", uses_driver_defaults=True) as cluster:
-        yield cluster
+from servers import run_postgresql
 
 
 @pytest.fixture
-def comparison(private_cluster, postgresql, table_name):
-    """Both servers have the tables of schema.sql, and no others."""
-    postgresql.execute(f"CREATE SCHEMA {table_name}")
-    with (private_cluster.connect() as actual,
+def comparison(start_cluster, table_name):
+    """Two new servers with the tables of schema.sql. Shared ones would serialize this long file."""
+    cluster = start_cluster(3, rtt_ms="1:2", uses_driver_defaults=True)
+    with (run_postgresql() as postgresql,
           postgresql.connect(options=f"-c search_path={table_name}") as expected):
-        result = Comparison(actual, expected)
+        postgresql.execute(f"CREATE SCHEMA {table_name}")
+        result = Comparison(cluster.connect(), expected)
         result.run_script("schema.sql")
         yield result
-        actual.execute("ROLLBACK")
-        for name, in expected.execute(
-                "SELECT tablename FROM pg_tables WHERE schemaname = %s", [table_name]).fetchall():
-            actual.execute(f"DROP TABLE IF EXISTS {name} CASCADE")
-    postgresql.execute(f"DROP SCHEMA {table_name} CASCADE")
 
 
 @pytest.mark.parametrize("is_cache_warm", [False, True], ids=["cold", "warm"])
