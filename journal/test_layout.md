@@ -4,7 +4,7 @@
 
 pytest took about 15 of CI's 36 minutes, by the design review's estimate. It ran 8 workers on 32 cores, each with one file at a time.
 `tests/cluster` and `tests/regression` had a harness each, with two cluster classes, two fixtures, and two functions named
-`wait_until()`: one raised an error at its timeout, and the other returned. 28 imports took helpers from other test files.
+`wait_until()`: one raised an error at its timeout, and the other returned. 30 imports took helpers from other test files.
 
 ## One harness
 
@@ -39,7 +39,8 @@ A second run with 12 workers, at a load of 80 to 120, took 678 s, and no test fa
 
 - **Share a cluster among SQL-only cases: rejected.** The guess was that 323 starts of a one-node cluster were costly. A start takes 0.12 s
   (0.42 s for 9 nodes), so sharing could save 40 of 5,242 s, and would need a reset that is as good as a new cluster.
-- **The opposite: chosen for `test_sql_statements.py`.** Its shared servers made it one unit of 223 s. Each case now starts both servers, for about 1.5 s.
+- **New servers for each case of `test_sql_statements.py`: tried and rejected.** Its shared servers made it one unit of 223 s. With new ones, the second run
+  took 1,111 s for the file, five times as long, while the next two files took 1.2 and 1.4 times as long. `initdb` alone needs 0.7 s of CPU time. The file is split in two instead.
 - **Stop a cluster by SIGKILL:** both harnesses already did. A graceful stop takes 2.3 s if the other nodes have lost a site.
 - **Markers for costly tests: rejected.** Somebody must choose each marker and the size of each group, for each machine. `--write-costs` measures instead,
   and the limits follow the machine. An outdated `costs.tsv` loses no test, but it does not limit a new costly one.

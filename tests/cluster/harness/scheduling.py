@@ -72,6 +72,8 @@ class CostScheduling(LoadScopeScheduling):
         return name is not None
 
     def _reschedule(self, node):
+        if node not in self.registered_collections:  # It replaces a worker that has crashed.
+            return
         while not node.shutting_down and self._pending_of(self.assigned_work[node]) < 2:
             if self._assign_work_unit(node):
                 continue
