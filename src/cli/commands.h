@@ -3,6 +3,9 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <optional>
+
+#include "kv/topology.h"
 
 // Each function adds subcommands to `application`. A subcommand runs as a callback of the parser,
 // and reports failure by throwing.
@@ -20,6 +23,12 @@ void add_backup_command(CLI::App& application);
 void add_archive_command(CLI::App& application);
 void add_changes_command(CLI::App& application);
 void add_status_command(CLI::App& application);
+void add_topology_commands(CLI::App& application);
+
+// These add an option of the commands that change nodes. The variable must outlive `command`.
+CLI::Option* add_node_set_option(CLI::App& command, const char* name, NodeSet& nodes,
+                                 const char* help);
+CLI::Option* add_region_option(CLI::App& command, std::optional<kv::RegionId>& region);
 
 // Adds the options that `local up` and `demo` share. `options` must outlive `command`.
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options);

@@ -6,6 +6,7 @@
 
 #include "cli/commands.h"
 #include "cli/local/connection_help.h"
+#include "cli/local/local_changes.h"
 #include "cli/local/local_cluster.h"
 
 namespace interlock::cli {
@@ -17,6 +18,8 @@ struct LocalArguments {
   SiteId site = 0;
   std::optional<NodeId> node;
   std::optional<kv::RegionId> region;
+  LocalAddition addition;
+  NodeSet removed_nodes;
   bool is_wan_only = false;
   bool is_json = false;
   bool is_recovery_forced = false;
@@ -127,6 +130,30 @@ class LocalCommandBuilder {
   std::shared_ptr<LocalArguments> arguments_ = std::make_shared<LocalArguments>();
 };
 
+void add_node_change_commands(const LocalCommandBuilder& builder) {
+  LocalArguments& values = builder.get_arguments();
+  CLI::App* addition = builder.add_site_command(
+      "add-node", "Add a node to a site, and wait until it serves",
+      [](auto& cluster, auto& arguments) {
+        add_local_nodes(cluster, arguments.site, arguments.addition, arguments.removed_nodes);
+      });
+  addition->add_option("--nodes", values.addition.node_count, "The number of new nodes. Default: 1")
+      ->check(CLI::Range(std::size_t{1}, kv::max_nodes_per_site));
+  addition
+      ->add_option("--base-port", values.addition.base_port,
+                   "The first of 3 ports for each new node. Default: after the cluster's last")
+      ->check(CLI::Range(1, UINT16_MAX));
+  add_region_option(*addition, values.addition.region);
+  add_node_set_option(*addition, "--replace", values.removed_nodes,
+                      "The nodes to remove in the same change: NODE,...");
+  CLI::App* removal = builder.add_site_command(
+      "remove-node", "Remove a node from its site", [](auto& cluster, auto& arguments) {
+        remove_local_nodes(cluster, arguments.site, arguments.removed_nodes);
+      });
+  add_node_set_option(*removal, "--node", values.removed_nodes, "One or more nodes: NODE,...")
+      ->required();
+}
+
 }  // namespace
 
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) {
@@ -158,6 +185,7 @@ void add_local_commands(CLI::App& application) {
       ->add_flag("--json", builder.get_arguments().is_json, "Print JSON, with the password");
   builder.add_cluster_command("down", "Stop all processes, and keep the data",
                               [](auto& cluster, auto&) { cluster.stop(); });
+  add_node_change_commands(builder);
   builder
       .add_node_command(
           "partition", "Silently drop the traffic into and out of a region, site or node",

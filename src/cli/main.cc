@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
   interlock::cli::add_local_commands(application);
   interlock::cli::add_node_commands(application);
   interlock::cli::add_status_command(application);
+  interlock::cli::add_topology_commands(application);
   interlock::cli::add_import_command(application);
   interlock::cli::add_backup_command(application);
   interlock::cli::add_archive_command(application);

@@ -1,5 +1,7 @@
 #include "kv/topology.h"
 
+#include <fmt/ranges.h>
+
 #include <array>
 #include <utility>
 
@@ -58,6 +60,17 @@ NodeSet Topology::Site::get_nodes(NodeState first, NodeState last) const {
     if (nodes[node - 1].state >= first && nodes[node - 1].state <= last) result.insert(node);
   }
   return result;
+}
+
+std::string Topology::Site::describe_nodes() const {
+  std::vector<std::string> groups;
+  for (const NodeState state : {NodeState::active, NodeState::joining, NodeState::leaving}) {
+    const NodeSet group = get_nodes(state);
+    if (group.empty()) continue;
+    groups.push_back(fmt::format("{} node{} {}", get_state_name(state), group.size() > 1 ? "s" : "",
+                                 fmt::join(group, ", ")));
+  }
+  return fmt::format("{}", fmt::join(groups, " and "));
 }
 
 Topology Topology::make_founding(std::span<const NodeId> node_counts) {

@@ -63,6 +63,8 @@ struct Topology {
       return get_nodes(NodeState::joining, NodeState::leaving);
     }
     NodeSet get_target_voters() const { return get_nodes(NodeState::joining, NodeState::active); }
+    // For example "active nodes 1, 2, 3 and joining node 4".
+    std::string describe_nodes() const;
     bool operator==(const Site&) const = default;
 
     std::vector<Node> nodes;  // Node N is nodes[N - 1].

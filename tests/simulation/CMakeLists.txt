@@ -38,6 +38,12 @@ add_test(NAME simulation_of_upgrades_with_mirrors
 add_test(NAME simulation_of_generated_transactions
          COMMAND simulate --generated --seeds 1:200 --require "statements answered at home=5000"
                  --require "generated commits=1000" --require "generated aborts=500")
+add_test(NAME simulation_with_node_changes
+         COMMAND simulate --node-changes --seeds 1:200 --require "node changes finished=120"
+                 --require "node changes canceled=20" --require "removed nodes restarted=100")
+add_test(NAME simulation_with_node_changes_and_mirrors
+         COMMAND simulate --node-changes --mirrors --seeds 1:60 --require "node changes finished=30")
+add_test(NAME simulation_of_node_races COMMAND simulate --node-races --seeds 1:24)
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible

@@ -22,6 +22,8 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
                                            std::to_string(other_site), std::to_string(id + 1)}}};
     const Response response = co_await client.execute_batch(std::move(statements));
     if (!cluster.is_undisturbed_since(site, other_site, start_time)) continue;
+    // A leaving node closes its connections.
+    if (cluster.has_been_leaving(client.get_node()->machine.address)) continue;
     ++context.statistics["availability probes"];
     const Duration latency = context.get_time() - start_time;
     if (!response.is_success() || latency > max_latency) {

@@ -18,17 +18,54 @@ Cluster::Cluster(Context& context, const Scenario& scenario)
         const std::unique_ptr<Process>& process = nodes_.at(link.second).process;
         if (process) process->receive_message(link.first, std::move(message));
       }) {
-  const kv::Topology topology = kv::Topology::make_founding(scenario.node_counts);
-  for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
-    for (NodeAddress address{site, 1}; address.node <= scenario.node_counts[site - 1];
-         ++address.node) {
-      Node& node = nodes_.emplace(address, Node{{address, Clock(context)}}).first->second;
-      node.machine.cluster_file = topology;
-      node.machine.disk.log.hard_state.is_initialized = true;
-      if (scenario.has_upgrade) node.machine.supported_version = min_active_cluster_version;
-      start_node(node);
-    }
+  kv::Topology& topology = topologies_[0] = kv::Topology::make_founding(scenario.node_counts);
+  for (const auto [site, node] : topology.list_nodes()) {
+    topology.get_site(site).nodes[node - 1].endpoints = {
+        fmt::format("site{}-node{}.invalid", site, node), 1, 2, 3};
   }
+  add_nodes();
+}
+
+void Cluster::add_nodes() {
+  const kv::Topology& topology = get_topology();
+  for (const NodeAddress address :
+       topology.list_nodes(kv::NodeState::joining, kv::NodeState::removed)) {
+    if (nodes_.contains(address)) continue;
+    network_.add_node(address);
+    Node& node = nodes_.emplace(address, Node{{address, Clock(context_)}}).first->second;
+    node.machine.cluster_file = topology;
+    if (topology.epoch > 0) continue;
+    node.machine.disk.log.hard_state.is_initialized = true;
+    if (scenario_.has_upgrade) node.machine.supported_version = min_active_cluster_version;
+    start_node(node);
+  }
+}
+
+void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
+  const NodeAddress address = node.machine.address;
+  if (topology.is_removed(address)) {
+    node.machine.disk.has_removal_marker = true;
+    context_.loop.schedule_task(1ms, [this, &node] { stop_node(node); });
+  }
+  const bool is_newest = topology.epoch > get_topology().epoch;
+  if (topologies_.emplace(topology.epoch, topology).first->second != topology) {
+    throw Violation("diverged topology: {} has another content for epoch={}", address,
+                    topology.epoch);
+  }
+  if (!is_newest) return;
+  const SiteId site = topology.find_changing_site();
+  context_.trace_event("TOPOLOGY epoch={}: changing site={} {}", topology.epoch, site,
+                       site == 0 ? "" : topology.get_site(site).describe_nodes());
+  if (site == 0) ++context_.statistics["node changes finished"];
+  add_nodes();
+  if (topology_observer_) topology_observer_(node);
+}
+
+bool Cluster::has_been_leaving(NodeAddress address) const {
+  return std::ranges::any_of(topologies_, [&](const auto& entry) {
+    const kv::Topology::Node* node = entry.second.find_node(address);
+    return node != nullptr && node->state >= kv::NodeState::leaving;
+  });
 }
 
 std::vector<Node*> Cluster::get_site_nodes(SiteId site) {
@@ -48,17 +85,27 @@ Node* Cluster::find_leader(SiteId site) {
 }
 
 void Cluster::start_node(Node& node) {
+  if (node.process || node.machine.disk.has_removal_marker) return;
+  node.has_started = true;
   context_.trace_event("{} starts", node.machine.address);
   site_histories_[node.machine.address.site].checked_indexes[node.machine.address.node] = 0;
-  node.process =
-      std::make_unique<Process>(context_, scenario_, network_, node.machine, [this, &node] {
-        check_raft_invariants(node);
+  node.process = std::make_unique<Process>(
+      context_, scenario_, network_, node.machine,
+      [this, &node] {
+        if (!ignored_nodes_.contains(node.machine.address)) check_raft_invariants(node);
         if (scenario_.has_upgrade) check_cluster_version(node);
-      });
+      },
+      [this, &node](const kv::Topology& topology) { observe_topology(node, topology); });
+}
+
+void Cluster::stop_node(Node& node) {
+  if (node.process) context_.trace_event("{} stops", node.machine.address);
+  node.process.reset();
 }
 
 bool Cluster::has_converged() {
   return std::ranges::all_of(nodes_, [this](const auto& entry) {
+    if (get_topology().is_removed(entry.first)) return true;
     const std::unique_ptr<Process>& process = entry.second.process;
     const Node* leader = find_leader(entry.first.site);
     return process && leader != nullptr && process->get_status().is_serving &&
@@ -83,6 +130,7 @@ TimePoint Cluster::find_last_undisturbed_time(TimePoint time) const {
 
 bool Cluster::is_version_active(ClusterVersion version) const {
   return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    if (get_topology().is_removed(entry.first)) return true;
     return entry.second.process && entry.second.process->get_status().cluster_version == version;
   });
 }

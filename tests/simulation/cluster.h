@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "proto/records.pb.h"
@@ -15,6 +16,7 @@ struct Node {
   std::unique_ptr<Process> process;  // Null while the node is down.
   Duration pause_duration{};         // The total of its pauses, through `pause_end_time`.
   TimePoint pause_end_time;
+  bool has_started = false;
 
   // Returns the time before `now` that the node has lost to pauses and to a slow clock.
   Duration get_lost_time(TimePoint now) const {
@@ -30,11 +32,25 @@ class Cluster {
 
   Network& get_network() { return network_; }
   std::map<NodeAddress, Node>& get_nodes() { return nodes_; }
-  std::vector<Node*> get_site_nodes(SiteId site);
+  std::vector<Node*> get_site_nodes(SiteId site);  // Removed ones too.
   // Returns the running leader with the highest term, or null.
   Node* find_leader(SiteId site);
 
+  // Returns the newest topology that any node has known. Its added nodes exist, but do not run
+  // before start_node().
+  const kv::Topology& get_topology() const { return topologies_.rbegin()->second; }
+  // Calls `observer` for each new epoch, from within the first process that knows it.
+  void set_topology_observer(std::function<void(Node&)> observer) {
+    topology_observer_ = std::move(observer);
+  }
+  // If so, it may have closed its connections or handed over, even if the change was canceled.
+  bool has_been_leaving(NodeAddress address) const;
+  // For a node whose disk is from an earlier configuration, with which it may form another group.
+  void ignore_raft_state(NodeAddress address) { ignored_nodes_.insert(address); }
+
+  // These do nothing if the node is in that state already. A stop is a loss of power.
   void start_node(Node& node);
+  void stop_node(Node& node);
   // Calls `observer` once for each new leader, from within its process.
   void set_election_observer(std::function<void(Node&)> observer) {
     election_observer_ = std::move(observer);
@@ -45,7 +61,8 @@ class Cluster {
     commit_observer_ = std::move(observer);
   }
 
-  // True if every node runs, has caught up, and has the same rows as the others of its site.
+  // True if every current node runs, has caught up, and has the same rows as the others of its
+  // site.
   bool has_converged();
 
   // Records that a fault affects `site`, or the links from `site` to `other_site`, until
@@ -57,7 +74,7 @@ class Cluster {
   // Returns the latest time up to `time` at which every site had recovered from every fault.
   TimePoint find_last_undisturbed_time(TimePoint time) const;
 
-  bool is_version_active(ClusterVersion version) const;  // At every node.
+  bool is_version_active(ClusterVersion version) const;  // At every current node.
 
  private:
   struct SiteHistory {
@@ -72,6 +89,9 @@ class Cluster {
     TimePoint end_time;
   };
 
+  // Creates the nodes of get_topology() that do not exist yet.
+  void add_nodes();
+  void observe_topology(Node& node, const kv::Topology& topology);
   void check_raft_invariants(Node& node);
   void check_cluster_version(const Node& node) const;
   void report_commits(const Node& node, const raft::Status& status);
@@ -81,7 +101,10 @@ class Cluster {
   Network network_;
   std::map<SiteId, SiteHistory> site_histories_;
   std::map<std::pair<SiteId, SiteId>, TimePoint> fault_end_times_;
-  std::vector<Disturbance> disturbances_;  // Disjoint and ascending.
+  std::vector<Disturbance> disturbances_;             // Disjoint and ascending.
+  std::map<std::uint64_t, kv::Topology> topologies_;  // By epoch.
+  std::set<NodeAddress> ignored_nodes_;
+  std::function<void(Node&)> topology_observer_;
   std::function<void(Node&)> election_observer_;
   std::function<void(const proto::CommitRecord&)> commit_observer_;
   std::map<NodeAddress, Node> nodes_;

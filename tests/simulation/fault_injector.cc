@@ -22,6 +22,7 @@ FaultInjector::FaultInjector(Context& context, const Scenario& scenario, Cluster
     excuse_handover(node);
     isolate_new_leader(node);
   });
+  cluster.set_topology_observer(std::bind_front(&FaultInjector::observe_new_epoch, this));
   cluster.get_network().set_send_observer(std::bind_front(&FaultInjector::observe_message, this));
 }
 
@@ -31,9 +32,10 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
   const bool needs_copies = std::ranges::count(kinds, FaultKind::restore_old_disk) > 0;
   while (!kinds.empty()) {
     for (const auto& [address, node] : cluster_.get_nodes()) {
-      std::vector<Disk>& copies = disk_copies_[address];
+      std::vector<DiskCopy>& copies = disk_copies_[address];
       if (needs_copies && (copies.empty() || context_.random.draw_chance(0.3))) {
-        copies.push_back(node.machine.disk);
+        const NodeId last_node = cluster_.get_topology().get_site(address.site).nodes.size();
+        copies.push_back({node.machine.disk, may_be_only_voter(address) ? last_node : NodeId{0}});
       }
     }
     const Duration interval = context_.draw_exponential(scenario_.mean_fault_interval);
@@ -70,11 +72,32 @@ void FaultInjector::observe_message(Network::Link link, const proto::PeerMessage
   if (!is_protocol_step || !context_.random.draw_chance(0.3)) return;
   --waiting_fault_count_;
   if (context_.random.draw_chance(0.3)) std::swap(link.first, link.second);
-  const Duration delay = context_.draw_duration(10us, 2ms);
+  schedule_fault(link.first, link.second.site, 2ms);
+}
+
+void FaultInjector::observe_new_epoch(Node& reporter) {
+  Random& random = context_.random;
+  if (scenario_.fault_kinds.empty() || context_.get_time() >= end_time_ || !random.draw_chance(0.3))
+    return;
+  const SiteId changing_site = cluster_.get_topology().find_changing_site();
+  const Node& node =
+      changing_site == 0 || random.draw_chance(0.3) ? reporter : draw_node(changing_site);
+  const SiteId other_site = 1 + random.draw_below(scenario_.get_site_count());
+  schedule_fault(node.machine.address, other_site, random.draw_chance(0.4) ? 2ms : 1s);
+}
+
+void FaultInjector::schedule_fault(NodeAddress address, SiteId other_site, Duration max_delay) {
+  const Duration delay = context_.draw_duration(10us, max_delay);
   last_fault_end_time_ = std::max(last_fault_end_time_, context_.get_time() + delay);
-  context_.loop.schedule_task(delay, [this, link] {
-    inject_fault(draw_fault_kind(), cluster_.get_nodes().at(link.first), link.second.site);
+  context_.loop.schedule_task(delay, [this, address, other_site] {
+    inject_fault(draw_fault_kind(), cluster_.get_nodes().at(address), other_site);
   });
+}
+
+bool FaultInjector::may_be_only_voter(NodeAddress address) const {
+  const kv::Topology::Site& site = cluster_.get_topology().get_site(address.site);
+  return site.get_target_voters() == NodeSet{address.node} ||
+         site.get_nodes(kv::NodeState::active, kv::NodeState::leaving) == NodeSet{address.node};
 }
 
 void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) {
@@ -184,7 +207,10 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
 Node& FaultInjector::draw_node(SiteId site) {
   Node* leader = cluster_.find_leader(site);
   if (leader != nullptr && context_.random.draw_chance(0.5)) return *leader;
-  const std::vector<Node*> nodes = cluster_.get_site_nodes(site);
+  std::vector<Node*> nodes = cluster_.get_site_nodes(site);
+  std::erase_if(nodes, [this](const Node* node) {
+    return !node->process && cluster_.get_topology().is_removed(node->machine.address);
+  });
   return *nodes[context_.random.draw_below(nodes.size())];
 }
 
@@ -202,14 +228,16 @@ void FaultInjector::record_node_fault(std::string_view name, const Node& node, D
   record_fault(name, node.machine.address.site, node.machine.address.site, duration);
 }
 
-// A leader that has lost a link to another site may hand over, which aborts its site's
-// transactions. Unless it does, its site must stay available.
+// A leader that is leaving, or has lost a link to another site, may hand over, which aborts its
+// site's transactions. Unless it does, its site must stay available.
 void FaultInjector::excuse_handover(const Node& new_leader) {
   const SiteId site = new_leader.machine.address.site;
   const NodeAddress previous{site,
                              std::exchange(last_leaders_[site], new_leader.machine.address.node)};
   const auto cut = link_cut_end_times_.find(previous);
-  if (cut != link_cut_end_times_.end() && context_.get_time() <= cut->second + max_handover_delay) {
+  const bool is_cut =
+      cut != link_cut_end_times_.end() && context_.get_time() <= cut->second + max_handover_delay;
+  if (is_cut || cluster_.has_been_leaving(previous)) {
     cluster_.record_fault(site, site, context_.get_time());
   }
 }
@@ -264,12 +292,22 @@ void FaultInjector::replace_disk(Node& node, bool is_empty, Duration duration) {
   const bool is_other_disk_behind =
       previous != nullptr && previous != &node &&
       (!previous->process || previous->process->get_status().raft.is_recovering);
-  if (scenario_.node_counts[address.site - 1] == 1 || is_other_disk_behind) return;
+  if (may_be_only_voter(address) || is_other_disk_behind) return;
   previous = &node;
   crash_node(node, duration);
   record_node_fault(is_empty ? "empty disk" : "old disk", node, duration);
-  const std::vector<Disk>& copies = disk_copies_[address];
-  node.machine.disk = is_empty ? Disk() : copies[context_.random.draw_below(copies.size())];
+  const std::vector<DiskCopy>& copies = disk_copies_[address];
+  node.machine.disk = Disk();
+  if (is_empty || copies.empty()) return;
+  const DiskCopy& copy = copies[context_.random.draw_below(copies.size())];
+  if (copy.last_node != 0) {
+    // An only voter may reach nobody. Then only a later voter in its file shows that it is old.
+    const kv::Topology& topology = cluster_.get_topology();
+    const NodeSet voters = topology.get_site(address.site).get_nodes(kv::NodeState::active);
+    if (voters.get_max() <= copy.last_node || topology.is_removed(address)) return;
+    node.machine.cluster_file = topology;
+  }
+  node.machine.disk = copy.disk;
 }
 
 void FaultInjector::pause_node(Node& node, Duration duration) {

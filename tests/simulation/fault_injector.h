@@ -21,11 +21,22 @@ class FaultInjector {
   Task<> upgrade_nodes();
 
  private:
+  struct DiskCopy {
+    Disk disk;
+    // If the disk may be that of an only voter, the highest node number at that time. Otherwise 0.
+    NodeId last_node = 0;
+  };
+
   // Affects `node`, its site, or their links to `other_site`.
   void inject_fault(FaultKind kind, Node& node, SiteId other_site);
   FaultKind draw_fault_kind();
   // Injects a waiting fault just after a step of the commit protocol, at either end of the message.
   void observe_message(Network::Link link, const proto::PeerMessage& message);
+  // Sometimes injects a fault just after a step of a change of the topology.
+  void observe_new_epoch(Node& reporter);
+  void schedule_fault(NodeAddress address, SiteId other_site, Duration max_delay);
+  // If so, its disk is all of its site's disks.
+  bool may_be_only_voter(NodeAddress address) const;
   // Prefers the leader.
   Node& draw_node(SiteId site);
   // Records a fault of `site` alone, or of its links to `other_site`.
@@ -57,7 +68,7 @@ class FaultInjector {
   std::size_t waiting_fault_count_ = 0;
   std::map<SiteId, NodeId> last_leaders_;
   std::map<NodeAddress, TimePoint> link_cut_end_times_;  // At the far end of a cut between sites.
-  std::map<NodeAddress, std::vector<Disk>> disk_copies_;
+  std::map<NodeAddress, std::vector<DiskCopy>> disk_copies_;
   std::map<SiteId, Node*> replaced_disk_nodes_;
   // The number of further leaders of each site to isolate just after their election.
   std::map<SiteId, std::uint64_t> remaining_isolation_counts_;

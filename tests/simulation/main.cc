@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "simulation/generated_transactions.h"
+#include "simulation/node_races.h"
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
 
@@ -26,6 +27,7 @@ struct RunnerOptions : SimulationOptions {
   unsigned job_count = std::thread::hardware_concurrency();
   std::uint64_t max_failure_count = 20;
   bool runs_races = false;
+  bool runs_node_races = false;
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
   bool runs_generated_transactions = false;
 };
@@ -76,6 +78,8 @@ class SeedRunner {
     setrlimit(RLIMIT_CPU, &cpu_limit);
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
     const SimulationResult result = options_.runs_races ? run_scripted_race(seed)
+                                    : options_.runs_node_races
+                                        ? run_node_race(seed, options_.trace_level)
                                     : options_.runs_generated_transactions
                                         ? run_generated_transactions(seed, options_.trace_level)
                                         : run_simulation(seed, options_);
@@ -125,6 +129,10 @@ int main(int argument_count, char** arguments) {
                        "Mirror the tables, and check the mirrors");
   application.add_flag("--job-clients", options.has_job_clients,
                        "Add the job runner, and clients that check jobs");
+  application.add_flag("--node-changes", options.has_node_changes,
+                       "Add and remove nodes under load");
+  application.add_flag("--node-races", options.runs_node_races,
+                       "Run scripted races with changes of nodes instead of random faults");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
   application.add_flag("--column-clients", options.has_column_clients,

@@ -160,7 +160,7 @@ bool MirrorChecker::have_mirrors_converged() {
                   [&](const auto& row) { return !kv::covers_keys(key_spaces, row.first); });
 
     for (auto& [address, node] : cluster_.get_nodes()) {
-      if (address.site == source ||
+      if (address.site == source || cluster_.get_topology().is_removed(address) ||
           (!scenario_.has_mirrors_on_followers && &node != cluster_.find_leader(address.site))) {
         continue;
       }

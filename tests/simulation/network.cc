@@ -16,17 +16,19 @@ Network::Network(Context& context, const Scenario& scenario, DeliverFunction del
     : context_(context), deliver_(std::move(deliver)) {
   for (SiteId first = 1; first <= scenario.get_site_count(); ++first) {
     for (SiteId second = first; second <= scenario.get_site_count(); ++second) {
-      const Duration latency =
+      latencies_[{first, second}] =
           first == second
               ? site_latency
               : context.draw_duration(scenario.min_round_trip, scenario.max_round_trip) / 2;
-      for (NodeId left = 1; left <= scenario.node_counts[first - 1]; ++left) {
-        for (NodeId right = 1; right <= scenario.node_counts[second - 1]; ++right) {
-          links_[{{first, left}, {second, right}}].latency = latency;
-          links_[{{second, right}, {first, left}}].latency = latency;
-        }
-      }
     }
+  }
+}
+
+void Network::add_node(NodeAddress address) {
+  addresses_.push_back(address);
+  for (const NodeAddress other : addresses_) {
+    const Duration latency = latencies_.at(std::minmax(address.site, other.site));
+    links_[{address, other}].latency = links_[{other, address}].latency = latency;
   }
 }
 

@@ -34,6 +34,8 @@ class Network {
 
   Network(Context& context, const Scenario& scenario, DeliverFunction deliver);
 
+  // Links `address` with every earlier node, and with itself.
+  void add_node(NodeAddress address);
   void send_message(Link link, site::StreamKind stream_kind, const proto::PeerMessage& message);
 
   // Calls `observer` for each message, from within the sender's process.
@@ -60,6 +62,8 @@ class Network {
   Context& context_;
   DeliverFunction deliver_;
   std::function<void(Link, const proto::PeerMessage&)> send_observer_;
+  std::map<std::pair<SiteId, SiteId>, Duration> latencies_;  // The lower site is first.
+  std::vector<NodeAddress> addresses_;
   std::map<Link, LinkState> links_;
   TimePoint quiet_time_;
 };

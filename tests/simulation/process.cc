@@ -43,12 +43,14 @@ class Process::ClientTransport final : public pgwire::Transport {
 };
 
 Process::Process(Context& context, const Scenario& scenario, Network& network, Machine& machine,
-                 std::function<void()> on_progress)
+                 std::function<void()> on_progress,
+                 std::function<void(const kv::Topology&)> on_topology)
     : context_(context),
       scenario_(scenario),
       network_(network),
       machine_(machine),
       on_progress_(std::move(on_progress)),
+      on_topology_(std::move(on_topology)),
       thread_latency_(context.draw_duration(5us, 500us)),
       disk_environment_{std::bind_front(&Process::schedule_task, this),
                         std::bind_front(&Process::draw_disk_latency, this), context.random},

@@ -32,9 +32,9 @@ class Process final : site::ReplicaEnvironment,
  public:
   using ConnectionId = std::uint64_t;
 
-  // `on_progress` runs after each turn of the replica.
+  // `on_progress` runs after each turn of the replica, and `on_topology` for each newer topology.
   Process(Context& context, const Scenario& scenario, Network& network, Machine& machine,
-          std::function<void()> on_progress);
+          std::function<void()> on_progress, std::function<void(const kv::Topology&)> on_topology);
   ~Process() override;
 
   void receive_message(NodeAddress source, proto::PeerMessage message);
@@ -82,6 +82,7 @@ class Process final : site::ReplicaEnvironment,
   }
   void set_topology(std::shared_ptr<const kv::Topology> topology) override {
     topology_ = std::move(topology);
+    on_topology_(*topology_);
   }
   void log_event(std::string_view message) override;
   void send_request(proto::GatewayRequest request) override;
@@ -115,6 +116,7 @@ class Process final : site::ReplicaEnvironment,
   Network& network_;
   Machine& machine_;
   std::function<void()> on_progress_;
+  std::function<void(const kv::Topology&)> on_topology_;
   const Duration thread_latency_;  // From one thread of the node to another.
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   std::shared_ptr<const kv::Topology> topology_ =

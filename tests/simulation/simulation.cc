@@ -15,6 +15,7 @@
 #include "simulation/job_clients.h"
 #include "simulation/limit_client.h"
 #include "simulation/mirror_checker.h"
+#include "simulation/node_operator.h"
 #include "simulation/progress_clients.h"
 #include "simulation/schema_client.h"
 #include "simulation/transaction_client.h"
@@ -29,6 +30,7 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   Scenario scenario =
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
   scenario.has_upgrade = options.has_upgrade;
+  scenario.has_job_runner = options.has_node_changes;
   if (options.has_job_clients) {
     scenario.has_job_runner = true;
     scenario.list_other_job_types = std::bind_front(&CountingJobs::list_types, &counting_jobs);
@@ -54,6 +56,7 @@ class Simulation {
         generation_client_(context, scenario_, cluster_),
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
+    if (options.has_node_changes) node_operator_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
@@ -103,12 +106,17 @@ class Simulation {
     if (job_clients_) {
       for (Task<>& task : job_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
+    if (node_operator_) {
+      for (Task<>& task : node_operator_->create_tasks(end_time)) start_task(std::move(task));
+    }
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
     wait_for_tasks("no answer: a client or a graceful stop still waits",
                    scenario_.load_duration + 2 * scenario_.max_fault_duration + 120s);
 
+    wait_until("unfinished change: the topology is still changing", 60s,
+               [this] { return cluster_.get_topology().find_changing_site() == 0; });
     wait_for_convergence();
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
@@ -130,6 +138,11 @@ class Simulation {
     }
     wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
                [this] { return mirror_checker_.have_mirrors_converged(); });
+    if (node_operator_) {
+      start_task(node_operator_->check_removed_nodes());
+      wait_for_tasks("no answer: the check of the removed nodes does not end", 10s);
+      wait_for_convergence();
+    }
   }
 
  private:
@@ -238,6 +251,7 @@ class Simulation {
   std::optional<ColumnClients> column_clients_;
   std::optional<ProgressClients> progress_clients_;
   std::optional<JobClients> job_clients_;
+  std::optional<NodeOperator> node_operator_;
   std::vector<Task<>> tasks_;
 };
 

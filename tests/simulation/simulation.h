@@ -16,6 +16,7 @@ struct SimulationOptions {
   bool has_job_clients = false;       // Likewise for JobClients.
   bool has_mirrors = false;           // So does mirroring the tables.
   bool has_upgrade = false;
+  bool has_node_changes = false;
   bool skips_invariants = false;  // Lets a defect reach the checks of the clients' history.
 };
 

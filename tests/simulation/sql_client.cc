@@ -83,25 +83,31 @@ Task<> SqlClient::connect(Protocol protocol) {
       co_await context_.sleep_for(20ms);
       continue;
     }
-    socket_ = std::make_shared<ClientSocket>();
-    socket_->on_bytes = [this, socket = socket_.get()](std::string_view bytes) {
-      if (socket == socket_.get()) receive_bytes(bytes);
-    };
-    socket_->on_closed = [this, socket = socket_.get()] {
-      if (socket == socket_.get()) disconnect();
-    };
-    connection_id_ = node_->process->accept_connection(socket_);
-    uses_extended_protocol_ = protocol == Protocol::extended || context_.random.draw_chance(0.6);
-    has_requested_cancel_ = false;
-    prepared_names_.clear();
-    input_.clear();
-    context_.trace_event("{} connects to {}", name_, node_->machine.address);
-    std::string startup = prepend_length(encode_integer(protocol_version, 4) +
-                                         "user\0interlock\0database\0interlock\0\0"s);
-    co_await exchange_messages(std::move(startup));
+    co_await connect_to_node(*node_, protocol);
     // An isolated node refuses at once, so this loop would run 3,000 times a simulated second.
     if (!is_connected()) co_await context_.sleep_for(20ms);
   }
+}
+
+Task<> SqlClient::connect_to_node(Node& node, Protocol protocol) {
+  node_ = &node;
+  if (!node.process) co_return;
+  socket_ = std::make_shared<ClientSocket>();
+  socket_->on_bytes = [this, socket = socket_.get()](std::string_view bytes) {
+    if (socket == socket_.get()) receive_bytes(bytes);
+  };
+  socket_->on_closed = [this, socket = socket_.get()] {
+    if (socket == socket_.get()) disconnect();
+  };
+  connection_id_ = node_->process->accept_connection(socket_);
+  uses_extended_protocol_ = protocol == Protocol::extended || context_.random.draw_chance(0.6);
+  has_requested_cancel_ = false;
+  prepared_names_.clear();
+  input_.clear();
+  context_.trace_event("{} connects to {}", name_, node_->machine.address);
+  std::string startup = prepend_length(encode_integer(protocol_version, 4) +
+                                       "user\0interlock\0database\0interlock\0\0"s);
+  co_await exchange_messages(std::move(startup));
 }
 
 void SqlClient::disconnect() {

@@ -48,6 +48,8 @@ class SqlClient {
 
   // Does nothing if connected. Otherwise it tries the site's nodes until one accepts.
   Task<> connect(Protocol protocol = Protocol::random);
+  // Makes one attempt, at any node. The client must not be connected.
+  Task<> connect_to_node(Node& node, Protocol protocol = Protocol::random);
   void disconnect();
   bool is_connected() const { return socket_ != nullptr; }
   // Returns the node of the last connection.

@@ -267,7 +267,8 @@ void TransactionClient::check_answer(TransactionNumber number, const Response& r
   } else if (response.error_code == error_code::statement_completion_unknown) {
     is_allowed = has_commit && has_home_fault;
   } else if (is_unknown_outcome(response)) {
-    is_allowed = has_interrupted_ || has_home_fault;
+    is_allowed = has_interrupted_ || has_home_fault ||
+                 cluster_.has_been_leaving(client_.get_node()->machine.address);
   }
   if (!is_allowed) {
     throw Violation("unexpected error: T{} received {} {}", number, response.error_code,

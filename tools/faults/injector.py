@@ -94,6 +94,11 @@ class Injector:
             self.run_command("restart", node)
             yield
 
+    def remove_node(self, node: Node) -> None:
+        """Removes `node` from its site, which closes its connections as a graceful stop does."""
+        with self.record_fault("removal", node):
+            self.run_command("remove-node", node)
+
     def upgrade_node(self, node: Node) -> None:
         """Restarts `node` gracefully with this build, which its later restarts use too."""
         self._upgraded_endpoints.add(get_endpoint(node))

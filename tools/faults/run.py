@@ -24,19 +24,21 @@ class RunOptions:
 @contextlib.contextmanager
 def record_history(endpoints: list[list[str]], options: RunOptions,
                    directory: Path) -> Iterator[None]:
-    """Requires the booking tables. Every site must serve again when the block ends."""
+    """Requires the booking tables. Every site must serve again when the block ends.
+
+    If the block removes the first node of a site, it must update `endpoints`.
+    """
     target = recorder.create_target(endpoints, options.features)
-    workload_options = build_workload_options(endpoints, options.rows_per_site)
-    initial_totals = workload.read_totals(workload_options)
+    initial_totals = workload.read_totals(build_workload_options(endpoints, options.rows_per_site))
     load = BookingLoad(endpoints, options.rows_per_site,
                        dict.fromkeys(target.sites, options.booking_clients))
     with (recorder.run_clients(target, options.clients_per_node, options.process_count, directory),
           load.run_clients() if options.booking_clients else contextlib.nullcontext()):
         yield
     final_state = recorder.read_final_state(target)
+    final_totals = workload.read_totals(build_workload_options(endpoints, options.rows_per_site))
     final_state.booking_totals = [
-        final - initial
-        for final, initial in zip(workload.read_totals(workload_options), initial_totals)]
+        final - initial for final, initial in zip(final_totals, initial_totals)]
     append_records(directory / "final.jsonl",
                    [final_state, *load.runs, *recorder.ask_final_statuses(target, directory)])
 
@@ -50,4 +52,5 @@ def record_local_history(cluster: LocalCluster, options: RunOptions,
     workload.load_data(build_workload_options(endpoints, options.rows_per_site))
     with record_history(endpoints, options, directory):
         yield injector
+        endpoints[:] = list_endpoints(cluster)
     append_records(directory / "faults.jsonl", injector.faults)

@@ -1,6 +1,5 @@
 #include "cli/local/local_cluster.h"
 
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
+#include "cli/common/connection_string.h"
 #include "cli/common/directory_lock.h"
 #include "cli/common/parallel.h"
 #include "cli/common/sql_connection.h"
@@ -297,21 +297,8 @@ RoundTripRange LocalCluster::read_round_trip_range() const {
 Daemon LocalCluster::get_proxy_daemon() const { return Daemon(directory_.get_path() / "proxy"); }
 
 std::string LocalCluster::get_connection_string(const std::vector<NodeAddress>& addresses) const {
-  std::vector<std::string> hosts;
-  std::vector<std::uint16_t> ports;
-  for (const NodeAddress address : addresses) {
-    hosts.push_back(config_.get_node(address).host);
-    ports.push_back(config_.get_node(address).sql_port);
-  }
-  // Any local user can listen on the port of a stopped node, and ask for the password in clear.
-  const std::string authority_path = absl::StrReplaceAll(
-      (config_.certificate_directory / "ca.crt").string(), {{"\\", "\\\\"}, {"'", "\\'"}});
-  // A paused node accepts connections, so only the timeout moves a client on to the next.
-  return fmt::format(
-      "host={} port={} user={} password={} dbname={} connect_timeout=10 "
-      "sslmode=verify-full sslrootcert='{}'",
-      fmt::join(hosts, ","), fmt::join(ports, ","), config_.administrator_name,
-      directory_.read_password(), config_.database, authority_path);
+  return fmt::format("{} password={}", format_connection_string(config_, addresses),
+                     quote_parameter(directory_.read_password()));
 }
 
 void LocalCluster::run_proxy() const {

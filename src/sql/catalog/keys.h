@@ -24,6 +24,7 @@ enum class CatalogRowKind : char {
   routine = 'f',
   schema = 'n',
   object_record = 'o',
+  topology = 'p',  // Its only key is kv::topology_key.
   sequence = 'q',
   table_name = 'r',
   standalone_marker = 's',

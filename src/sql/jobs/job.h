@@ -23,6 +23,7 @@ namespace interlock::sql {
 enum class JobKind : std::uint32_t {
   index_build = 0,
   forced_recovery = 1,
+  topology_change = 4,
 };
 
 inline constexpr std::uint32_t max_step_row_count = 5000;  // Below lock escalation.

@@ -9,40 +9,10 @@
 
 #include "sql/jobs/job_store.h"
 #include "sql/session/session.h"
+#include "sql/session/session_job_context.h"
 
 namespace interlock::sql {
 namespace {
-
-// Runs transactions beside that of the session.
-class SessionJobContext final : public JobContext {
- public:
-  explicit SessionJobContext(Session& session)
-      : session_(session), transactions_(session.get_engine().transactions) {}
-
-  SiteId get_home_site() const override { return transactions_.get_home_site(); }
-  SiteId get_site_count() const override { return transactions_.get_site_count(); }
-  ClusterVersion get_cluster_version() const override {
-    return transactions_.get_cluster_version();
-  }
-  Environment& get_environment() override { return session_.get_environment(); }
-  double estimate_row_count(const Table& table) override {
-    Engine& engine = session_.get_engine();
-    return engine.row_count_cache.get_row_count(table, engine.environment.get_time());
-  }
-  void report_progress(std::string message) override {
-    session_.send_notice(NoticeLevel::warning, Error(error_code::warning, std::move(message)));
-  }
-  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override {
-    return session_.get_scheduler().run_autonomous_transactions(std::move(rounds));
-  }
-  Task<> sleep_for(Duration duration) override {
-    return session_.get_scheduler().sleep_for(duration);
-  }
-
- private:
-  Session& session_;
-  kv::TransactionService& transactions_;
-};
 
 // A job that the cluster has started has no user, and counts as the administrator's.
 std::string get_job_role(Session& session, std::string_view user_name) {

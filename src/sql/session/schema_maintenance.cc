@@ -9,6 +9,7 @@
 #include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/site_recovery.h"
+#include "sql/ddl/topology_job.h"
 #include "sql/session/background_transaction.h"
 #include "sql/session/merged_round.h"
 
@@ -44,6 +45,7 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
                                     const SchemaMaintenance::TypeFactory& list_other_types) {
   std::vector<JobType> types = {make_recovery_job_type(context, recovery_term),
                                 make_index_build_type(context)};
+  types.push_back(make_topology_job_type(context));
   if (list_other_types) std::ranges::move(list_other_types(context), std::back_inserter(types));
   return types;
 }

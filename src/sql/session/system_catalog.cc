@@ -14,6 +14,7 @@
 #include "sql/session/session_functions.h"
 #include "sql/session/site_views.h"
 #include "sql/session/size_functions.h"
+#include "sql/session/topology_functions.h"
 
 namespace interlock::sql {
 namespace {
@@ -33,8 +34,8 @@ const Definition* get_variant(const Definition& definition, const RoutineScope& 
 class SessionObjects final : public SystemObjects {
  public:
   SessionObjects() : tables_(define_site_views()) {
-    for (const auto define_tables :
-         {define_role_tables, define_activity_views, define_size_views, define_catalog_tables}) {
+    for (const auto define_tables : {define_role_tables, define_activity_views, define_size_views,
+                                     define_catalog_tables, define_topology_views}) {
       for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }
@@ -44,7 +45,7 @@ class SessionObjects final : public SystemObjects {
     for (const auto functions :
          {get_session_functions(), get_sequence_functions(), get_catalog_functions(),
           get_advisory_lock_functions(), get_privilege_functions(), get_activity_functions(),
-          get_size_functions(), get_job_functions()}) {
+          get_size_functions(), get_job_functions(), get_topology_functions()}) {
       for (const SessionFunction& function : functions) {
         if (function.name == name && function.argument_types.size() == argument_count) {
           return &function;

@@ -168,26 +168,47 @@ class LocalCluster(Cluster, local_cluster.LocalCluster):
         super().__init__(*arguments, **options)
         self.rtt_ms, self.settings = rtt_ms, tuple(settings)
         self.directory.mkdir()
+        self.reservations = contextlib.ExitStack()  # Of the added nodes' ports.
 
     def run_command(self, command, *arguments, **selection):
         output = super().run_command(command, *arguments, **selection)
-        if command in ("up", "restart"):
+        if command in ("up", "restart", "add-node"):
             self.pids.update({(node["site"], node["node"]): node["pid"]
                               for node in self.get_nodes()})
         return output
 
+    @property
+    def is_changed(self):
+        return "[topology]" in (self.directory / "cluster.toml").read_text()
+
     def finish_processes(self):
         run_interlock("local", "down", "--data-dir", self.directory, check=False)
+        self.reservations.close()
+
+    def reserve_node_ports(self, node_count):
+        """Returns the first of the ports for `node_count` new nodes."""
+        return self.reservations.enter_context(reserve_ports(3 * node_count))
+
+    def add_nodes(self, site, node_count=1, replaced_nodes=(), base_port=None):
+        replacement = [f"--replace={node}" for node in replaced_nodes]
+        self.run_command("add-node", "--nodes", node_count, *replacement, "--base-port",
+                         base_port or self.reserve_node_ports(node_count), site=site)
+
+    def remove_nodes(self, site, *nodes):
+        self.run_command("remove-node", site=site, node=",".join(map(str, nodes)))
 
     def kill_all_nodes(self):
         with ThreadPoolExecutor(self.site_count) as executor:
             list(executor.map(lambda site: self.run_command("kill", site=site), self.sites))
 
     def get_sql_port(self, site, node):
+        if node > self.nodes_per_site:
+            return next(entry["sql_port"] for entry in self.get_nodes(site)
+                        if entry["node"] == node)
         return self.base_port + (site - 1) * self.nodes_per_site + node - 1
 
     def get_connection_parameters(self, site=1, node=None):
-        if node is None and self.nodes_per_site > 1:
+        if node is None and (self.nodes_per_site > 1 or self.is_changed):
             node = self.get_nodes(site)[0]["node"]
         return super().get_connection_parameters(site, node)
 

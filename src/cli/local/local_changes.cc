@@ -1,0 +1,99 @@
+#include "cli/local/local_changes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "cli/topology/topology_client.h"
+
+namespace interlock::cli {
+namespace {
+
+TopologyClient create_topology_client(const LocalCluster& cluster) {
+  if (!cluster.get_proxy_daemon().find_pid())
+    throw std::runtime_error("the cluster is not running; start it with `interlock local up`");
+  return TopologyClient(cluster.get_directory().get_config_path());
+}
+
+std::vector<kv::NodeEndpoints> allocate_endpoints(const kv::Topology& topology,
+                                                  const LocalAddition& addition) {
+  const std::uint16_t proxy_port = topology.sites.front().nodes.front().endpoints.wan_port;
+  std::uint16_t last_port = proxy_port;
+  for (const kv::Topology::Site& site : topology.sites) {
+    for (const kv::Topology::Node& node : site.nodes)
+      last_port = std::max(last_port, node.endpoints.peer_port);
+  }
+  for (unsigned base_port = addition.base_port ? *addition.base_port : last_port + 1;;
+       ++base_port) {
+    std::vector<kv::NodeEndpoints> nodes =
+        make_local_endpoints(addition.node_count, base_port, proxy_port);
+    try {
+      std::ranges::for_each(nodes, check_node_ports);
+      return nodes;
+    } catch (const std::runtime_error&) {
+      if (addition.base_port) throw;
+    }
+  }
+}
+
+// Returns the joining nodes of `site`, if there are `node_count` of them.
+std::vector<kv::NodeEndpoints> list_joining_endpoints(const kv::Topology::Site& site,
+                                                      unsigned node_count) {
+  const NodeSet nodes = site.get_nodes(kv::NodeState::joining);
+  std::vector<kv::NodeEndpoints> endpoints;
+  for (const NodeId node : nodes.size() == node_count ? nodes : NodeSet())
+    endpoints.push_back(site.nodes[node - 1].endpoints);
+  return endpoints;
+}
+
+// Returns the nodes of an interrupted addition, or else new ones. The file shows an addition that
+// has ended since the interruption, and the cluster one that was interrupted before the file's
+// write.
+std::vector<kv::NodeEndpoints> choose_endpoints(TopologyClient& client, SiteId site,
+                                                const LocalAddition& addition) {
+  const kv::Topology& topology = client.get_config().topology;
+  std::vector<kv::NodeEndpoints> nodes =
+      list_joining_endpoints(topology.get_site(site), addition.node_count);
+  if (!nodes.empty()) return nodes;
+  client.refresh_config();
+  nodes = list_joining_endpoints(topology.get_site(site), addition.node_count);
+  return nodes.empty() ? allocate_endpoints(topology, addition) : nodes;
+}
+
+void run_local_change(const LocalCluster& previous, TopologyClient& client,
+                      const ChangeRequest& request) {
+  const std::filesystem::path& path = previous.get_directory().get_path();
+  client.start_change(request);
+  const std::vector<NodeAddress> added_nodes =
+      client.get_config().topology.list_nodes(kv::NodeState::joining, kv::NodeState::joining);
+  LocalCluster(path).start_nodes(added_nodes);
+  client.finish_change(request);
+
+  const LocalCluster cluster(path);
+  cluster.stop_removed_nodes();
+  cluster.wait_for_serving(added_nodes);
+  for (const NodeAddress address : added_nodes) {
+    const kv::NodeEndpoints& node = cluster.get_config().get_node(address);
+    fmt::print("Site {} node {} has sql_port={} and http_port={}.\n", address.site, address.node,
+               node.sql_port, node.http_port);
+  }
+}
+
+}  // namespace
+
+void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,
+                     NodeSet replaced_nodes) {
+  TopologyClient client = create_topology_client(cluster);
+  std::vector<kv::NewNode> nodes;
+  for (const kv::NodeEndpoints& endpoints : choose_endpoints(client, site, addition))
+    nodes.push_back({endpoints, addition.region});
+  run_local_change(cluster, client, request_node_change(site, nodes, replaced_nodes));
+}
+
+void remove_local_nodes(const LocalCluster& cluster, SiteId site, NodeSet nodes) {
+  TopologyClient client = create_topology_client(cluster);
+  run_local_change(cluster, client, request_node_change(site, {}, nodes));
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "cli/local/local_cluster.h"
+
+// Changes of a running local cluster's topology, which also start and stop the processes. Each
+// returns once its change has ended, and follows an interrupted one. Failures are thrown.
+namespace interlock::cli {
+
+struct LocalAddition {
+  unsigned node_count = 1;
+  std::optional<std::uint16_t> base_port;  // By default the first free ports after the cluster's.
+  std::optional<kv::RegionId> region;
+};
+
+void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,
+                     NodeSet replaced_nodes);
+void remove_local_nodes(const LocalCluster& cluster, SiteId site, NodeSet nodes);
+
+}  // namespace interlock::cli

@@ -1,0 +1,88 @@
+#include "cli/topology/change_request.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/error.h"
+
+namespace interlock::cli {
+namespace {
+
+kv::Topology complete_change(kv::Topology topology) {
+  while (topology.find_changing_site() != 0) topology = kv::advance_change(std::move(topology));
+  return topology;
+}
+
+std::string format_new_nodes(const std::vector<kv::NewNode>& nodes) {
+  auto entries = nlohmann::json::array();
+  for (const auto& [endpoints, region] : nodes) {
+    nlohmann::json entry = {{"host", endpoints.host},
+                            {"sql_port", endpoints.sql_port},
+                            {"peer_port", endpoints.peer_port},
+                            {"http_port", endpoints.http_port}};
+    if (endpoints.wan_port != 0)
+      entry.update({{"wan_host", endpoints.wan_host}, {"wan_port", endpoints.wan_port}});
+    if (region) entry["region"] = *region;
+    entries.push_back(std::move(entry));
+  }
+  return entries.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// True if each of `nodes` is a different active node of `site` that is not a founding one.
+bool has_added_nodes(const kv::Topology::Site& site, const std::vector<kv::NewNode>& nodes) {
+  const NodeSet candidates =
+      site.get_nodes(kv::NodeState::active) - NodeSet::from_count(site.founding_node_count);
+  return std::ranges::count_if(candidates, [&](NodeId id) {
+           const kv::Topology::Node& candidate = site.nodes[id - 1];
+           return std::ranges::any_of(nodes, [&](const kv::NewNode& node) {
+             return node.endpoints == candidate.endpoints &&
+                    node.region.value_or(candidate.region) == candidate.region;
+           });
+         }) == std::ssize(nodes);
+}
+
+}  // namespace
+
+bool ChangeRequest::is_accepted(kv::Topology topology) const {
+  return has_result(complete_change(std::move(topology)));
+}
+
+ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,
+                                  NodeSet removed_nodes) {
+  return {"SELECT interlock_change_nodes($1, $2, $3, $4)",
+          {std::to_string(site), format_new_nodes(added_nodes),
+           fmt::format("{{{}}}", fmt::join(removed_nodes, ","))},
+          [=](const kv::Topology& topology) {
+            return kv::change_nodes(topology, site, added_nodes, removed_nodes);
+          },
+          [=](const kv::Topology& topology) {
+            const kv::Topology::Site& changed = topology.get_site(site);
+            return has_added_nodes(changed, added_nodes) &&
+                   (removed_nodes - changed.get_nodes(kv::NodeState::removed)).empty();
+          },
+          site};
+}
+
+ChangeRequest request_cancellation(const kv::Topology& current) {
+  const kv::Topology result = complete_change(kv::cancel_change(current));
+  const SiteId site = current.find_changing_site();
+  const auto has_result = [=](const kv::Topology& topology) {
+    return topology.get_site(site) == result.get_site(site);
+  };
+  return {"SELECT interlock_cancel_topology_change($1)",
+          {},
+          [=](const kv::Topology& topology) {
+            kv::Topology step = kv::cancel_change(topology);
+            if (topology.find_changing_site() == site && has_result(complete_change(step)))
+              return step;
+            throw Error(error_code::object_not_in_prerequisite_state,
+                        "the change has ended, and another has started");
+          },
+          has_result,
+          site};
+}
+
+}  // namespace interlock::cli

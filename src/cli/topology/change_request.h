@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "kv/topology_change.h"
+
+namespace interlock::cli {
+
+// A change of the topology that an operator asks for.
+struct ChangeRequest {
+  // True if `topology` has the result of this change, or will once its running change ends. This
+  // is what makes a repeated command follow the change instead of starting another.
+  bool is_accepted(kv::Topology topology) const;
+
+  std::string sql;                      // Starts the change. $1 is the expected epoch.
+  std::vector<std::string> parameters;  // From $2.
+  // Returns the first step, as the cluster will compute it. Throws Error if it is refused.
+  std::function<kv::Topology(const kv::Topology&)> compute_first_step;
+  std::function<bool(const kv::Topology&)> has_result;
+  SiteId site = 0;  // Its nodes may close their connections once the change starts.
+};
+
+ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,
+                                  NodeSet removed_nodes);
+// Throws Error unless a change runs in `current`.
+ChangeRequest request_cancellation(const kv::Topology& current);
+
+}  // namespace interlock::cli

@@ -1,0 +1,179 @@
+#include "cli/topology/topology_client.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "cli/common/cluster_directory.h"
+#include "cli/common/connection_string.h"
+#include "cli/common/directory_lock.h"
+#include "net/certificates.h"
+#include "net/event_loop.h"
+
+namespace interlock::cli {
+namespace {
+
+constexpr Duration response_timeout = 20s;
+constexpr Duration retry_timeout = 30s;
+constexpr Duration poll_interval = 100ms;
+constexpr Duration max_backoff = 2s;
+constexpr Duration progress_interval = 1s;
+
+bool has_authority_key(const node::ClusterConfig& config) {
+  return exists(net::get_authority_paths(config.certificate_directory).private_key);
+}
+
+std::string describe_site(const kv::Topology& topology, SiteId site) {
+  return fmt::format("Site {} has {}", site, topology.get_site(site).describe_nodes());
+}
+
+}  // namespace
+
+TopologyClient::TopologyClient(const std::filesystem::path& config_path)
+    : config_path_(absolute(config_path)), config_(node::load_config(config_path)) {}
+
+void TopologyClient::refresh_config() {
+  run_with_retries(retry_timeout, [this] { fetch_topology(); });
+}
+
+void TopologyClient::start_change(const ChangeRequest& request) {
+  avoided_site_ = request.site;
+  connection_.reset();
+  // If the file has the result already, this is no repetition of an interrupted command.
+  if (request.has_result(config_.topology)) check_request(request);
+  std::optional<std::uint64_t> started_epoch;
+  run_with_retries(retry_timeout, [&] {
+    // An earlier attempt or command may have committed without learning it.
+    for (fetch_topology(); !request.is_accepted(config_.topology);) {
+      check_request(request);
+      const std::uint64_t expected_epoch = config_.topology.epoch;
+      std::vector<std::string> parameters = request.parameters;
+      parameters.insert(parameters.begin(), std::to_string(expected_epoch));
+      try {
+        started_epoch = std::stoull(get_connection().execute(request.sql, parameters).at(0).at(0));
+        return;
+      } catch (const Error& error) {
+        if (error.code != error_code::object_not_in_prerequisite_state) throw;
+        fetch_topology();
+        if (config_.topology.epoch == expected_epoch) throw;
+      }
+    }
+  });
+  // The site that answers may not have applied the commit yet.
+  for (refresh_config(); config_.topology.epoch < started_epoch; refresh_config())
+    std::this_thread::sleep_for(poll_interval);
+}
+
+void TopologyClient::check_request(const ChangeRequest& request) const {
+  const kv::Topology next = request.compute_first_step(config_.topology);
+  if (next.list_nodes().size() > config_.list_nodes().size() && !has_authority_key(config_)) {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "{} is missing, and the new nodes need certificates: run this command where "
+                "`interlock init` ran",
+                net::get_authority_paths(config_.certificate_directory).private_key.string());
+  }
+}
+
+void TopologyClient::wait_for_change() {
+  TimePoint next_progress_time;
+  run_with_retries(Duration::max(), [&] {
+    for (;; std::this_thread::sleep_for(poll_interval)) {
+      const std::uint64_t previous_epoch = config_.topology.epoch;
+      fetch_topology();
+      if (config_.topology.find_changing_site() == 0) return;
+      if (config_.topology.epoch == previous_epoch && net::read_clock() < next_progress_time)
+        continue;
+      next_progress_time = net::read_clock() + progress_interval;
+      const std::string progress =
+          get_connection().execute("SELECT interlock_topology_progress()").at(0).at(0);
+      print_progress(fmt::format("{}{}{}.", describe_site(config_.topology, changed_site_),
+                                 progress.empty() ? "" : ": waiting for ", progress));
+    }
+  });
+  if (changed_site_ != 0) print_progress(describe_site(config_.topology, changed_site_) + ".");
+  print_progress(fmt::format("No change is running, and {} is at epoch {}.", config_path_.string(),
+                             config_.topology.epoch));
+}
+
+void TopologyClient::finish_change(const ChangeRequest& request) {
+  wait_for_change();
+  if (!request.has_result(config_.topology))
+    throw Error(error_code::query_canceled, "the change was canceled");
+}
+
+SqlConnection& TopologyClient::get_connection() {
+  if (connection_) return *connection_;
+  // libpq takes the first node that accepts clients. Each reconnection starts at another one.
+  std::vector<NodeAddress> addresses = config_.list_nodes();
+  const auto others = std::ranges::stable_partition(addresses, [&](NodeAddress address) {
+    return address.site != avoided_site_ && address.site != config_.topology.find_changing_site();
+  });
+  const auto rotation_end = others.begin() == addresses.begin() ? addresses.end() : others.begin();
+  const auto offset =
+      static_cast<std::ptrdiff_t>(connection_count_) % (rotation_end - addresses.begin());
+  std::rotate(addresses.begin(), addresses.begin() + offset, rotation_end);
+
+  std::string connection_string = format_connection_string(config_, addresses);
+  if (const ClusterDirectory directory(config_path_.parent_path());
+      exists(directory.get_password_path()))
+    connection_string += " password=" + quote_parameter(directory.read_password());
+  connection_.emplace(connection_string, response_timeout);
+  ++connection_count_;
+  return *connection_;
+}
+
+void TopologyClient::run_with_retries(Duration timeout, const std::function<void()>& attempt) {
+  const TimePoint start_time = net::read_clock();
+  // An attempt that times out on a lock has delayed other clients, so they get time to catch up.
+  for (Duration backoff = poll_interval;; backoff = std::min(2 * backoff, max_backoff)) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      // Without any login, the password or the file is more likely wrong than every node down.
+      if (connection_count_ == 0 || !is_transient_error(error) ||
+          net::read_clock() - start_time > timeout)
+        throw;
+      if (error.code != std::exchange(last_error_code_, error.code))
+        fmt::print(stderr, "Retrying: {}\n", error.message.substr(0, error.message.find('\n')));
+      connection_.reset();
+    }
+    std::this_thread::sleep_for(backoff);
+  }
+}
+
+void TopologyClient::fetch_topology() {
+  std::string row;
+  absl::Base64Unescape(get_connection().execute("SELECT interlock_topology_row()").at(0).at(0),
+                       &row);
+  const kv::Topology topology = kv::decode_topology(kv::parse_topology(row));
+  if (topology.epoch > config_.topology.epoch) save_topology(topology);
+  if (const SiteId site = config_.topology.find_changing_site(); site != 0) changed_site_ = site;
+}
+
+void TopologyClient::save_topology(const kv::Topology& topology) {
+  // Another command may follow the same change, and the operator may have edited settings.
+  const FileDescriptor lock = lock_directory(config_path_.parent_path());
+  config_ = node::load_config(config_path_);
+  if (config_.topology.epoch >= topology.epoch) return;
+  const kv::Topology previous =
+      std::exchange(config_.topology, kv::merge_endpoints(topology, config_.topology));
+  for (const NodeAddress address : config_.list_nodes()) {
+    const net::CertificatePaths paths = net::get_node_paths(config_.certificate_directory, address);
+    if (previous.find_node(address) != nullptr || exists(paths.certificate) ||
+        !has_authority_key(config_))
+      continue;
+    std::filesystem::remove(paths.private_key);  // An interrupted command may have left it.
+    net::create_node_certificate(config_.certificate_directory, config_.cluster_id, address,
+                                 config_.get_node(address).host);
+  }
+  node::save_config(config_, config_path_);
+}
+
+void TopologyClient::print_progress(const std::string& line) {
+  if (std::exchange(last_line_, line) != line) fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,128 @@
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/common/address_parser.h"
+#include "cli/topology/topology_client.h"
+
+namespace interlock::cli {
+namespace {
+
+struct TopologyArguments {
+  std::string config_path;
+  SiteId site = 0;
+  std::optional<std::string> added_nodes;
+  std::optional<kv::RegionId> region;
+  NodeSet removed_nodes;
+  bool is_detached = false;
+};
+
+void print_start_instructions(const node::ClusterConfig& config, const std::string& config_path) {
+  const std::vector<NodeAddress> addresses =
+      config.topology.list_nodes(kv::NodeState::joining, kv::NodeState::joining);
+  if (addresses.empty()) return;
+  fmt::print(
+      "Copy {}, and from {} ca.crt and the node's own certificate and key, to each new node as "
+      "docs/operations.md describes. Do not bootstrap it. Run, as root:\n",
+      config_path, config.certificate_directory.string());
+  for (const auto [site, node] : addresses) {
+    fmt::print(
+        "\n  # On {0}, with site{1}-node{2}.crt and site{1}-node{2}.key\n"
+        "  printf 'SITE={1}\\nNODE={2}\\n' > /etc/interlock/node.env\n",
+        config.get_node({site, node}).host, site, node);
+    fmt::print("  systemctl enable --now interlock\n");
+  }
+  fmt::print("\n");
+}
+
+void run_topology_change(const TopologyArguments& arguments, const ChangeRequest& request) {
+  TopologyClient client(arguments.config_path);
+  const node::ClusterConfig previous = client.get_config();
+  client.start_change(request);
+  print_start_instructions(client.get_config(), arguments.config_path);
+  if (arguments.is_detached) return;
+  client.finish_change(request);
+  for (const NodeAddress address : previous.list_nodes()) {
+    if (!client.get_config().topology.is_removed(address)) continue;
+    fmt::print("Site {} node {} exits by itself. On {}, disable its service and delete its data.\n",
+               address.site, address.node, previous.get_node(address).host);
+  }
+}
+
+void change_site_nodes(const TopologyArguments& arguments) {
+  if (!arguments.added_nodes && arguments.removed_nodes.empty())
+    throw CLI::RequiredError("--add or --remove");
+  std::vector<kv::NewNode> added_nodes;
+  if (arguments.added_nodes) {
+    for (const kv::NodeEndpoints& endpoints : parse_nodes(*arguments.added_nodes))
+      added_nodes.push_back({endpoints, arguments.region});
+  }
+  run_topology_change(arguments,
+                      request_node_change(arguments.site, added_nodes, arguments.removed_nodes));
+}
+
+void cancel_running_change(const TopologyArguments& arguments) {
+  TopologyClient client(arguments.config_path);
+  client.refresh_config();
+  const ChangeRequest request = request_cancellation(client.get_config().topology);
+  client.start_change(request);
+  if (!arguments.is_detached) client.finish_change(request);
+}
+
+void wait_for_change(const TopologyArguments& arguments) {
+  TopologyClient(arguments.config_path).wait_for_change();
+}
+
+void refresh_config(const TopologyArguments& arguments) {
+  TopologyClient client(arguments.config_path);
+  client.refresh_config();
+  fmt::print("{} is at epoch {}.\n", arguments.config_path, client.get_config().topology.epoch);
+}
+
+}  // namespace
+
+CLI::Option* add_node_set_option(CLI::App& command, const char* name, NodeSet& nodes,
+                                 const char* help) {
+  const auto insert_nodes = [&nodes](const std::vector<unsigned>& numbers) {
+    for (const unsigned number : numbers) nodes.insert(number);
+  };
+  return command.add_option_function<std::vector<unsigned>>(name, insert_nodes, help)
+      ->delimiter(',')
+      ->check(CLI::Range(1U, kv::max_node_id.get_value()));
+}
+
+CLI::Option* add_region_option(CLI::App& command, std::optional<kv::RegionId>& region) {
+  return command.add_option("--region", region, "Of the new nodes. Default: that of their site")
+      ->check(CLI::Range(1U, kv::max_region_id.get_value()));
+}
+
+void add_topology_commands(CLI::App& application) {
+  CLI::App* parent =
+      application.add_subcommand("topology", "Add and remove the nodes of a running cluster");
+  parent->require_subcommand(1);
+  const auto arguments = std::make_shared<TopologyArguments>();
+  using Action = void (*)(const TopologyArguments&);
+  const auto add_command = [&](const char* name, const char* help, Action action) {
+    CLI::App* command = parent->add_subcommand(name, help);
+    command->add_option("--config", arguments->config_path, "The cluster file, which is rewritten")
+        ->required();
+    return command->callback([action, arguments] { action(*arguments); });
+  };
+  const auto add_change_command = [&](const char* name, const char* help, Action action) {
+    CLI::App* command = add_command(name, help, action);
+    command->add_flag("--no-wait", arguments->is_detached, "Return once the change has started");
+    return command;
+  };
+  CLI::App* nodes = add_change_command(
+      "change-nodes", "Add nodes to a site, and then remove others", change_site_nodes);
+  nodes->add_option("--site", arguments->site, "The site, from 1")->required();
+  nodes->add_option("--add", arguments->added_nodes,
+                    "The new nodes: HOST[:PORT],... as for `interlock init`");
+  add_region_option(*nodes, arguments->region)->needs("--add");
+  add_node_set_option(*nodes, "--remove", arguments->removed_nodes,
+                      "The nodes to remove: NODE,...");
+  add_change_command("cancel", "Reverse the running change", cancel_running_change);
+  add_command("wait", "Show the progress of the running change until it ends", wait_for_change);
+  add_command("refresh", "Bring the cluster file up to date", refresh_config);
+}
+
+}  // namespace interlock::cli

@@ -1,0 +1,84 @@
+#include "sql/ddl/topology_step.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <utility>
+#include <vector>
+
+#include "base/serialization.h"
+#include "kv/site_calls.h"
+#include "sql/catalog/keys.h"
+#include "sql/execute/raw_operations.h"
+
+namespace interlock::sql {
+namespace {
+
+proto::SiteCall make_site_call(SiteId site, std::string_view name) {
+  proto::SiteCall call;
+  call.set_site(site);
+  call.set_name(std::string(name));
+  return call;
+}
+
+}  // namespace
+
+Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, TopologyRead mode) {
+  const SiteId home_site = context.get_home_site();
+  SiteOperations reads;
+  for (const std::string& key : {make_catalog_version_key(), std::string(kv::topology_key)}) {
+    reads.push_back({home_site, mode == TopologyRead::locked
+                                    ? make_get_operation(key)
+                                    : make_unlocked_scan_operation({key, key + '\0'})});
+  }
+  const OperationResults results = co_await context.run_transaction(std::move(reads));
+  if (mode == TopologyRead::locked && context.get_cluster_version() < ClusterVersion::v5) {
+    throw Error(error_code::feature_not_supported,
+                "the topology cannot change before every node is upgraded");
+  }
+  Task<proto::TextTable> call = call_site(make_site_call(home_site, kv::site_call::read_topology));
+  const proto::TextTable answer = co_await call;
+
+  std::string bytes;
+  absl::Base64Unescape(answer.rows(0).values(0), &bytes);
+  const proto::Topology known = kv::parse_topology(bytes);
+  CurrentTopology current{.topology = kv::decode_topology(known),
+                          .origin = known.origin(),
+                          .version_catalog = Catalog(decode_scanned_rows(results[0]))};
+  for (const KeyValue& row : decode_scanned_rows(results[1])) {
+    const proto::Topology stored = kv::parse_topology(row.value);
+    current.is_stored = stored.origin() == known.origin() && stored.epoch() >= known.epoch();
+    if (current.is_stored)
+      current.topology = kv::merge_endpoints(kv::decode_topology(stored), current.topology);
+  }
+  co_return current;
+}
+
+SiteOperations make_topology_step(JobContext& context, const CurrentTopology& current,
+                                  const kv::Topology& next) {
+  const Catalog& catalog = current.version_catalog;
+  CatalogChange change{.version =
+                           catalog.make_next_version(context.get_environment().draw_random_bits())};
+  change.writes[std::string(kv::topology_key)] =
+      serialize_message(kv::encode_topology(next, current.origin));
+  const proto::Operation operation = make_catalog_change_operation(catalog.get_version(), change);
+  SiteOperations operations;
+  for (const SiteId site : next.get_sites()) operations.push_back({site, operation});
+  return operations;
+}
+
+Task<MemberStatus> read_member_status(SiteCaller call_site, SiteId site) {
+  constexpr int epoch_column = 1;
+  constexpr int waiting_for_column = 5;
+  Task<proto::TextTable> call = call_site(make_site_call(site, kv::site_call::list_members));
+  const proto::TextTable answer = co_await call;
+  const proto::TextRow& row = answer.rows(0);
+  co_return MemberStatus{std::stoull(row.values(epoch_column)), row.values(waiting_for_column)};
+}
+
+std::string describe_topology_step(const kv::Topology& topology, SiteId site) {
+  return fmt::format("topology epoch {}: site {} has {}", topology.epoch, site,
+                     topology.get_site(site).describe_nodes());
+}
+
+}  // namespace interlock::sql
