@@ -14,6 +14,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/parse/nodes.h"
 
 namespace interlock::sql {
 namespace {
@@ -85,19 +86,20 @@ std::set<ColumnId> find_parameters(const Expression& value, const Ids& ids) {
 }
 
 // If `root` has the only use of a volatile argument, makes it evaluate that once for itself and for
-// those `checks` that use it. A check is omitted if it also needs another volatile argument, an
-// unassigned variable or a subquery, since the alternative is to refuse the statement.
-void add_volatile_checks(Expression& root, const Values& checks,
-                         const absl::flat_hash_set<ColumnId>& volatile_arguments,
-                         const ColumnIds& variables) {
+// those `checks` that use it, and removes them. A check stays if it also needs another volatile
+// argument, an unassigned variable or a subquery.
+void take_volatile_checks(Expression& root, Values& checks,
+                          const absl::flat_hash_set<ColumnId>& volatile_arguments,
+                          const ColumnIds& variables) {
   const std::set<ColumnId> ids = find_parameters(root, volatile_arguments);
   if (ids.size() != 1) return;
   Values own_checks;
-  std::ranges::copy_if(checks, std::back_inserter(own_checks), [&](const Expression& check) {
-    return find_parameters(check, volatile_arguments) == ids &&
-           find_parameters(check, variables).empty() &&
-           !contains_kind(check, ExpressionKind::subquery);
-  });
+  for (Expression& check : std::exchange(checks, {})) {
+    const bool is_own = find_parameters(check, volatile_arguments) == ids &&
+                        find_parameters(check, variables).empty() &&
+                        !contains_kind(check, ExpressionKind::subquery);
+    (is_own ? own_checks : checks).push_back(std::move(check));
+  }
   if (own_checks.empty()) return;
   Expression let{.kind = ExpressionKind::checked_let, .type = root.type};
   let.arguments.push_back(
@@ -190,11 +192,14 @@ std::optional<InlinedTrigger> inline_trigger(
   }
   for (Values* list : lists) {
     for (Expression& value : *list) {
-      add_volatile_checks(value, volatile_checks, volatile_arguments, procedure.variables);
+      take_volatile_checks(value, volatile_checks, volatile_arguments, procedure.variables);
       replace_columns(value, arguments);
       if (compute_depth(value) > max_expression_depth) return std::nullopt;
     }
   }
+  refuse_if(!volatile_checks.empty(),
+            "ON CONFLICT DO UPDATE with a trigger that computes a value of a domain from a "
+            "volatile value and another one, or a subquery,");
   return inlined;
 }
 

@@ -20,7 +20,8 @@ struct InlinedTrigger {
 // Returns nullopt unless the routine of `call` only assigns, and then returns a row. Without
 // `uses_row`, that row is dropped too. A domain's check would evaluate a volatile argument again.
 // Such a check is omitted if `can_omit_check` holds for it and the returned row. Any other needs an
-// ExpressionKind::checked_let, so the trigger is then inlined only with `allows_let`.
+// ExpressionKind::checked_let, so the trigger is then inlined only with `allows_let`. Throws
+// Error (0A000) if one such expression cannot have all that a check needs.
 std::optional<InlinedTrigger> inline_trigger(
     const logical::Call& call, bool uses_row, bool allows_let,
     absl::FunctionRef<bool(const Expression&, const std::vector<Expression>&)> can_omit_check);

@@ -148,27 +148,44 @@ class CompletionRun {
       entry.first->submit_changes(execution_, entry.second);
   }
 
-  // The actions share a round, unless one may move a row that a later one must find.
+  // The actions share a round, unless one follows an update of its table whose changes are not
+  // complete. It would miss the rows that are between two sites. And the next level would take two
+  // changes of one row's key for changes of two rows.
   void run_actions(std::vector<Action> actions) {
     bool awaits_reports = false;
     std::set<std::uint64_t> updated_tables;  // Those with updates whose reports are awaited.
+    const auto complete_actions = [&] {
+      complete_write(std::exchange(awaits_reports, false));
+      updated_tables.clear();
+    };
+    const auto run_program = [&](const KeyedProgram& action, absl::FunctionRef<void()> submit) {
+      const Program& program = action.get_program();
+      if (updated_tables.contains(program.get_table().id)) complete_actions();
+      execution_.forget_reads();
+      submit();
+      if (!ChangeReporter(program.get_table(), program.get_definition()).runs_at_site()) return;
+      awaits_reports = true;
+      if (program.get_definition().kind == ProgramKind::update)
+        updated_tables.insert(program.get_table().id);
+    };
     for (Action& action : actions) {
       const ForeignKeyPlan& plan = *action.plan;
-      if (updated_tables.contains(plan.child->id) || !action.earlier_work.empty()) {
-        complete_write(std::exchange(awaits_reports, false));
-        updated_tables.clear();
-      }
+      if (!action.earlier_work.empty()) complete_actions();
       check_keys(action.earlier_work);
       may_have_changed_child_ = true;
-      if (!action.deleted_keys.empty())
-        awaits_reports |= submit_action(plan.delete_program.value(), action.deleted_keys);
-      for (auto& [old_key, new_key] : plan.sort_updates(std::move(action.updates))) {
-        KeySet keys;
-        add_key(keys, std::move(old_key));
-        if (!submit_action(plan.update_program.value(), keys, new_key)) continue;
-        awaits_reports = true;
-        updated_tables.insert(plan.child->id);
+      if (!action.deleted_keys.empty()) {
+        const KeyedProgram& program = plan.delete_program.value();
+        run_program(program, [&] { program.submit(execution_, action.deleted_keys); });
       }
+      if (action.updates.empty()) continue;
+      // In this order, no update needs the rows of an earlier one.
+      run_program(plan.update_program.value(), [&] {
+        for (auto& [old_key, new_key] : plan.sort_updates(std::move(action.updates))) {
+          KeySet keys;
+          add_key(keys, std::move(old_key));
+          plan.update_program->submit(execution_, keys, new_key);
+        }
+      });
     }
     complete_write(awaits_reports);
   }
@@ -251,15 +268,6 @@ class CompletionRun {
       new_key.push_back(change.new_row[column]);
     reserve_memory(2 * estimate_row_bytes(new_key));
     get_action(plan).updates.push_back({std::move(*key), std::move(new_key)});
-  }
-
-  // Returns true if the sites report the changes of `action`.
-  bool submit_action(const KeyedProgram& action, const KeySet& keys,
-                     std::span<const Value> parameters = {}) {
-    execution_.forget_reads();
-    action.submit(execution_, keys, parameters);
-    const Program& program = action.get_program();
-    return ChangeReporter(program.get_table(), program.get_definition()).runs_at_site();
   }
 
   void use_checks(absl::FunctionRef<void(DeferredChecks&)> function) {

@@ -99,7 +99,8 @@ class WriteGenerator:
         elif parent is not table and "(code)" in parent.arbiters and self.draw_flag(0.7):
             references.append(f"(parent_code) REFERENCES {parent.name} (code)")
         self.random.shuffle(references)
-        actions = ["CASCADE"] * 3 + ["SET NULL"] + ["SET DEFAULT"] * (len(references) == 1)
+        # SET DEFAULT of the site column moves a child that the other key's action must find.
+        actions = ["CASCADE"] * 3 + ["SET NULL"] + ["SET DEFAULT"] * (1 + 3 * parent.has_site_in_key)
         checks = ["NO ACTION", "NO ACTION", "RESTRICT"]
         options = [self.choose(actions, actions, checks) for _ in range(2)]
         for reference in references:
@@ -125,7 +126,7 @@ class WriteGenerator:
         self.draw_foreign_keys(table)
         if self.is_mirrored and "replicated" not in placement:
             placement += ", mirrored = true"
-        yield (f"CREATE TABLE {name} (site integer NOT NULL, id integer, code integer, "
+        yield (f"CREATE TABLE {name} (site integer NOT NULL DEFAULT 1, id integer, code integer, "
                f"parent_id integer DEFAULT {self.choose('NULL', 3)}, parent_code integer, "
                f"amount {table.amount_type} NOT NULL CHECK (amount >= 0), "
                "label text, derived integer GENERATED ALWAYS AS "
