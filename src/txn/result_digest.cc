@@ -21,7 +21,7 @@ std::string compute_digest(const std::string& data) {
 }
 
 std::string encode_expected_result(const proto::OperationResult& result) {
-  return result.data().size() <= max_undigested_bytes
+  return result.data().size() <= max_undigested_bytes && result.clock_time() == 0
              ? serialize_message(result)
              : serialize_message(make_expected_result(result));
 }
@@ -30,13 +30,14 @@ std::string encode_expected_result(const proto::OperationResult& result) {
 
 proto::OperationResult make_expected_result(const proto::OperationResult& result) {
   proto::OperationResult expected = result;
+  expected.clear_clock_time();
   if (result.data().size() > max_undigested_bytes) {
     expected.set_digest(compute_digest(std::exchange(*expected.mutable_data(), {})));
   }
   return expected;
 }
 
-// The gateway may have used any field, so this compares whole encodings and names none.
+// The gateway may have used any field, so this compares whole encodings. Only the clock differs.
 bool is_expected_result(const proto::OperationResult& expected,
                         const proto::OperationResult& result) {
   return encode_expected_result(expected) == encode_expected_result(result);

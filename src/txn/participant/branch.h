@@ -98,6 +98,8 @@ struct RoundProgress {
   absl::InlinedVector<PlannedReservation, 2> declared_reservations;  // By operation.
   // A run of the next operation that waits for its missing locks.
   std::unique_ptr<OperationRun> unvalidated_run;
+  std::uint32_t earlier_lock_wait_count = 0;  // That of `result` when this run ended.
+  int clock_rerun_count = 0;                  // Of the next operation. See needs_later_clock().
   // A run of the next operation that has all its locks, and waits for its reservations.
   std::unique_ptr<OperationRun> reserving_run;
   // As in OperationRun, while `steps` are the missing locks of a run.

@@ -27,9 +27,10 @@ bool are_key_spaces_unchanged(const OperationRun& run, const kv::RowReader& stor
 class View final : public kv::TransactionView {
  public:
   // `inline_rows` is null on a worker thread, where `budget` does not apply.
-  View(const Workspace& workspace, const kv::RowReader& store, const CommittedRows* inline_rows,
-       kv::OperationExecutor& executor, kv::Work budget = {})
-      : workspace_(workspace),
+  View(const proto::Operation& operation, const Workspace& workspace, const kv::RowReader& store,
+       const CommittedRows* inline_rows, kv::OperationExecutor& executor, kv::Work budget = {})
+      : operation_(operation),
+        workspace_(workspace),
         store_(store),
         inline_rows_(inline_rows),
         executor_(executor),
@@ -37,13 +38,12 @@ class View final : public kv::TransactionView {
 
   kv::Work get_charged_work() const { return charged_work_; }
 
-  OperationRun run_operation(const proto::Operation& operation) {
-    is_bulk_ = operation.is_bulk();
+  OperationRun run_operation() {
     if (const auto* tracker = inline_rows_ == nullptr ? store_.get_write_tracker() : nullptr) {
       run_.initial_batch_count = tracker->get_batch_count();
     }
     try {
-      run_.result = executor_.execute_operation(operation, *this);
+      run_.result = executor_.execute_operation(operation_, *this);
     } catch (Error& error) {
       run_.error = std::move(error);
     } catch (const std::exception& exception) {
@@ -180,7 +180,7 @@ class View final : public kv::TransactionView {
 
   bool claim_row(std::string_view key, kv::Access access, std::string& row) override {
     const kv::Access held = workspace_.locks.get_access(key);
-    if (!held.covers(workspace_.get_needed_lock(key, access))) {
+    if (!held.covers(workspace_.get_needed_lock(operation_, key, access))) {
       const auto pending = get_pending_rows().find(key);
       if (pending != get_pending_rows().end() && !held.covers(kv::Access::shared)) {
         run_.awaited_writer = pending->second.writer;
@@ -217,10 +217,10 @@ class View final : public kv::TransactionView {
                                 kv::get_changed_columns(update).assigned};
     // A record of the whole row would undo any concurrent write, so it must exclude them all.
     const kv::Access replacement =
-        workspace_.get_needed_lock({}, assignment | kv::Access::for_update);
+        workspace_.get_needed_lock(operation_, {}, assignment | kv::Access::for_update);
     const kv::Access held = workspace_.locks.get_access(key);
     // Whole rows cost the replica thread less.
-    if (!(is_bulk_ && held.covers(replacement)) && can_update_columns(key) &&
+    if (!(operation_.is_bulk() && held.covers(replacement)) && can_update_columns(key) &&
         old_row.size() + update.size() <= max_updated_row_bytes) {
       if (!held.covers(assignment)) require_key_lock(key, assignment);
       return run_.writes.add_update(key, std::string(update));
@@ -279,6 +279,10 @@ class View final : public kv::TransactionView {
   }
 
   void apply_own_updates(std::string_view key, std::string& row) const {
+    if (const auto* earlier = workspace_.history.find_state(key, operation_.read_statement_number())) {
+      if (!earlier->update.empty()) executor_.apply_uncommitted_update(row, earlier->update);
+      return;
+    }
     for (const auto* updates : {&workspace_.writes.get_updates(), &run_.writes.get_updates()}) {
       const auto found = updates->find(key);
       if (found != updates->end()) executor_.apply_uncommitted_update(row, found->second);
@@ -379,11 +383,9 @@ class View final : public kv::TransactionView {
   }
 
   const std::optional<std::string>* find_written_row(std::string_view key) const {
-    for (const auto* rows : {&run_.writes.get_rows(), &workspace_.writes.get_rows()}) {
-      const auto found = rows->find(key);
-      if (found != rows->end()) return &found->second;
-    }
-    return nullptr;
+    const WriteBuffer::RowMap& rows = run_.writes.get_rows();
+    const auto found = rows.find(key);
+    return found != rows.end() ? &found->second : workspace_.find_written_row(key, operation_);
   }
 
   // Returns the first key of `range`, in `order`, that the transaction has changed.
@@ -412,7 +414,7 @@ class View final : public kv::TransactionView {
     access = access.omit_reservation();
     const kv::Access held = workspace_.locks.get_access(key);
     if (held.covers(access)) return true;
-    access = workspace_.get_needed_lock(key, access);
+    access = workspace_.get_needed_lock(operation_, key, access);
     if (held.covers(access)) return true;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(key.data(), key.size());
@@ -433,7 +435,7 @@ class View final : public kv::TransactionView {
 
   // Returns false if the lock is missing.
   bool require_range_lock(const kv::KeyRange& range, kv::Access access) {
-    access = workspace_.get_needed_lock({}, access.omit_reservation());
+    access = workspace_.get_needed_lock(operation_, {}, access.omit_reservation());
     if (workspace_.locks.covers_range(range.begin, range.end, access)) return true;
     proto::Lock& lock = run_.missing_locks.emplace_back();
     lock.set_key(range.begin);
@@ -449,6 +451,7 @@ class View final : public kv::TransactionView {
     }
   }
 
+  const proto::Operation& operation_;
   const Workspace& workspace_;
   const kv::RowReader& store_;
   const CommittedRows* inline_rows_;
@@ -457,19 +460,26 @@ class View final : public kv::TransactionView {
   kv::Work charged_work_{};
   std::size_t unlocked_read_bytes_ = 0;
   kv::KeyRange empty_store_range_;  // Locked, and without committed rows.
-  bool is_bulk_ = false;
   OperationRun run_;
 };
 
 }  // namespace
 
-kv::Access Workspace::get_needed_lock(std::string_view key, kv::Access access) const {
+kv::Access Workspace::get_needed_lock(const proto::Operation& operation, std::string_view key, kv::Access access) const {
   // The transaction's own assignment hides the committed value, so reading it locks nothing more.
-  if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared)) {
+  if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared) && operation.read_statement_number() == 0) {
     access.reads =
         access.reads - (writes.get_assigned_columns(key) & kv::ColumnMask::unshared_columns);
   }
   return access;
+}
+
+const std::optional<std::string>* Workspace::find_written_row(
+    std::string_view key, const proto::Operation& operation) const {
+  if (const auto* earlier = history.find_state(key, operation.read_statement_number()))
+    return earlier->has_row ? &earlier->row : nullptr;
+  const auto found = writes.get_rows().find(key);
+  return found != writes.get_rows().end() ? &found->second : nullptr;
 }
 
 bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const CommittedRows& rows) {
@@ -486,16 +496,16 @@ bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const Co
 OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
                                   const CommittedRows& rows, kv::OperationExecutor& executor,
                                   kv::Work& turn_budget) {
-  View view(workspace, rows.get_store(), &rows, executor,
+  View view(operation, workspace, rows.get_store(), &rows, executor,
             std::min(turn_budget, max_inline_work_per_run));
-  OperationRun run = view.run_operation(operation);
+  OperationRun run = view.run_operation();
   turn_budget -= view.get_charged_work();
   return run;
 }
 
 OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,
                                     const kv::RowReader& store, kv::OperationExecutor& executor) {
-  return View(workspace, store, nullptr, executor).run_operation(operation);
+  return View(operation, workspace, store, nullptr, executor).run_operation();
 }
 
 }  // namespace interlock::txn

@@ -19,6 +19,7 @@
 #include "txn/participant/pending_rows.h"
 #include "txn/participant/undo_log.h"
 #include "txn/participant/write_buffer.h"
+#include "txn/participant/write_history.h"
 
 namespace interlock::txn {
 
@@ -27,8 +28,10 @@ using KeySet = absl::btree_set<std::string, std::less<>>;
 // What one transaction holds at one site. While a worker thread runs one of its operations, the
 // replica thread touches only `is_aborted`.
 struct Workspace {
-  void merge_writes(WriteBuffer later) {
+  // `later` has the writes of `operation`.
+  void merge_writes(WriteBuffer later, const proto::Operation& operation) {
     undo_log.record_merge(writes, later);
+    history.record_merge(writes, later, operation);
     writes.merge_buffer(std::move(later));
   }
   // A granted reservation on `key` takes effect.
@@ -36,14 +39,22 @@ struct Workspace {
     undo_log.record_reservation(key);
     ++reservation_count;
   }
-  // Returns the lock that `access` to `key` needs, or to a range if `key` is empty.
-  kv::Access get_needed_lock(std::string_view key, kv::Access access) const;
+  // Returns the lock that `access` to `key` needs in `operation`, or to a range if `key` is empty.
+  kv::Access get_needed_lock(const proto::Operation& operation, std::string_view key,
+                             kv::Access access) const;
+  // Returns null unless `operation` sees a write of the whole row at `key`.
+  const std::optional<std::string>* find_written_row(std::string_view key,
+                                                     const proto::Operation& operation) const;
+  std::size_t get_memory_bytes() const {
+    return writes.get_memory_bytes() + history.get_memory_bytes();
+  }
 
   std::optional<kv::LeaderTime> arrival_time;  // See kv::TransactionView::get_arrival_time().
   std::size_t reservation_count = 0;
   HeldLocks locks;
   WriteBuffer writes;
   UndoLog undo_log;
+  WriteHistory history;
   bool has_claimed_rows = false;  // The transaction has run an operation with SKIP LOCKED here.
   KeySet skipped_keys;            // The running operation cannot claim these rows (lock_refusal.h).
   absl::btree_map<TransactionId, HeldLocks> skipped_locks;  // Nor the rows under these.

@@ -47,6 +47,7 @@ bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wak
   declared->is_granted = false;
   workspace.record_reservation(declared->key);
   workspace.undo_log.record_write(workspace.writes, declared->key);
+  workspace.history.record_write(workspace.writes, declared->key, round.part->operations(index));
   workspace.writes.add_update(declared->key, declared->reservation.encode_update());
   return true;
 }

@@ -65,6 +65,16 @@ const proto::Operation& get_next_operation(const RoundProgress& round) {
   return round.part->operations(round.result.results_size());
 }
 
+// True if the next operation must run again, because `run` read the clock before it had its locks.
+// Their last holder may have acted on a later time, without a change that validation would find.
+// Each run may find rows that have expired since, so only a wait causes any number of runs.
+bool needs_later_clock(RoundProgress& round, const OperationRun& run) {
+  constexpr int max_clock_rerun_count = 2;
+  return get_next_operation(round).samples_clock() &&
+         (round.result.lock_wait_count() != round.earlier_lock_wait_count ||
+          (run.unlocked_key_spaces != 0 && ++round.clock_rerun_count <= max_clock_rerun_count));
+}
+
 }  // namespace
 
 RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
@@ -141,6 +151,12 @@ void RoundExecutor::run_in_background(Branch& branch, WorkKind kind, std::functi
 void RoundExecutor::free_in_background(std::shared_ptr<void> object) {
   context_.run_in_background(
       WorkKind::serialization, [object = std::move(object)]() mutable { object.reset(); }, [] {});
+}
+
+void RoundExecutor::free_history(Workspace& workspace) {
+  WriteHistory history = std::exchange(workspace.history, {});
+  if (history.get_memory_bytes() > max_inline_result_bytes)
+    free_in_background(std::make_shared<WriteHistory>(std::move(history)));
 }
 
 void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part) {
@@ -274,6 +290,7 @@ void RoundExecutor::finish_round(Branch& branch) {
     add_wakeups(wakeups);
   }
   const bool is_sealing = has_final_writes(branch);
+  if (is_sealing && branch.workspace->history.get_memory_bytes() != 0) free_history(*branch.workspace);
   if (is_sealing && !charge_sealed_writes(branch)) return;
   if (round.part_byte_count <= max_inline_part_bytes &&
       round.result_byte_count <= max_inline_result_bytes &&
@@ -522,6 +539,7 @@ void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {
 bool RoundExecutor::run_next_operation(Branch& branch) {
   RoundProgress& round = *branch.round;
   const proto::Operation& operation = get_next_operation(round);
+  if (branch.workspace->history.is_obsolete(operation)) free_history(*branch.workspace);
   if (operation.program().empty() && round.parts.has_expected_results()) {
     round.result.add_results();
     return true;
@@ -545,7 +563,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     add_wakeups(wakeups);
   }
   if (const auto run = std::move(round.unvalidated_run);
-      run && are_reads_current(*run, branch.workspace->locks, rows_)) {
+      run && !needs_later_clock(round, *run) && are_reads_current(*run, branch.workspace->locks, rows_)) {
     return accept_run(branch, std::move(*run));
   }
   if (!operation.is_bulk()) {
@@ -559,11 +577,10 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
 
 std::optional<Error> RoundExecutor::find_version_error(const Branch& branch,
                                                        const proto::Operation& operation) const {
-  const WriteBuffer::RowMap& written_rows = branch.workspace->writes.get_rows();
   std::string version;
   for (const proto::VersionCheck& check : operation.version_checks()) {
-    if (const auto written = written_rows.find(check.key()); written != written_rows.end()) {
-      version = written->second.value_or("");
+    if (const auto* written = branch.workspace->find_written_row(check.key(), operation)) {
+      version = written->value_or("");
     } else if (!rows_.read_row(check.key(), version)) {
       version.clear();
     }
@@ -652,6 +669,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     plan_missing_locks(branch, std::exchange(run.missing_locks, {}));
     release_unused_assignments(branch, run);
     upgrades_.revise_steps(branch, context_.site);
+    round.earlier_lock_wait_count = round.result.lock_wait_count();
     if (run.can_be_validated)
       round.unvalidated_run = std::make_unique<OperationRun>(std::move(run));
     return true;
@@ -671,13 +689,14 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
   end_claims(branch);
   branch.workspace->refused_keys.clear();
   round.result_byte_count += result_byte_count;
+  round.clock_rerun_count = 0;
   if (run.error) {
     *round.result.mutable_error() = kv::encode_error(*run.error);
     return true;
   }
   if (!run.writes.empty()) {
     const std::size_t open_bytes =
-        branch.workspace->writes.get_memory_bytes() + run.writes.get_memory_bytes();
+        branch.workspace->get_memory_bytes() + run.writes.get_memory_bytes();
     if (!write_account_.can_open(branch.write_charge, open_bytes)) {
       free_in_background(std::make_shared<WriteBuffer>(std::move(run.writes)));
       listener_.on_round_aborted(
@@ -686,18 +705,19 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     }
     write_account_.set_charge(branch.write_charge, {.open_bytes = open_bytes});
   }
+  const proto::Operation& operation = get_next_operation(round);
   *round.result.add_results() = std::move(run.result);
   if (run.writes.is_large()) {
     run_in_background(
         branch, WorkKind::serialization,
-        [workspace = branch.workspace,
+        [&operation, part = round.part, workspace = branch.workspace,
          later = std::make_shared<WriteBuffer>(std::move(run.writes))] {
-          workspace->merge_writes(std::move(*later));
+          workspace->merge_writes(std::move(*later), operation);
         },
         [this](Branch& waiting) { continue_round(waiting); });
     return false;
   }
-  branch.workspace->merge_writes(std::move(run.writes));
+  branch.workspace->merge_writes(std::move(run.writes), operation);
   return true;
 }
 

@@ -89,6 +89,7 @@ class RoundExecutor {
   void run_in_background(Branch& branch, WorkKind kind, std::function<void()> work,
                          std::function<void(Branch&)> on_done);
   void free_in_background(std::shared_ptr<void> object);
+  void free_history(Workspace& workspace);
 
   void start_part(Branch& branch, std::string_view encoded_part);
   void start_large_part(Branch& branch, std::string encoded_part);

@@ -60,8 +60,9 @@ std::vector<std::string> UndoLog::begin_part(const proto::Part& part, WriteBuffe
 void UndoLog::undo_entry(Entry& entry, WriteBuffer& writes) {
   writes.rows_.erase(entry.key);
   writes.updates_.erase(entry.key);
-  if (entry.has_row) writes.rows_.emplace(entry.key, std::move(entry.row));
-  if (!entry.update.empty()) writes.updates_.emplace(entry.key, std::move(entry.update));
+  auto& [has_row, row, update] = entry.state;
+  if (has_row) writes.rows_.emplace(entry.key, std::move(row));
+  if (!update.empty()) writes.updates_.emplace(entry.key, std::move(update));
 }
 
 void UndoLog::record_merge(const WriteBuffer& writes, const WriteBuffer& later) {
@@ -71,14 +72,7 @@ void UndoLog::record_merge(const WriteBuffer& writes, const WriteBuffer& later) 
 }
 
 void UndoLog::record_write(const WriteBuffer& writes, const std::string& key) {
-  if (marks_.empty()) return;
-  Entry& entry = entries_.emplace_back(Entry{key});
-  if (const auto row = writes.rows_.find(key); row != writes.rows_.end()) {
-    entry.has_row = true;
-    entry.row = row->second;
-  } else if (const auto update = writes.updates_.find(key); update != writes.updates_.end()) {
-    entry.update = update->second;
-  }
+  if (!marks_.empty()) entries_.push_back({key, writes.copy_state(key)});
 }
 
 void UndoLog::record_reservation(const std::string& key) {

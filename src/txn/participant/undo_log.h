@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,12 +28,9 @@ class UndoLog {
   void record_reservation(const std::string& key);
 
  private:
-  // What the buffer had for `key` before a write: a row, an update or nothing.
   struct Entry {
     std::string key;
-    bool has_row = false;
-    std::optional<std::string> row;
-    std::string update;
+    WriteBuffer::KeyState state;  // Before a write.
   };
 
   // The state before the first part with `savepoint`.

@@ -19,6 +19,12 @@ void WriteBuffer::add_update(std::string_view key, std::string update) {
   merged = merged.empty() ? std::move(update) : kv::merge_updates(merged, update);
 }
 
+WriteBuffer::KeyState WriteBuffer::copy_state(std::string_view key) const {
+  if (const auto row = rows_.find(key); row != rows_.end()) return {true, row->second};
+  const auto update = updates_.find(key);
+  return {.update = update == updates_.end() ? std::string() : update->second};
+}
+
 kv::ColumnMask WriteBuffer::get_assigned_columns(std::string_view key) const {
   if (rows_.contains(key)) return kv::ColumnMask::all;
   const auto update = updates_.find(key);

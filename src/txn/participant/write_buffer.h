@@ -22,6 +22,13 @@ class WriteBuffer {
   // Changes to some columns of committed rows (kv/column_update.h). No key is also in the RowMap.
   using UpdateMap = absl::btree_map<std::string, std::string, std::less<>>;
 
+  // What the buffer has for one key: a row, an update or nothing.
+  struct KeyState {
+    bool has_row = false;
+    std::optional<std::string> row;
+    std::string update;
+  };
+
   // `row` must include the effect of the key's update, which it replaces.
   void set_row(std::string_view key, std::optional<std::string> row);
   void add_update(std::string_view key, std::string update);
@@ -32,6 +39,7 @@ class WriteBuffer {
 
   const RowMap& get_rows() const { return rows_; }
   const UpdateMap& get_updates() const { return updates_; }
+  KeyState copy_state(std::string_view key) const;
   // Returns all columns if the whole row of `key` is written.
   kv::ColumnMask get_assigned_columns(std::string_view key) const;
   // True if `key`, or a key in [key, end_key) unless `end_key` is empty, has a row or an update.

@@ -49,7 +49,7 @@ ListReplay::Verdict ListReplay::replay_operation(const ListedOperation& listed, 
       const std::size_t mark = writes_.get_mark();
       run = run_locally(operation, source, at_timestamp, writes_, context);
       for (const auto& [key, row] : writes_.copy_changed_rows(mark)) {
-        writes_.change_row(key).uncertain = kv::ColumnMask::all;
+        writes_.change_row(key, operation.statement_number()).uncertain = kv::ColumnMask::all;
       }
     }
   }

@@ -202,8 +202,8 @@ class LocalView final : public kv::TransactionView {
       add_differences(other_writes, first_writes);
     }
     writes_.undo_changes(mark);
-    for (auto& [key, row] : first_writes) writes_.change_row(key) = std::move(row);
-    for (const auto& [key, columns] : differences) writes_.change_row(key).uncertain |= columns;
+    for (auto& [key, row] : first_writes) writes_.change_row(key, operation_.statement_number()) = std::move(row);
+    for (const auto& [key, columns] : differences) writes_.change_row(key, operation_.statement_number()).uncertain |= columns;
   }
 
   // On a table that is not mirrored, a locking clause takes its locks at once.
@@ -280,7 +280,7 @@ class LocalView final : public kv::TransactionView {
   }
 
   OptionalRow find_row(std::string_view key, const kv::Access& access) {
-    const OwnRow* own = writes_.find_row(key);
+    const OwnRow* own = writes_.find_row(key, operation_.read_statement_number());
     if (own != nullptr && own->uncertain.intersects(access.reads)) {
       throw_refusal(Refusal::pending_change);
     }
@@ -300,7 +300,7 @@ class LocalView final : public kv::TransactionView {
 
   bool is_granted(std::string_view key, const kv::Reservation& reservation) {
     const ColumnMask columns = reservation.get_access().get_reserved_columns();
-    const OwnRow* own = writes_.find_row(key);
+    const OwnRow* own = writes_.find_row(key, operation_.read_statement_number());
     if (own != nullptr && own->uncertain.intersects(columns | ColumnMask::existence)) return false;
     if (source_.snapshot != nullptr && (own == nullptr || !own->assigned.intersects(columns))) {
       const std::string_view own_update = own == nullptr ? std::string_view() : own->update;
@@ -362,7 +362,7 @@ class LocalView final : public kv::TransactionView {
   OwnRow& change_row(std::string_view key, std::size_t byte_count) {
     require_write_lock(key);
     charge_work(row_access_work + kv::Work(byte_count));
-    return writes_.change_row(key);
+    return writes_.change_row(key, operation_.statement_number());
   }
 
   const proto::Operation& operation_;
@@ -392,6 +392,11 @@ LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
   // rows. Without arguments there is no such access, and the lock is the operation's whole purpose.
   if (!operation.locks().empty() && operation.arguments().empty() && !options.has_run_at_site) {
     return {Refusal::lock_dependent};
+  }
+  if (operation.samples_clock()) return {Refusal::lock_dependent};
+  if (source.snapshot == nullptr && operation.read_statement_number() != 0 &&
+      operation.read_statement_number() <= source.max_statement_number) {
+    return {Refusal::not_mirrored};
   }
   return LocalView(operation, source, options, writes, context).run_all_combinations();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 
@@ -21,6 +22,7 @@ struct RowSource {
   const kv::KeySpaceSet* mirrored_key_spaces = nullptr;
   bool is_home_site = false;  // The snapshot has the other key spaces too.
   const proto::LockReport* locks = nullptr;
+  std::uint64_t max_statement_number = 0;  // Of the own writes that the rows of `locks` include.
 };
 
 // What the runs for one round share.
@@ -58,7 +60,9 @@ struct LocalRun {
 // added to `writes`.
 //
 // Each field of the operation is accounted for, which tests/test_layering.py checks:
-// - `version_checks`, `reservation` and `has_locking_clause` are applied here.
+// - `version_checks`, `reservation`, `has_locking_clause`, `statement_number` and
+//   `read_statement_number` are applied here. `min_read_statement_number` only frees memory.
+// - An operation with `samples_clock`, which `max_clock_time` qualifies, is refused.
 // - `program`, `arguments`, `page_bytes`, `no_row_error`, `second_row_error`, `returns_value_error`
 //   and `has_replicated_writes` are applied by the executor, as at a site.
 // - So is `has_replicated_locks`. `refuses_waits` only qualifies locks that are never deferred.

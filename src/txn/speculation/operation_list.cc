@@ -88,6 +88,7 @@ void OperationList::mark_sent(LogicalTime lock_timestamp) {
     listed.has_run_at_site = true;
     if (listed.lock_timestamp == 0) listed.lock_timestamp = lock_timestamp;
     report_savepoint_ = listed.savepoint;
+    max_statement_number_ = std::max(max_statement_number_, listed.operation->statement_number());
   }
   set_report(lock_timestamp, {});
 }
@@ -102,6 +103,8 @@ void OperationList::append_sent_part(proto::Part& part, const proto::PartResult&
                                      ListedOperation prototype, bool is_needed) {
   CHECK(!has_unsent_operations());
   report_savepoint_ = part.savepoint();
+  for (const proto::Operation& operation : part.operations())
+    max_statement_number_ = std::max(max_statement_number_, operation.statement_number());
   if (!is_needed) {
     for (const proto::Operation& operation : part.operations()) {
       if (prototype.may_write) add_tables(operation, dropped_written_tables_);
@@ -203,7 +206,7 @@ OperationList::Replayed OperationList::replay_on_locked_rows(const Candidate& ca
       undoes_sent_operations(rollback_savepoint)) {
     return {};
   }
-  const RowSource source{.locks = &report_};
+  const RowSource source{.locks = &report_, .max_statement_number = max_statement_number_};
   for (std::size_t index = report_replay_->get_next_index(); index < operations_.size(); ++index) {
     if (undoes_sent_operations(operations_[index].rollback_savepoint)) return {};
     report_replay_->replay_operation(operations_[index], false, source, context);

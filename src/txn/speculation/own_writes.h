@@ -3,11 +3,11 @@
 #include <absl/container/btree_map.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "kv/column_mask.h"
@@ -32,9 +32,10 @@ class OwnWrites {
   using RowMap = absl::btree_map<std::string, OwnRow, std::less<>>;
 
   const RowMap& get_rows() const { return rows_; }
-  const OwnRow* find_row(std::string_view key) const;
+  // The numbers are those of proto::Operation. Returns null if the read sees no write of `key`.
+  const OwnRow* find_row(std::string_view key, std::uint64_t read_statement_number) const;
   // The result is valid until the next change.
-  OwnRow& change_row(std::string_view key);
+  OwnRow& change_row(std::string_view key, std::uint64_t statement_number);
 
   // A mark stands for the changes so far.
   std::size_t get_mark() const { return undo_log_.size(); }
@@ -45,8 +46,20 @@ class OwnWrites {
   void clear_undo_log() { undo_log_.clear(); }
 
  private:
+  // As in WriteHistory. The limit on a transaction's listed operations bounds these too.
+  struct Version {
+    std::uint64_t statement_number = 0;
+    std::optional<OwnRow> row;
+  };
+  struct Change {
+    std::string key;
+    std::optional<OwnRow> previous_row;
+    bool has_added_version = false;
+  };
+
   RowMap rows_;
-  std::vector<std::pair<std::string, std::optional<OwnRow>>> undo_log_;
+  absl::btree_map<std::string, std::vector<Version>, std::less<>> versions_;
+  std::vector<Change> undo_log_;
 };
 
 }  // namespace interlock::txn
