@@ -90,7 +90,8 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
-      executor_(sql::create_operation_executor(query_resources_, address_.site)),
+      executor_(
+          sql::create_operation_executor(query_resources_, address_.site, net::read_wall_clock)),
       views_(address_.site, options.config.topology.sites.size()),
       mirror_thread_(
           {tls, make_network_options(options, settings),

@@ -56,7 +56,8 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                         std::bind_front(&Process::draw_disk_latency, this), context.random},
       log_store_(machine.disk.log, disk_environment_),
       row_store_(machine.disk.rows, disk_environment_),
-      executor_(sql::create_operation_executor()),
+      executor_(sql::create_operation_executor(kv::get_unlimited_resources(), 0,
+                                               [this] { return get_wall_time(); })),
       views_(machine.address.site, scenario.get_site_count()) {
   if (scenario.has_mirrors) {
     mirror::MirrorOptions options = scenario.mirror;

@@ -113,7 +113,11 @@ class PathChooser {
       const auto implies = [&](const auto& pattern) {
         return is_implied(pattern, conditions_[index]);
       };
-      if (request_.tests_all_conditions && !is_site_condition(request_.conditions[index])) {
+      // The bounds of the spans have the gateway's clock, and the filter has the site's.
+      const bool is_clock_bound = reads_clock(request_.conditions[index]) &&
+                                  !(conditions_[index] && conditions_[index]->is_equality());
+      if ((request_.tests_all_conditions || is_clock_bound) &&
+          !is_site_condition(request_.conditions[index])) {
         remainder.push_back(request_.conditions[index]);
         continue;
       }
@@ -289,6 +293,16 @@ class PathChooser {
 }  // namespace
 
 bool AccessPath::selects_unique_keys() const { return score >= unique_key_score; }
+
+bool AccessPath::has_clock_in_spans() const {
+  const auto has_clock = [](const KeyConditionPointer& condition) {
+    return condition != nullptr && std::ranges::any_of(condition->values, reads_clock);
+  };
+  return std::ranges::any_of(patterns, [&](const KeyPattern& pattern) {
+    return has_clock(pattern.lower_bound) || has_clock(pattern.upper_bound) ||
+           has_clock(pattern.site) || std::ranges::any_of(pattern.prefix, has_clock);
+  });
+}
 
 void localize_columns(Expression& expression, const TableColumns& table) {
   rewrite_nodes(expression, [&](Expression& node) {

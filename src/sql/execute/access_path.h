@@ -24,6 +24,8 @@ void localize_columns(Expression& expression, const TableColumns& table);
 using KeySpans = absl::InlinedVector<KeySpan, 1>;
 
 struct SiteSpans {
+  bool operator==(const SiteSpans&) const = default;
+
   SiteId site{};
   KeySpans spans;
 };
@@ -49,6 +51,7 @@ struct KeyPattern {
 // How a statement finds its rows in one table: the sites, the index and the keys. Immutable.
 struct AccessPath {
   bool selects_unique_keys() const;  // Each of its spans has at most one row.
+  bool has_clock_in_spans() const;
 
   std::shared_ptr<const Table> table;
   std::uint32_t index_position = 0;
@@ -90,6 +93,8 @@ class SpanCollector {
         last_site_(last_site),
         only_site_(path.table->get_only_site(home_site != 0 ? home_site : SiteId(first_site))) {}
 
+  // Widens the bounds that read the clock, so that they hold from now until `time`.
+  void set_max_clock_time(std::int64_t time) { max_clock_time_ = time; }
   // Adds the spans for the current values of the parameters. Returns true.
   bool add_spans();
   SpansBySite take_spans();
@@ -106,6 +111,7 @@ class SpanCollector {
   std::int64_t first_site_;
   std::int64_t last_site_;
   SiteId only_site_;
+  std::optional<std::int64_t> max_clock_time_;
   absl::InlinedVector<Value, 4> prefix_;
   SpansBySite result_;
   std::size_t byte_count_ = 0;

@@ -212,16 +212,19 @@ proto::OperationResult CompiledFragment::write_targets(std::vector<KeyValue> tar
     if (run.definition.filter && run.result.row_count() > row_count)
       written_keys.insert(arguments.spans[0].begin);
   }
+  record_clock_time(arguments.environment, run.result);
   return std::move(run.result);
 }
 
 proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
                                              kv::TransactionView& view,
-                                             kv::QueryResources& resources,
-                                             SiteId storing_site) const {
-  if (!operation.has_replicated_locks()) return run_plan(operation, view, resources, storing_site);
+                                             kv::QueryResources& resources, SiteId storing_site,
+                                             const Clock* clock) const {
+  if (!operation.has_replicated_locks())
+    return run_plan(operation, view, resources, storing_site, clock);
   LockRecordingView recording_view(view, replicated_key_prefixes_);
-  proto::OperationResult result = run_plan(operation, recording_view, resources, storing_site);
+  proto::OperationResult result =
+      run_plan(operation, recording_view, resources, storing_site, clock);
   result.set_replicated_locks(recording_view.encode_locks());
   return result;
 }
@@ -229,11 +232,11 @@ proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
 proto::OperationResult CompiledFragment::run_plan(const proto::Operation& operation,
                                                   kv::TransactionView& view,
                                                   kv::QueryResources& resources,
-                                                  SiteId storing_site) const {
+                                                  SiteId storing_site, const Clock* clock) const {
   std::string_view input = operation.arguments();
   const std::uint64_t site = has_given_spans_ ? 0 : consume_varint(input);
   const std::string_view start_key = has_given_spans_ ? "" : consume_bytes(input);
-  DecodedArguments arguments = decode_arguments(input, parameters_, plan_.frame_size);
+  DecodedArguments arguments = decode_arguments(input, parameters_, clock, plan_.frame_size);
   arguments.environment.work_meter = &view;
   const std::uint64_t limit = is_grouped_ ? no_row_limit : arguments.limit;
 
@@ -266,6 +269,7 @@ proto::OperationResult CompiledFragment::run_plan(const proto::Operation& operat
     return limit == no_row_limit || --frame.missing_row_count != 0;
   });
   result.set_row_count(row_count);
+  record_clock_time(arguments.environment, result);
   if (!frame.resume_key.empty()) result.set_resume_key(std::move(frame.resume_key));
   return result;
 }

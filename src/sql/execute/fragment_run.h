@@ -20,13 +20,15 @@ class CompiledFragment {
   // Throws Error.
   explicit CompiledFragment(const Fragment& fragment);
 
-  // Returns the first page of the result. Throws Error.
+  // Returns the first page of the result. `clock` is as for decode_arguments(). Throws Error.
   proto::OperationResult run(const proto::Operation& operation, kv::TransactionView& view,
-                             kv::QueryResources& resources, SiteId storing_site) const;
+                             kv::QueryResources& resources, SiteId storing_site,
+                             const Clock* clock) const;
 
  private:
   proto::OperationResult run_plan(const proto::Operation& operation, kv::TransactionView& view,
-                                  kv::QueryResources& resources, SiteId storing_site) const;
+                                  kv::QueryResources& resources, SiteId storing_site,
+                                  const Clock* clock) const;
   std::vector<KeyValue> collect_targets(SiteFrame& frame) const;
   proto::OperationResult write_targets(std::vector<KeyValue> targets, DecodedArguments& arguments,
                                        kv::TransactionView& view, SiteId storing_site) const;

@@ -61,7 +61,8 @@ using CachedProgram = std::variant<CompiledFragment, DecodedProgram>;
 
 class Executor final : public kv::OperationExecutor {
  public:
-  Executor(kv::QueryResources& resources, SiteId site) : resources_(resources), site_(site) {}
+  Executor(kv::QueryResources& resources, SiteId site, Clock clock)
+      : resources_(resources), site_(site), clock_(std::move(clock)) {}
 
   proto::OperationResult execute_operation(const proto::Operation& operation,
                                            kv::TransactionView& view) override {
@@ -76,6 +77,11 @@ class Executor final : public kv::OperationExecutor {
   proto::OperationResult execute_at_site(const proto::Operation& operation,
                                          kv::TransactionView& view, SiteId site) {
     proto::OperationResult result;
+    if (operation.max_clock_time() != 0 && clock_ && clock_() > operation.max_clock_time()) {
+      result.set_has_expired(true);
+      result.set_clock_time(clock_());
+      return result;
+    }
     try {
       result = run_operation(operation, view, site);
     } catch (const Error& error) {
@@ -105,10 +111,12 @@ class Executor final : public kv::OperationExecutor {
     const std::shared_ptr<const CachedProgram> cached = get_program(operation.program(), view);
     kv::QueryMeter meter(resources_.get_measured_memory(), view);
     const kv::QueryMeter::Scope scope(&meter);
+    const Clock* clock = operation.samples_clock() && clock_ ? &clock_ : nullptr;
     const auto* program = std::get_if<DecodedProgram>(cached.get());
     if (program == nullptr)
-      return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site);
-    DecodedArguments arguments = decode_arguments(operation.arguments(), program->used_parameters);
+      return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site, clock);
+    DecodedArguments arguments =
+        decode_arguments(operation.arguments(), program->used_parameters, clock);
     arguments.environment.work_meter = &view;
 
     std::optional<ProgramDefinition> folded_definition;
@@ -125,6 +133,7 @@ class Executor final : public kv::OperationExecutor {
                    view,
                    site};
     run_program(run);
+    record_clock_time(arguments.environment, run.result);
     return std::move(run.result);
   }
 
@@ -258,6 +267,7 @@ class Executor final : public kv::OperationExecutor {
   SequenceCounters sequence_counters_;
   kv::QueryResources& resources_;
   const SiteId site_;
+  const Clock clock_;
   std::mutex mutex_;  // Protects the members below.
   absl::flat_hash_map<std::string, std::shared_ptr<const CachedProgram>> programs_;
   // By id and version.
@@ -269,9 +279,11 @@ class Executor final : public kv::OperationExecutor {
 
 }  // namespace
 
-std::unique_ptr<kv::OperationExecutor> create_operation_executor(kv::QueryResources& resources,
-                                                                 SiteId site) {
-  return std::make_unique<Executor>(resources, site);
+std::unique_ptr<kv::OperationExecutor> create_operation_executor(
+    kv::QueryResources& resources, SiteId site, std::function<WallTime()> read_wall_clock) {
+  Clock clock;
+  if (read_wall_clock) clock = [read = std::move(read_wall_clock)] { return to_timestamp(read()); };
+  return std::make_unique<Executor>(resources, site, std::move(clock));
 }
 
 }  // namespace interlock::sql

@@ -79,8 +79,12 @@ void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t>
 
 DecodedArguments decode_arguments(std::string_view input,
                                   std::span<const std::uint32_t> used_parameters,
-                                  std::size_t frame_size) {
+                                  const Clock* clock, std::size_t frame_size) {
   DecodedArguments arguments;
+  if (clock != nullptr) {
+    arguments.environment.reads_clock = true;
+    arguments.environment.clock = *clock;
+  }
   if (const std::uint64_t marker = consume_varint(input); marker != 0) {
     arguments.environment.elapsed_microseconds = static_cast<std::int64_t>(marker - 1);
     consume_environment(input, arguments.environment);
@@ -101,6 +105,10 @@ DecodedArguments decode_arguments(std::string_view input,
   arguments.limit = consume_varint(input) - 1;
   arguments.rows = input;
   return arguments;
+}
+
+void record_clock_time(Environment& environment, proto::OperationResult& result) {
+  if (environment.reads_clock) result.set_clock_time(environment.read_clock());
 }
 
 void check_byte_count(std::size_t byte_count, std::string_view subject) {

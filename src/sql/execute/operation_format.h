@@ -45,10 +45,13 @@ struct DecodedArguments {
 // `environment` is null if the program does not use it. The site gets its own random state.
 void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
                       Environment* environment, std::string& output);
-// The result has at least `frame_size` parameters. Throws Error.
+// The result has at least `frame_size` parameters. Its environment reads `clock`, unless that is
+// null. Throws Error.
 DecodedArguments decode_arguments(std::string_view input,
                                   std::span<const std::uint32_t> used_parameters,
-                                  std::size_t frame_size = 0);
+                                  const Clock* clock, std::size_t frame_size = 0);
+// Sets OperationResult.clock_time at the end of a run.
+void record_clock_time(Environment& environment, proto::OperationResult& result);
 
 // Throws Error if `byte_count` exceeds kv::max_transaction_bytes. `subject` names what has that
 // size.

@@ -130,6 +130,7 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
   check.set_key(version_key_);
   check.set_expected_value(version_row_);
   operation.set_has_replicated_writes(has_replicated_writes(*table_, definition_));
+  operation.set_samples_clock(samples_clock_);
 
   Arguments sent_arguments = arguments;
   const std::optional<KeySpan> insert_span = find_bulk_insert_span(arguments, environment);
@@ -143,7 +144,7 @@ void Program::build_operation(const Arguments& arguments, Environment& environme
       spans.size() + arguments.rows.size() + arguments.series.count_numbers();
   operation.set_is_bulk(has_range || key_count > max_inline_key_count);
 
-  if (arguments.allows_reservation && spans.size() == 1 && !has_range &&
+  if (arguments.allows_reservation && !samples_clock_ && spans.size() == 1 && !has_range &&
       declare_reservation(arguments, environment, operation)) {
     return;
   }
@@ -266,6 +267,7 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
   const TreeSummary summary = summarize_tree(fragment.plan, fragment.plan.root);
   // A write's constraints may use it too.
   uses_environment_ = summary.uses_environment || fragment.write.has_value();
+  prototype_.set_samples_clock(fragment.write && must_sample_clock(fragment.write->definition));
   if (const logical::Scan* scan = fragment.find_first_scan();
       scan && scan->lock_wait == LockWait::wait) {
     // The site locks any further column that it turns out to read.

@@ -76,6 +76,7 @@ class Program {
   std::string version_row_;
   std::vector<std::uint32_t> used_parameters_;
   bool uses_environment_ = false;
+  bool samples_clock_ = must_sample_clock(definition_);
   std::shared_ptr<const UpdatePlan> update_plan_;  // Null without assignments.
   kv::Access row_access_ = kv::Access::exclusive;
 };

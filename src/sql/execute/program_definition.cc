@@ -3,8 +3,34 @@
 #include <absl/container/btree_set.h>
 
 #include "proto/program.pb.h"
+#include "sql/expression/builtin_function.h"
 
 namespace interlock::sql {
+namespace {
+
+// True if the result of `node` depends on the order of its arguments' values.
+bool is_order_dependent(const Expression& node) {
+  static constexpr auto names = std::to_array<std::string_view>({"-", "age", "greatest", "least"});
+  if (node.kind == ExpressionKind::call) return std::ranges::count(names, node.function->name) != 0;
+  return node.kind >= ExpressionKind::in_list && node.kind <= ExpressionKind::is_distinct;
+}
+
+}  // namespace
+
+bool compares_clock_with_column(const Expression& value) {
+  bool is_found = false;
+  visit_nodes(value, [&](const Expression& node) {
+    is_found = is_found || (is_order_dependent(node) && reads_clock(node) &&
+                            contains_kind(node, ExpressionKind::column));
+  });
+  return is_found;
+}
+
+bool must_sample_clock(const ProgramDefinition& definition) {
+  return (definition.filter && reads_clock(*definition.filter)) ||
+         std::ranges::any_of(definition.assignments, compares_clock_with_column,
+                             &Assignment::value);
+}
 
 void visit_expressions(ProgramDefinition& definition,
                        absl::FunctionRef<void(Expression&)> visitor) {

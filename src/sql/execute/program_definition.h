@@ -101,6 +101,12 @@ inline bool has_replicated_writes(const Table& table, const ProgramDefinition& d
          definition.kind != ProgramKind::backfill;
 }
 
+// False for a value that only stores the time, such as `clock_timestamp() + duration`.
+bool compares_clock_with_column(const Expression& value);
+// True if the filter or an assignment compares clock_timestamp() with the rows. The time at which
+// the gateway built the operation could precede the commit of one of them.
+bool must_sample_clock(const ProgramDefinition& definition);
+
 // Calls `visitor` with the root of each expression.
 void visit_expressions(ProgramDefinition& definition, absl::FunctionRef<void(Expression&)> visitor);
 

@@ -79,9 +79,15 @@ void SpanCollector::visit_values(const KeyCondition& condition,
 
 std::optional<KeyBound> SpanCollector::evaluate_bound(const KeyConditionPointer& condition) const {
   if (condition == nullptr) return std::nullopt;
-  return KeyBound{
-      condition->convert_value(evaluate_expression(condition->values.front(), context_)),
-      condition->is_inclusive()};
+  const Expression& bound = condition->values.front();
+  Value value = evaluate_expression(bound, context_);
+  if (max_clock_time_ && reads_clock(bound)) {
+    const ScopedClockTime later(context_.environment, *max_clock_time_);
+    Value later_value = evaluate_expression(bound, context_);
+    if ((compare_values(later_value, value) > 0) == condition->is_upper_bound())
+      value = std::move(later_value);
+  }
+  return KeyBound{condition->convert_value(std::move(value)), condition->is_inclusive()};
 }
 
 void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t site) {

@@ -83,9 +83,7 @@ void rewrite_nodes(Expression& expression, absl::FunctionRef<void(Expression&)> 
 bool contains_kind(const Expression& expression, ExpressionKind kind);
 // True if two evaluations with the same inputs may differ, as for gen_random_uuid().
 bool is_volatile(const Expression& expression);
-// True if it calls clock_timestamp(). An operation is deterministic, so at a site that has one
-// value for all rows. The gateway therefore computes it for the rows that a statement returns or
-// stores.
+// True if it calls clock_timestamp(). See sql/plan/clock_wait.h for its value at a site.
 bool reads_clock(const Expression& expression);
 // Also true for a call of a VOLATILE routine that has no side effect. Its result may be reused for
 // equal arguments, but it must run even if nothing uses the result, because it may raise an error.

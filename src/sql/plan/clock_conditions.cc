@@ -76,7 +76,8 @@ bool is_deadline_test(const logical::Scan& scan, const Expression& condition) {
 
 }  // namespace
 
-ClockConditions::ClockConditions(const LogicalPlan& plan) {
+ClockConditions::ClockConditions(const LogicalPlan& plan, ClusterVersion version)
+    : version_(version) {
   add_query(plan.root);
   for (const Subquery& subquery : plan.subqueries) add_query(subquery.query);
 }
@@ -107,7 +108,13 @@ bool ClockConditions::needs_running_clock(const logical::Scan& scan,
          (delayed_scans_.contains(scan.first_column) || !is_deadline_test(scan, condition));
 }
 
+bool ClockConditions::is_gateway_condition(const logical::Scan& scan,
+                                           const Expression& condition) const {
+  return has_site_clock(scan) ? needs_running_clock(scan, condition) : reads_clock(condition);
+}
+
 bool ClockConditions::needs_gateway(const logical::Scan& scan, const Conditions& conditions) const {
+  if (!has_site_clock(scan)) return std::ranges::any_of(conditions, reads_clock);
   return std::ranges::any_of(
              conditions,
              [&](const Expression& condition) { return needs_running_clock(scan, condition); }) &&

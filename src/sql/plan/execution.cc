@@ -83,7 +83,7 @@ class Execution::Coroutine {
     std::vector<ReadMemo*>& memos = execution_.read_memos;
     const std::ptrdiff_t caller_memo_count = std::ssize(memos);
     for (ReadMemo* memo : read_memos_) {
-      if (write_count_ != execution_.write_count_) memo->clear();
+      if (write_count_ != execution_.write_count_) memo->forget_reads();
       memos.push_back(memo);
     }
     const absl::Cleanup take_memos = [&] {
@@ -120,6 +120,7 @@ Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
 
 Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& context) {
   Execution& self = *execution;
+  if (self.reads_clock) co_await context.wait_for_clock_samples();
   Environment& environment = self.own_environment;
   environment = context.get_environment();
   environment.work_meter = &self;
@@ -163,6 +164,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     environment.time_zone = current.time_zone;
     environment.output_style = current.output_style;
     environment.is_read_only = current.is_read_only;
+    environment.min_clock_time = std::max(environment.min_clock_time, current.min_clock_time);
     if (self.has_cursor) self.cursor_state = context.get_cursor_state();
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }
@@ -323,6 +325,7 @@ RequestPointer Execution::submit_secondary(SiteOperations operations,
   auto request = std::make_shared<Request>(Request{operations.size(), operations.empty()});
   for (const SiteOperation& added : operations) {
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
+    is_clock_sample_queued_ |= added.operation.samples_clock();
   }
   replication_.add_operations(operations, queued_operations_.size());
   if (step) trace->add_step(std::move(*step), queued_operations_.size(), operations.size());
@@ -349,9 +352,20 @@ void Execution::wait_for_queue() {
 
 RequestPointer Execution::find_read(const std::string& key) const {
   for (const ReadMemo* memo : read_memos) {
-    if (const auto entry = memo->find(key); entry != memo->end()) return entry->second;
+    if (const auto entry = memo->requests.find(key); entry != memo->requests.end())
+      return entry->second;
   }
   return nullptr;
+}
+
+std::int64_t Execution::get_memo_clock_time(const void* owner) {
+  for (const ReadMemo* memo : read_memos) {
+    if (const auto entry = memo->clock_times.find(owner); entry != memo->clock_times.end())
+      return entry->second;
+  }
+  const std::int64_t time = own_environment.read_clock();
+  if (is_probing) probe_memo->clock_times.emplace(owner, time);
+  return time;
 }
 
 void Execution::forget_reads() {
@@ -361,7 +375,7 @@ void Execution::forget_reads() {
 
 void Execution::clear_read_memos() {
   ++write_count_;
-  for (ReadMemo* memo : read_memos) memo->clear();
+  for (ReadMemo* memo : read_memos) memo->forget_reads();
 }
 
 void Execution::check_changes_consumed() const {
@@ -423,6 +437,7 @@ void Execution::clear_queue() {
   last_primary_index_.reset();
   replication_ = {};
   queued_bytes_ = 0;
+  is_clock_sample_queued_ = false;
 }
 
 }  // namespace interlock::sql

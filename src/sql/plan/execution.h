@@ -32,8 +32,16 @@ struct Request {
 };
 
 using RequestPointer = std::shared_ptr<Request>;
-// The reads that probes have requested (read_ahead.h), by their operator and arguments.
-using ReadMemo = absl::flat_hash_map<std::string, RequestPointer>;
+// The reads that probes have requested (read_ahead.h).
+struct ReadMemo {
+  void forget_reads() {
+    requests.clear();
+    clock_times.clear();
+  }
+
+  absl::flat_hash_map<std::string, RequestPointer> requests;   // By operator and arguments.
+  absl::flat_hash_map<const void*, std::int64_t> clock_times;  // Of their spans, by operator.
+};
 // Ends a probe that needs a result which has not arrived.
 struct ProbeInterruption {};
 
@@ -71,6 +79,10 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   bool has_queued_operations() const { return !queued_operations_.empty(); }
   void wait_for_queue();
+  // Follows each statement of a routine, so that the next one reads no earlier time than its sites.
+  void wait_for_clock_samples() {
+    if (is_clock_sample_queued_) wait_for_queue();
+  }
 
   std::size_t get_submitted_count() const { return submitted_count_; }
   // Returns the operation that was submitted since get_submitted_count() was `previous_count`, if
@@ -91,6 +103,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   // Returns null unless a probe has made the read with `key`.
   RequestPointer find_read(const std::string& key) const;
+  // Returns the clock_timestamp() for the spans of `owner`. It is that of the first probe, so that
+  // a read finds the request of its own probe.
+  std::int64_t get_memo_clock_time(const void* owner);
   // Precedes every write, which could change the results of such reads.
   void forget_reads();
   void clear_read_memos();  // The same, for a write of another statement.
@@ -173,6 +188,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::optional<Error> task_error_;
   bool needs_rollback_ = false;
   bool has_paused_read_ = false;
+  bool is_clock_sample_queued_ = false;
   MemoryReservation admission_ = make_reservation();
   kv::QueryMeter meter_{get_resources().get_measured_memory(), *this};
 

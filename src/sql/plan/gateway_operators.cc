@@ -159,6 +159,7 @@ class RoutineCall final : public Operator {
       if (index == plan_.statements.size()) break;
       plan_.statements[index]->start(frame);
       plan_.statements[index]->discard_rows(frame);
+      Execution::from(frame).wait_for_clock_samples();
     }
     return plan_.last_statement ? plan_.last_statement->start(frame) : Continuation::cannot_fail;
   }

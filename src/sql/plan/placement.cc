@@ -118,7 +118,7 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
       lazy_pipeline_(is_for_cursor ? find_lazy_pipeline(plan) : std::nullopt),
-      clock_conditions_(plan),
+      clock_conditions_(plan, version),
       statements_{&plan.root} {}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
@@ -394,13 +394,15 @@ OperatorPointer GatewayCompiler::place_partial_filter(const LogicalNode& node,
   input_demand.row_bound.reset();
   const bool tests_clock = clock_conditions_.needs_gateway(*scan, filter->conditions);
   for (Expression condition : filter->conditions) {
-    const bool needs_clock = tests_clock && clock_conditions_.needs_running_clock(*scan, condition);
+    const bool needs_clock =
+        tests_clock && clock_conditions_.is_gateway_condition(*scan, condition);
     if (!needs_clock && convert_expression(condition, *scan, subqueries)) {
       site_conditions.push_back(std::move(condition));
       continue;
     }
     add_used_columns(gateway_conditions.emplace_back(condition), input_demand.columns);
-    if (!has_subquery(condition) && !needs_clock)
+    if (!has_subquery(condition) &&
+        !(needs_clock && clock_conditions_.needs_running_clock(*scan, condition)))
       localize_columns(optional_conditions.emplace_back(condition), *scan);
   }
   for (const SortKey& key : demand.order) input_demand.columns.insert(key.column);

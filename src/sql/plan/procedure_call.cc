@@ -396,7 +396,9 @@ class ProcedureRun {
     execution_.begin_routine_statement(call_.statements[step.index]);
     for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
     execution_.clear_subquery_results(statement.subqueries);
-    return statement.root->start(execution_);
+    const Continuation work = statement.root->start(execution_);
+    execution_.wait_for_clock_samples();
+    return work;
   }
 
   // Inside a block with handlers, no later step may run before an error is known.

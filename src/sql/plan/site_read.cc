@@ -5,12 +5,10 @@
 #include "base/big_endian.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "kv/transaction_service.h"
 #include "sql/execute/operation_format.h"
-#include "sql/execute/raw_operations.h"
-#include "sql/expression/expression_builder.h"
 #include "sql/operators/external_sorter.h"
 #include "sql/operators/row_operators.h"
-#include "sql/plan/clock_wait.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 
@@ -24,6 +22,12 @@ constexpr std::size_t min_page_bytes = std::size_t{64} << 10;
 constexpr std::size_t probe_page_bytes = std::size_t{8} << 10;
 // A read with a smaller limit has one page, so that COMMIT can join its round.
 constexpr std::uint64_t min_paged_row_count = 1000;
+
+// A bound such as `expires_at < clock_timestamp()` admits more keys by the time that the site has
+// its locks. So the spans cover this much more time, and twice as much if that was too little.
+constexpr std::int64_t first_clock_lead_us = 500'000;
+// A bound that admits no more keys this much later needs no Operation.max_clock_time.
+constexpr std::int64_t max_clock_lead_us = 2 * kv::transaction_timeout.count();
 
 [[noreturn]] void throw_value_error(const proto::OperationResult& result) {
   proto::Error error;
@@ -61,9 +65,11 @@ class SiteRead : public Operator {
   virtual void advance_stream(Stream& stream, const proto::OperationResult& result) const = 0;
   virtual bool has_row_in_dry_run() const = 0;
 
-  SpansBySite compute_spans(Execution& execution) const {
+  SpansBySite compute_spans(Execution& execution,
+                            std::optional<std::int64_t> max_clock_time = std::nullopt) const {
     SpanCollector collector(plan_.path, execution.get_context(), 1, execution.site_count,
                             execution.home_site);
+    if (max_clock_time) collector.set_max_clock_time(*max_clock_time);
     if (plan_.lookup) {
       plan_.lookup->get_left_rows(execution)([&] { return collector.add_spans(); });
     } else {
@@ -78,13 +84,41 @@ class SiteRead : public Operator {
     return Continuation::cannot_fail;
   }
 
-  void start_streams(Execution& execution, SpansBySite sites) const {
-    State& state = execution.get_state<State>(this);
-    reset_streams(execution, state, std::move(sites));
-    request_pages(execution, state, state.streams);
+  // As start_inputs(), for spans that depend on the clock.
+  void start_clock_streams(Execution& execution, std::int64_t lead_us) const {
+    std::int64_t max_clock_time = 0;
+    const auto compute_clock_spans = [&](std::int64_t time) {
+      const ScopedClockTime fixed_time(execution.get_context().environment, time);
+      SpansBySite sites = compute_spans(execution, time + lead_us);
+      const bool can_expire =
+          lead_us != 0 && sites != compute_spans(execution, time + max_clock_lead_us);
+      max_clock_time = can_expire ? time + lead_us : 0;
+      return sites;
+    };
+    SpansBySite sites = compute_clock_spans(execution.get_memo_clock_time(this));
+    start_streams(execution, std::move(sites), max_clock_time);
+    while (max_clock_time != 0) {
+      State& state = execution.get_state<State>(this);
+      std::vector<Stream*> expired_streams;
+      for (Stream& stream : state.streams) {
+        if (execution.wait_for(*stream.request)[stream.result_index].has_expired())
+          expired_streams.push_back(&stream);
+      }
+      if (expired_streams.empty()) return;
+      if (execution.is_probing) throw ProbeInterruption();
+      lead_us *= 2;
+      sites = compute_clock_spans(execution.get_context().environment.read_clock());
+      for (Stream* stream : expired_streams) {
+        auto* site = std::ranges::find(sites, stream->remainder.site, &SiteSpans::site);
+        stream->remainder.spans = site != sites.end() ? std::move(site->spans) : KeySpans();
+        request_pages(execution, state, {stream, 1}, false, max_clock_time);
+      }
+    }
   }
 
-  void reset_streams(Execution& execution, State& state, SpansBySite sites) const {
+  void start_streams(Execution& execution, SpansBySite sites,
+                     std::int64_t max_clock_time = 0) const {
+    State& state = execution.get_state<State>(this);
     // An empty result is right only if the table is unchanged, so its version is still checked.
     if (sites.empty()) sites.push_back({execution.home_site});
     state.streams.clear();
@@ -95,37 +129,7 @@ class SiteRead : public Operator {
     state.page_bytes = limit_page_bytes(execution, state);
     if (execution.is_probing) state.page_bytes = probe_page_bytes;
     if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
-  }
-
-  // Runs `program` for the first page of each stream, and discards the results.
-  void lock_rows(Execution& execution, const Program& program, const State& state) const {
-    SiteOperations operations;
-    SiteOperations definition_locks;
-    for (const Stream& stream : state.streams) {
-      proto::Operation operation;
-      program.build_operation(
-          {.parameters = execution.values, .spans = stream.remainder.spans, .limit = stream.limit},
-          execution.get_context().environment, operation);
-      operation.set_returns_value_error(may_defer_error(execution));
-      if (operation.is_bulk()) operation.set_page_bytes(state.page_bytes);
-      if (is_write() || operation.has_locking_clause()) {
-        // No mirror can answer this operation, so the locks of the round are not deferred.
-        proto::Operation lock = make_definition_lock_operation(program.get_table().id, false);
-        lock.clear_has_locking_clause();
-        definition_locks.push_back({stream.remainder.site, std::move(lock), true});
-        operations.push_back(definition_locks.back());
-      }
-      operations.push_back({stream.remainder.site, std::move(operation), true});
-    }
-    std::optional<PlanTrace::Step> step;
-    if (execution.trace) {
-      step = describe_operations(state.streams, operations);
-      step->action = "Lock the rows of " + program.get_table().name;
-      step->can_use_mirrors &= definition_locks.empty();
-    }
-    execution.wait_for(*execution.submit_secondary(std::move(operations), std::move(step)));
-    // A mirror may still lack the commit that this round has waited for.
-    execution.submit_secondary(std::move(definition_locks));
+    request_pages(execution, state, state.streams, true, max_clock_time);
   }
 
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
@@ -199,27 +203,18 @@ class SiteRead : public Operator {
   }
 
   void request_pages(Execution& execution, State& state, std::span<Stream> streams,
-                     bool is_first_page = true) const {
-    // Such spans differ in each run, so no later run would find the probe's read.
-    if (execution.is_probing && has_clock_in_spans(plan_.path)) throw ProbeInterruption();
-    const bool uses_memo = is_first_page && !execution.read_memos.empty();
+                     bool can_use_memo, std::int64_t max_clock_time = 0) const {
+    const bool uses_memo = can_use_memo && !execution.read_memos.empty();
     const std::string memo_key = uses_memo ? make_memo_key(execution, streams) : "";
     RequestPointer request = uses_memo ? execution.find_read(memo_key) : nullptr;
     if (!request) {
-      if (const Program* program = find_locking_program();
-          program != nullptr && is_first_page && !execution.is_probing) {
-        lock_rows(execution, *program, state);
-        if (has_clock_in_spans(plan_.path)) {
-          reset_streams(execution, state, compute_spans(execution));
-          streams = state.streams;
-        }
-      }
       SiteOperations operations(streams.size());
       for (std::size_t index = 0; index < streams.size(); ++index) {
         auto& [site, operation, is_secondary] = operations[index];
         site = streams[index].remainder.site;
         build_operation(execution, streams[index], operation);
         operation.set_returns_value_error(may_defer_error(execution));
+        operation.set_max_clock_time(max_clock_time);
         if (operation.is_bulk() || is_fragment()) {
           operation.set_page_bytes(state.page_bytes);
         }
@@ -228,7 +223,7 @@ class SiteRead : public Operator {
       std::optional<PlanTrace::Step> step;
       if (execution.trace) step = describe_operations(streams, operations);
       request = execution.submit(std::move(operations), std::move(step));
-      if (execution.is_probing) execution.probe_memo->emplace(memo_key, request);
+      if (execution.is_probing) execution.probe_memo->requests.emplace(memo_key, request);
     }
     for (std::size_t index = 0; index < streams.size(); ++index) {
       streams[index].request = request;
@@ -238,8 +233,6 @@ class SiteRead : public Operator {
 
   virtual bool is_fragment() const { return false; }
   virtual bool is_write() const { return false; }
-  // Returns null unless must_lock_before_clock().
-  virtual const Program* find_locking_program() const { return nullptr; }
 
   bool may_defer_error(const Execution& execution) const {
     return execution.is_running_in_advance && !is_write();
@@ -313,19 +306,7 @@ class SiteRead : public Operator {
 class ProgramRead final : public SiteRead, public CountedWrite {
  public:
   ProgramRead(SiteReadPlan plan, Program program)
-      : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {
-    if (!must_lock_before_clock(program_.get_definition(), has_clock_in_spans(plan_.path))) return;
-    // A program's locks depend on the columns of its filter, and not on the outcome. A read keeps
-    // its filter, which decides where its limit ends the scan.
-    ProgramDefinition definition = program_.get_definition();
-    if (definition.kind != ProgramKind::select) {
-      Expression rejection = make_constant(Value(false), TypeId::boolean);
-      definition.filter = definition.filter
-                              ? make_and({std::move(rejection), std::move(*definition.filter)})
-                              : std::move(rejection);
-    }
-    locking_program_.emplace(plan_.path.table, std::move(definition));
-  }
+      : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {}
 
   void discard_rows(Frame& frame) const override {
     if (!is_write()) Operator::discard_rows(frame);
@@ -351,13 +332,15 @@ class ProgramRead final : public SiteRead, public CountedWrite {
 
  private:
   bool is_write() const override { return program_.get_definition().kind != ProgramKind::select; }
-  const Program* find_locking_program() const override {
-    return locking_program_ ? &*locking_program_ : nullptr;
-  }
 
   Continuation start_inputs(Frame& frame) const override {
     if (is_write()) Execution::from(frame).forget_reads();
-    return SiteRead::start_inputs(frame);
+    if (!has_clock_in_spans_) return SiteRead::start_inputs(frame);
+    // SKIP LOCKED may omit any row.
+    const LockWait lock_wait = program_.get_definition().lock_wait;
+    const bool skips_rows = lock_wait == LockWait::skip || lock_wait == LockWait::peek;
+    start_clock_streams(Execution::from(frame), skips_rows ? 0 : first_clock_lead_us);
+    return Continuation::cannot_fail;
   }
 
   void build_operation(Execution& execution, const Stream& stream,
@@ -379,7 +362,7 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   bool has_row_in_dry_run() const override { return !program_.get_definition().is_aggregate; }
 
   Program program_;
-  std::optional<Program> locking_program_;
+  bool has_clock_in_spans_ = plan_.path.has_clock_in_spans();
 };
 
 class FragmentRead final : public SiteRead {

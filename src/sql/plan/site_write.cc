@@ -9,7 +9,6 @@
 #include "sql/operators/key_table.h"
 #include "sql/operators/row_sources.h"
 #include "sql/operators/spool.h"
-#include "sql/plan/clock_wait.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/site_read.h"
@@ -355,7 +354,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     for (const std::uint32_t column : identity_columns_) assign_identity(execution, column, rows);
   }
 
-  // Takes the locks that the operations for `rows` declare, in a round of its own.
+  // Takes the locks that the operations for `rows` declare, in a round of its own. A site before
+  // cluster version 5 has the time at which the operations are built afterwards.
   void lock_keys(Execution& execution, std::vector<Row> rows) const {
     std::vector<std::uint32_t> row_operations;
     SiteOperations operations = distribute_rows(rows, execution.get_context(), execution.home_site,
@@ -378,8 +378,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
 
   Chunk encode_chunk(Execution& execution, std::vector<Row>& rows) const {
     assign_identities(execution, rows);
-    if (!rows.empty() && program_.get_definition().conflict_action == ConflictAction::do_update &&
-        must_lock_before_clock(program_.get_definition())) {
+    if (!rows.empty() && execution.cluster_version < ClusterVersion::v5 &&
+        must_sample_clock(program_.get_definition())) {
       lock_keys(execution, rows);
     }
     Chunk chunk{.step = begin_step(execution)};

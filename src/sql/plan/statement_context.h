@@ -165,6 +165,8 @@ class StatementContext : public RoundRunner {
   virtual Task<AutonomousResults> run_autonomous_transactions(
       std::vector<SiteOperations> rounds) = 0;
 
+  // Returns once Environment::min_clock_time covers the earlier statements.
+  virtual Task<> wait_for_clock_samples() { co_return; }
   // Throws Error if the statement is canceled.
   virtual Task<> sleep_for(Duration duration) = 0;
 

@@ -372,7 +372,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
     });
     localize_columns(expression, modify);
   });
-  if (must_lock_before_clock(definition)) return alternative;  // A fragment has only one round.
+  if (version_ < ClusterVersion::v5 && must_sample_clock(definition)) return alternative;
   LogicalNode root = node.inputs[0];
   if (!project.columns.empty()) root = make_logical_node(std::move(project), std::move(root));
   TreeSummary summary = summarize(root);
@@ -418,7 +418,8 @@ OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Ret
       return nullptr;
     }
   }
-  if (!pipeline.is_valid()) return nullptr;
+  if (!pipeline.is_valid() || (version_ < ClusterVersion::v5 && must_sample_clock(definition)))
+    return nullptr;
   SiteReadPlan plan = plan_read(*scan, std::move(conditions), {});
   if (!plan.path.selects_unique_keys() && !definition.advances_clock &&
       std::ranges::any_of(definition.assignments, reads_clock, &Assignment::value)) {

@@ -22,6 +22,7 @@ MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
     proto::Part& part = *round_.mutable_parts(part_index);
     positions_.push_back({part_index, part.operations_size()});
     is_paged_ = is_paged_ || operation.page_bytes() != 0;
+    samples_clock_ = samples_clock_ || operation.samples_clock();
     if (operation.program().starts_with(static_cast<char>(Opcode::change_catalog))) {
       round_.set_is_schema_change(true);
     }

@@ -29,6 +29,7 @@ class MergedRound {
   // True if a read may stop early, and so need another round.
   bool is_paged() const { return is_paged_; }
   void disable_paging();
+  bool samples_clock() const { return samples_clock_; }  // One of its operations does.
   proto::Round take_round() { return std::move(round_); }
 
   // Moves the results of `range` out of `result`, or returns the first error among them. Every
@@ -44,6 +45,7 @@ class MergedRound {
   proto::Round round_;
   std::vector<Position> positions_;
   bool is_paged_ = false;
+  bool samples_clock_ = false;
   std::uint32_t write_statement_count_ = 0;
 };
 

@@ -24,6 +24,8 @@ Task<Value> call_after_catalog_read(Session& session, RoundRunner& runner, Task<
   co_return co_await call;
 }
 
+Task<> make_empty_task() { co_return; }
+
 }  // namespace
 
 PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
@@ -177,7 +179,9 @@ void PendingStatement::receive_results(Result<OperationResults> results) {
     return;
   }
   operation_results_ = std::move(*results);
+  std::int64_t& min_clock_time = get_environment().min_clock_time;
   for (const proto::OperationResult& result : operation_results_) {
+    min_clock_time = std::max<std::int64_t>(min_clock_time, result.clock_time());
     has_large_read_ = has_large_read_ || !result.resume_key().empty();
   }
   state_ = State::has_results;
@@ -232,6 +236,11 @@ SiteId PendingStatement::get_site_count() const {
 
 ClusterVersion PendingStatement::get_cluster_version() const {
   return session_.get_engine().transactions.get_cluster_version();
+}
+
+Task<> PendingStatement::wait_for_clock_samples() {
+  if (!next_round_.samples_clock()) return make_empty_task();
+  return request_void_task(make_empty_task(), TaskOrder::after_earlier_statements);
 }
 
 Task<> PendingStatement::sleep_for(Duration duration) {

@@ -76,7 +76,7 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
 
 void Session::begin_transaction() {
   if (!transaction_.open_transaction()) return;
-  environment_.transaction_timestamp = to_timestamp(engine_.environment.get_wall_time());
+  environment_.transaction_timestamp = environment_.read_wall_clock();
 }
 
 void Session::check_not_failed(const CachedStatement& statement) const {
@@ -293,7 +293,7 @@ void Session::begin_statement() {
     environment_.statement_timestamp = environment_.transaction_timestamp;
   } else if (!scheduler_.has_pending_statements()) {
     // Statements that share a round also share their timestamp, which saves reading the clock.
-    environment_.statement_timestamp = to_timestamp(engine_.environment.get_wall_time());
+    environment_.statement_timestamp = environment_.read_wall_clock();
   }
 }
 

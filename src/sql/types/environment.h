@@ -2,12 +2,14 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/time.h"
 #include "kv/work_meter.h"
@@ -33,6 +35,9 @@ struct OutputStyle {
 // Returns the timestamptz value of `time`.
 std::int64_t to_timestamp(WallTime time);
 
+// Returns the current time as a timestamptz value. Thread-safe.
+using Clock = std::function<std::int64_t()>;
+
 // What a value depends on besides its inputs. The session fills it in, and it is sent with the
 // operations that need it, so a site computes the same result on every run.
 struct Environment {
@@ -49,9 +54,15 @@ struct Environment {
   }
   void report_work();
 
-  // Returns clock_timestamp(). At a site it is the time at which the gateway built the operation.
-  std::int64_t read_clock() const {
-    return reads_clock ? clock() : statement_timestamp + elapsed_microseconds;
+  std::int64_t read_wall_clock() const { return std::max(clock(), min_clock_time); }
+  // Returns clock_timestamp(), which never decreases. Without `reads_clock`, an operation has the
+  // time at which the gateway built it.
+  std::int64_t read_clock() {
+    if (reads_clock) {
+      elapsed_microseconds =
+          std::max(elapsed_microseconds, read_wall_clock() - statement_timestamp);
+    }
+    return statement_timestamp + elapsed_microseconds;
   }
 
   static constexpr kv::Work max_unreported_work = std::chrono::microseconds(10);
@@ -60,7 +71,8 @@ struct Environment {
   OutputStyle output_style;
   std::int64_t transaction_timestamp = 0;  // now()
   std::int64_t statement_timestamp = 0;    // statement_timestamp()
-  std::int64_t elapsed_microseconds = 0;   // Since statement_timestamp. Set only at a site.
+  std::int64_t elapsed_microseconds = 0;   // From statement_timestamp to the last read_clock().
+  std::int64_t min_clock_time = 0;         // The latest time that a site has used for the session.
   // Seed both words once for each session.
   std::array<std::uint64_t, 2> random_state = {1, 2};
   // Fill it from a secure source once for each session.
@@ -71,9 +83,30 @@ struct Environment {
 
   bool is_read_only = false;            // Set only at a gateway.
   bool reads_clock = false;             // The statement calls clock_timestamp().
-  std::function<std::int64_t()> clock;  // Set only at a gateway. Thread-safe.
+  Clock clock;                          // At a site, only for proto::Operation::samples_clock.
   kv::WorkMeter* work_meter = nullptr;  // Set only at a site.
   kv::Work unreported_work{};
+};
+
+// Makes Environment::read_clock() return `time` until the end of the scope.
+class [[nodiscard]] ScopedClockTime {
+ public:
+  ScopedClockTime(Environment& environment, std::int64_t time)
+      : environment_(environment),
+        reads_clock_(std::exchange(environment.reads_clock, false)),
+        elapsed_microseconds_(std::exchange(environment.elapsed_microseconds,
+                                            time - environment.statement_timestamp)) {}
+  ScopedClockTime(const ScopedClockTime&) = delete;
+  ScopedClockTime& operator=(const ScopedClockTime&) = delete;
+  ~ScopedClockTime() {
+    environment_.reads_clock = reads_clock_;
+    environment_.elapsed_microseconds = elapsed_microseconds_;
+  }
+
+ private:
+  Environment& environment_;
+  bool reads_clock_;
+  std::int64_t elapsed_microseconds_;
 };
 
 }  // namespace interlock::sql

@@ -12,8 +12,9 @@ using lock::LockMode;
 void add_step(Branch& branch, const proto::Lock& lock, int operation_index) {
   const bool is_range = !lock.end_key().empty();
   if (is_range && lock.end_key() <= lock.key()) return;
-  const LockMode mode = branch.workspace->get_needed_lock(branch.round->part->operations(operation_index),
-      is_range ? std::string_view() : lock.key(), kv::get_access(lock) | LockMode::existence);
+  const LockMode mode = branch.workspace->get_needed_lock(
+      branch.round->part->operations(operation_index), is_range ? std::string_view() : lock.key(),
+      kv::get_access(lock) | LockMode::existence);
   branch.round->steps.push_back({{lock.key(), lock.end_key(), mode},
                                  operation_index,
                                  nullptr,

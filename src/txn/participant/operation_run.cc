@@ -279,7 +279,8 @@ class View final : public kv::TransactionView {
   }
 
   void apply_own_updates(std::string_view key, std::string& row) const {
-    if (const auto* earlier = workspace_.history.find_state(key, operation_.read_statement_number())) {
+    if (const auto* earlier =
+            workspace_.history.find_state(key, operation_.read_statement_number())) {
       if (!earlier->update.empty()) executor_.apply_uncommitted_update(row, earlier->update);
       return;
     }
@@ -465,9 +466,11 @@ class View final : public kv::TransactionView {
 
 }  // namespace
 
-kv::Access Workspace::get_needed_lock(const proto::Operation& operation, std::string_view key, kv::Access access) const {
+kv::Access Workspace::get_needed_lock(const proto::Operation& operation, std::string_view key,
+                                      kv::Access access) const {
   // The transaction's own assignment hides the committed value, so reading it locks nothing more.
-  if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared) && operation.read_statement_number() == 0) {
+  if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared) &&
+      operation.read_statement_number() == 0) {
     access.reads =
         access.reads - (writes.get_assigned_columns(key) & kv::ColumnMask::unshared_columns);
   }

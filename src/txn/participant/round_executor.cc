@@ -290,7 +290,8 @@ void RoundExecutor::finish_round(Branch& branch) {
     add_wakeups(wakeups);
   }
   const bool is_sealing = has_final_writes(branch);
-  if (is_sealing && branch.workspace->history.get_memory_bytes() != 0) free_history(*branch.workspace);
+  if (is_sealing && branch.workspace->history.get_memory_bytes() != 0)
+    free_history(*branch.workspace);
   if (is_sealing && !charge_sealed_writes(branch)) return;
   if (round.part_byte_count <= max_inline_part_bytes &&
       round.result_byte_count <= max_inline_result_bytes &&
@@ -563,7 +564,8 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     add_wakeups(wakeups);
   }
   if (const auto run = std::move(round.unvalidated_run);
-      run && !needs_later_clock(round, *run) && are_reads_current(*run, branch.workspace->locks, rows_)) {
+      run && !needs_later_clock(round, *run) &&
+      are_reads_current(*run, branch.workspace->locks, rows_)) {
     return accept_run(branch, std::move(*run));
   }
   if (!operation.is_bulk()) {

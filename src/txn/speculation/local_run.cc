@@ -202,8 +202,10 @@ class LocalView final : public kv::TransactionView {
       add_differences(other_writes, first_writes);
     }
     writes_.undo_changes(mark);
-    for (auto& [key, row] : first_writes) writes_.change_row(key, operation_.statement_number()) = std::move(row);
-    for (const auto& [key, columns] : differences) writes_.change_row(key, operation_.statement_number()).uncertain |= columns;
+    for (auto& [key, row] : first_writes)
+      writes_.change_row(key, operation_.statement_number()) = std::move(row);
+    for (const auto& [key, columns] : differences)
+      writes_.change_row(key, operation_.statement_number()).uncertain |= columns;
   }
 
   // On a table that is not mirrored, a locking clause takes its locks at once.

@@ -107,7 +107,7 @@ class OperationList {
 
   proto::LockReport report_;  // Its rows include the writes of the sent operations.
   LogicalTime report_timestamp_ = 0;
-  std::uint64_t report_savepoint_ = 0;  // That of the last sent operation.
+  std::uint64_t report_savepoint_ = 0;      // That of the last sent operation.
   std::uint64_t max_statement_number_ = 0;  // Of the sent operations.
   std::optional<ListReplay> report_replay_;
 };
