@@ -17,3 +17,5 @@ Before cluster version 4, the planner removes that expression with its checks.
 A fix needs values that all assignments of a program share. It was not attempted.
 
 **Tests.** The `volatile_value` tests in `tests/cluster/sql/test_domain_copies.py`. The case `upsert` of `test_trigger_checks_replaced_sum_of_volatile_values` is expected to fail.
+
+**Closed since.** An upsert that would omit a check gets 0A000.

@@ -1,4 +1,4 @@
-# BUG-359: a deadline test used a clock from before its lock wait (partly open)
+# BUG-359: a deadline test used a clock from before its lock wait
 
 **Found by** an independent tester (a model). Release 0.3.0 has it too.
 
@@ -36,3 +36,5 @@ Those are single runs on a shared machine. Such a write no longer speculates. `t
 and later pages of a read through a secondary index take no preliminary round. A locking read with `LIMIT` whose first rows were revoked reaches further rows in its second round, with the time of that round's start. A read without a locking clause that a mirror has answered is validated with its original time.
 
 **Tests.** `tests/cluster/sql/test_deadline_conditions.py`. Its `SKIP LOCKED` case, its upsert by a secondary key and its read with `LIMIT` are expected to fail. The marks are not strict, because the result depends on timing.
+
+**Closed since** by [the clock of the site](../site_clock.md), which removed the preliminary round.

@@ -15,3 +15,5 @@ The fix stays, because the plain bound never ended, even for two local rows. End
 `test_correlated_subquery_with_a_date_bound_shares_its_rounds` is expected to fail.
 
 **Test.** `test_correlated_subquery_with_an_index_bound_ends` in `tests/cluster/sql/test_deadline_conditions.py`.
+
+**Closed since** by [the clock of the site](../site_clock.md), which removed the preliminary round.

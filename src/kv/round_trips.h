@@ -17,7 +17,7 @@ enum class RoundTripCause : std::uint8_t {
   pending_change,     // A concurrent transaction could change the result.
   failed_validation,  // The statement, or its transaction, has just failed a validation.
   error_or_no_write,  // The result is an error, or a write that changed no row.
-  lock_dependent,     // SKIP LOCKED or NOWAIT.
+  lock_dependent,     // SKIP LOCKED, NOWAIT, or a comparison with the clock.
   too_large,          // Running it twice would take longer than a round trip.
   earlier_result,     // An earlier result could not be shown to hold together with a locked one.
   speculation_off,

@@ -51,7 +51,7 @@ PlanTrace::Step describe_program(const Program& program) {
       .lock_mode = kv::get_access_name(program.get_row_access()),
       .is_write = is_write,
       .can_use_mirrors = (program.get_table().is_mirrored || program.get_table().is_replicated) &&
-                         definition.lock_wait == LockWait::wait};
+                         definition.lock_wait == LockWait::wait && !must_sample_clock(definition)};
 }
 
 PlanTrace::Step describe_write_fragment(const Fragment& fragment) {
@@ -68,7 +68,7 @@ PlanTrace::Step describe_write_fragment(const Fragment& fragment) {
                                 target.table->name, fmt::join(names, ", ")),
           .lock_mode = kv::get_access_name(access),
           .is_write = true,
-          .can_use_mirrors = can_use_mirrors(fragment)};
+          .can_use_mirrors = can_use_mirrors(fragment) && !must_sample_clock(definition)};
 }
 
 PlanTrace::Step describe_fragment(const Fragment& fragment, const AccessPath& path) {

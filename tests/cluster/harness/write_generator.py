@@ -65,6 +65,8 @@ class WriteGenerator:
     def __init__(self, seed, is_mirrored):
         self.random = random.Random(seed)
         self.is_mirrored = is_mirrored
+        # Each child then has two keys with actions, and SET DEFAULT moves it to another site.
+        self.has_moving_actions = seed % 3 == 0
         self.tables = []
         self.trigger_names = []
         self.definitions = []  # Of the routines that the next transaction calls.
@@ -99,12 +101,17 @@ class WriteGenerator:
         elif parent is not table and "(code)" in parent.arbiters and self.draw_flag(0.7):
             references.append(f"(parent_code) REFERENCES {parent.name} (code)")
         self.random.shuffle(references)
-        # SET DEFAULT of the site column moves a child that the other key's action must find.
-        actions = ["CASCADE"] * 3 + ["SET NULL"] + ["SET DEFAULT"] * (1 + 3 * parent.has_site_in_key)
+        actions = ["CASCADE"] * 3 + ["SET NULL", "SET DEFAULT"]
         checks = ["NO ACTION", "NO ACTION", "RESTRICT"]
         options = [self.choose(actions, actions, checks) for _ in range(2)]
+        if self.has_moving_actions and parent is not table:
+            references = [f"(site, parent_id) REFERENCES {parent.name} (site, id)",
+                          f"(parent_code) REFERENCES {parent.name} (code)"]
+            options = [actions, actions]
         for reference in references:
             on_delete, on_update = map(self.random.choice, options)
+            if self.has_moving_actions and reference.startswith("(site"):
+                on_delete = "SET DEFAULT"
             if on_delete == "CASCADE":
                 table.action_events.add("DELETE")
             if on_delete.startswith("SET") or on_update in actions:
@@ -115,12 +122,15 @@ class WriteGenerator:
 
     def draw_table(self, name):
         placement = self.choose(*[SITE_OPTION] * 6, "fillfactor = 100", "replicated = true")
+        placement = SITE_OPTION if self.has_moving_actions else placement
         table = Table(name, self.tables[-1] if self.tables else None, placement,
-                      self.draw_flag(0.35), self.choose("integer", "numeric(8, 2)"))
+                      self.has_moving_actions or self.draw_flag(0.35),
+                      self.choose("integer", "numeric(8, 2)"))
         self.tables.append(table)
         primary_key = "(site, id)" if table.has_site_in_key else "(id)"
         unique_keys = [self.choose("(code)", "(code)", "(code)", "(site, code)", "((code + 1))",
                                    "(code) WHERE code > 3")]
+        unique_keys = ["(code)"] if self.has_moving_actions else unique_keys
         unique_keys += ["(derived)"] * self.draw_flag(0.3)
         table.arbiters = [primary_key, *unique_keys]
         self.draw_foreign_keys(table)
@@ -388,6 +398,9 @@ class WriteGenerator:
     def draw_transaction(self):
         if self.draw_flag(0.07):
             return [self.draw_schema_change()]
+        if self.has_moving_actions and self.draw_flag(0.2):
+            # In the initial rows, both keys of a child refer to each of these.
+            return [f"DELETE FROM {self.choose(*TABLE_NAMES[:2])} WHERE id = {self.choose(2, 4)}"]
         statements = [self.draw_statement()]
         if self.draw_flag(0.3):
             statements = ["BEGIN", *["SET CONSTRAINTS ALL DEFERRED"] * self.draw_flag(0.5),

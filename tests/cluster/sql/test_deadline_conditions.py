@@ -1,5 +1,6 @@
 """A condition on clock_timestamp() uses a time from after its statement's lock wait."""
 
+import subprocess
 import time
 from contextlib import suppress
 
@@ -7,6 +8,7 @@ import psycopg
 import pytest
 
 from local_cluster import poll_until
+from shifted_clock import CLOCK_SOURCE
 from support import BY_SITE, fetch_value, insert_series, start_call
 
 IS_VALID = "expires_at > clock_timestamp()"
@@ -24,7 +26,10 @@ STATEMENTS = [
     (f"DELETE FROM leases WHERE NOT {IS_VALID}", 1),
     (f"SELECT FROM leases WHERE {KEY} AND {IS_VALID} FOR UPDATE", 0),
     (f"SELECT FROM leases WHERE {IS_VALID} ORDER BY site, id LIMIT 1 FOR SHARE", 0),
-    (UPSERT.format(1, "site, id"), 0)]
+    (f"SELECT FROM generate_series(1, 3) n, LATERAL (SELECT FROM leases WHERE site = 2 AND id = n "
+     f"AND {IS_VALID} LIMIT 1 FOR UPDATE) valid", 0),
+    (UPSERT.format(1, "site, id"), 0),
+    (UPSERT.format(2, "site, owner"), 0)]
 MIRRORED = "WITH (site_column = 'site', mirrored = true)"
 
 
@@ -107,7 +112,7 @@ def test_deadline_test_in_assignment_follows_lock_wait(start_cluster, options):
             revoker, "SELECT expires_at <= now() AND use_count = 0 FROM leases"), statement
 
 
-def test_only_comparison_in_assignment_takes_preliminary_round(start_cluster):
+def test_only_comparison_in_assignment_prevents_speculation(start_cluster):
     connection = start_cluster(2).connect(1)
     create_leases(connection, MIRRORED)
     for value, expected in [("clock_timestamp()", False),
@@ -115,12 +120,16 @@ def test_only_comparison_in_assignment_takes_preliminary_round(start_cluster):
                             ("clock_timestamp() + use_count * interval '1 s'", False),
                             ("CASE WHEN use_count > 0 THEN clock_timestamp() END", False),
                             ("greatest(expires_at, clock_timestamp())", True)]:
-        plan = connection.execute(f"EXPLAIN UPDATE leases SET expires_at = {value} WHERE {KEY}")
-        assert ("Lock the rows" in str(plan.fetchall())) == expected, value
+        # COMMIT cannot join the round of a write whose rows the gateway still uses.
+        plan = connection.execute(
+            f"EXPLAIN WITH renewed AS (UPDATE leases SET expires_at = {value} WHERE {KEY} "
+            "RETURNING id) SELECT id + 1 FROM renewed")
+        lines = [line for line, in plan]
+        assert sum(line.startswith("Round") for line in lines) == 1, lines
+        assert (lines[0] == "Round 1 (WAN)") == expected, lines
 
 
-@pytest.mark.parametrize("clause", ["NOWAIT", pytest.param("SKIP LOCKED", marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="BUG-359: it has no preliminary round"))])
+@pytest.mark.parametrize("clause", ["NOWAIT", "SKIP LOCKED"])
 def test_deadline_test_without_lock_wait_follows_network_delay(start_cluster, clause):
     cluster = start_cluster(2, rtt_ms="200:200")
     revoker, reader = cluster.connect(2), cluster.connect(1)
@@ -193,41 +202,104 @@ def test_correlated_claim_with_gateway_condition_ends(start_cluster):
         assert sorted(client.execute(query).fetchall()) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.SerializationFailure,
-                   reason="BUG-388: a bound that rarely changes ends the read-ahead too")
-def test_correlated_subquery_with_a_date_bound_shares_its_rounds(start_cluster):
+@pytest.mark.parametrize("condition", ["expires_at >= clock_timestamp()::date", IS_VALID])
+def test_correlated_subquery_with_a_clock_bound_shares_its_rounds(start_cluster, condition):
     """A round for each outer row takes longer than the deadline."""
     connection = start_cluster(2, rtt_ms="80:80").connect()
     create_leases(connection, BY_SITE)
     connection.execute("CREATE INDEX ON leases (site, use_count, expires_at)")
     insert_series(connection, "leases", "2, n, n, now() + interval '2 days', n", 400)
-    assert fetch_value(connection, """
+    assert fetch_value(connection, f"""
         SELECT count(*) FROM generate_series(1, 400) counts (use_count), LATERAL (
           SELECT id FROM leases WHERE site = 2 AND use_count = counts.use_count
-          AND expires_at >= clock_timestamp()::date ORDER BY expires_at LIMIT 1) first""") == 400
+          AND {condition} ORDER BY expires_at LIMIT 1) first""") == 400
 
 
-def test_deadline_test_of_plain_read_follows_lock_wait(start_cluster):
+@pytest.mark.parametrize("options", [BY_SITE, MIRRORED])
+def test_deadline_test_of_plain_read_follows_lock_wait(start_cluster, options):
     cluster = start_cluster(2)
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
-    create_leases(revoker, BY_SITE)
+    create_leases(revoker, options)
+    revoker.execute("SET interlock.speculation = off")
     # A transaction that has written reads under locks.
     waiter.execute("CREATE TABLE uses (id integer)")
     assert run_beside_revocation(revoker, waiter, observer, f"SELECT FROM leases WHERE {IS_VALID}",
                                  first_statement="INSERT INTO uses VALUES (1)") == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="BUG-359: the preliminary round locks only the declared keys")
-def test_deadline_test_of_upsert_by_secondary_key_follows_lock_wait(start_cluster):
+def test_deadline_test_of_row_by_row_upsert_follows_lock_wait(start_cluster):
     cluster = start_cluster(2)
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
     create_leases(revoker, BY_SITE)
-    assert run_beside_revocation(revoker, waiter, observer, UPSERT.format(2, "site, owner")) == 0
+    revoker.execute("CREATE FUNCTION count_other_leases() RETURNS integer LANGUAGE sql "
+                    "AS 'SELECT count(*)::integer FROM leases WHERE site = 1'")
+    upsert = UPSERT.format(1, "site, id").replace(
+        "VALUES (2, 1, 'a', now())",
+        "SELECT 2, n, 'a', now(), count_other_leases() FROM generate_series(1, 1) n")
+    assert run_beside_revocation(revoker, waiter, observer, upsert) == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="BUG-359: the preliminary round ends at the limit")
+@pytest.mark.parametrize("statement", ["DELETE FROM leases WHERE {}",
+                                       "SELECT FROM leases WHERE {} FOR UPDATE"])
+def test_upper_index_bound_follows_long_lock_wait(start_cluster, statement):
+    """The revoked lease is beyond the keys that the gateway has computed."""
+    cluster = start_cluster(2)
+    revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
+    create_leases(revoker, BY_SITE)
+    revoker.execute("CREATE INDEX ON leases (site, expires_at)")
+    insert_series(revoker, "leases", "2, n, n, now() + (1.5 - n) * interval '1 hour'", 2)
+    revoker.execute("BEGIN; SET LOCAL lock_timeout = '20s'; "
+                    "SELECT FROM leases WHERE site = 2 AND id = 2 FOR UPDATE")
+    waiter.execute("SET lock_timeout = '20s'")
+    future = start_call(waiter.execute,
+                        statement.format("site = 2 AND expires_at <= clock_timestamp()"))
+    assert poll_until(lambda: observer.execute("SELECT FROM interlock_lock_waits").rowcount, 20)
+    time.sleep(0.6)  # The waiter's range ends 0.5 s after its start.
+    revoker.execute(f"UPDATE leases SET expires_at = clock_timestamp() WHERE {KEY}; COMMIT")
+    assert future.result().rowcount == 2
+
+
+def test_lease_that_expires_during_a_lock_wait_is_not_renewed(start_cluster):
+    """The holder sees that it has expired, and changes nothing."""
+    cluster = start_cluster(2)
+    holder, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
+    create_leases(holder, BY_SITE)
+    holder.execute("INSERT INTO leases VALUES (2, 1, 'a', now() + interval '1 s')")
+    holder.execute("BEGIN; SET LOCAL lock_timeout = '20s'; "
+                   f"SELECT FROM leases WHERE {KEY} FOR UPDATE")
+    waiter.execute("SET lock_timeout = '20s'")
+    future = start_call(waiter.execute, f"{RENEW} WHERE site = 2 AND owner = 'a' AND {IS_VALID}")
+    assert poll_until(lambda: observer.execute("SELECT FROM interlock_lock_waits").rowcount, 20)
+    assert poll_until(lambda: fetch_value(holder, f"SELECT NOT {IS_VALID} FROM leases "
+                                                  f"WHERE {KEY}"), 20)
+    holder.execute("COMMIT")
+    assert future.result().rowcount == 0
+
+
+def test_time_does_not_decrease_after_a_site_whose_clock_is_ahead(start_cluster, tmp_path):
+    library_path = tmp_path / "clock_offset.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-DCLOCK_OFFSET_S=70", "-x", "c", "-", "-o",
+                    library_path], input=CLOCK_SOURCE, text=True, check=True)
+    cluster = start_cluster(2, is_manual=True, is_started=False)
+    cluster.create_node(1)
+    cluster.command_prefix = ["env", f"LD_PRELOAD={library_path}"]
+    cluster.create_node(2)
+    assert poll_until(cluster.is_healthy, 30)
+    assert cluster.poll_query("CREATE TABLE stamps (stamp timestamptz)")
+    observer = cluster.connect(1)
+    create_leases(observer, BY_SITE)
+    observer.execute("INSERT INTO leases VALUES (2, 1, 'a', now() + interval '1 hour')")
+    steps = (f"{RENEW} WHERE {KEY} AND {IS_VALID}; "
+             "DELETE FROM stamps; INSERT INTO stamps VALUES (clock_timestamp());")
+    renewal_time = "(SELECT expires_at - interval '1 hour' FROM leases)"
+    for script in (steps, f"DO $$ BEGIN {steps} END $$"):
+        with cluster.connect(1) as connection:
+            connection.execute(f"SET lock_timeout = '20s'; {script}")
+            assert fetch_value(connection, f"SELECT now() >= {renewal_time}"), script
+        assert fetch_value(observer, f"SELECT stamp >= {renewal_time} FROM stamps"), script
+        assert fetch_value(observer, f"SELECT {renewal_time} > now() + interval '30 s'"), script
+
+
 def test_deadline_test_after_limit_follows_lock_wait(start_cluster):
     cluster = start_cluster(2)
     waiter, observer = cluster.connect(1), cluster.connect(2)

@@ -145,13 +145,11 @@ def test_upsert_checks_the_volatile_value_that_it_stores(start_cluster):
         assert fetch_value(connection, "SELECT least(a, b) FROM draws") > -5
 
 
-@pytest.mark.parametrize("statement", [
-    "UPDATE draws",
-    pytest.param("INSERT INTO draws VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                         reason="BUG-347: the check needs two volatile values"))],
+@pytest.mark.parametrize("statement, expected", [
+    ("UPDATE draws", "23514"),
+    ("INSERT INTO draws VALUES (1, 0, 0) ON CONFLICT (id) DO UPDATE", "0A000")],
     ids=["update", "upsert"])
-def test_trigger_checks_replaced_sum_of_volatile_values(start_cluster, statement):
+def test_trigger_checks_replaced_sum_of_volatile_values(start_cluster, statement, expected):
     connection = start_cluster().connect()
     connection.execute("""
         CREATE DOMAIN digit AS int CHECK (VALUE < 5);
@@ -162,4 +160,4 @@ def test_trigger_checks_replaced_sum_of_volatile_values(start_cluster, statement
         CREATE TRIGGER add_draws BEFORE UPDATE ON draws
           FOR EACH ROW EXECUTE FUNCTION add_draws()""")
     assignments = "SET a = 3 + floor(random() * 2), b = 3 + floor(random() * 2)"
-    assert try_statement(connection, f"{statement} {assignments}") == "23514"
+    assert try_statement(connection, f"{statement} {assignments}") == expected

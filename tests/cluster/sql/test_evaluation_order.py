@@ -501,8 +501,7 @@ def test_site_tests_deadline(start_cluster, condition):
     connection.execute("CREATE TABLE slots (id bigint PRIMARY KEY, expires_at timestamptz)")
     connection.execute("INSERT INTO slots VALUES (1, '2000-01-01'), (1e18, '9000-01-01')")
     plan = connection.execute(f"EXPLAIN ANALYZE DELETE FROM slots WHERE {condition}").fetchall()
-    assert sum(line.startswith("Round") for line, in plan) == 2, plan
-    assert any("Lock the rows of slots" in line for line, in plan), plan
+    assert sum(line.startswith("Round") for line, in plan) == 1, plan
     assert not any("Read slots" in line for line, in plan), plan
     assert connection.execute("SELECT id FROM slots").fetchall() == [(10 ** 18,)]
 
