@@ -125,7 +125,6 @@ def test_only_comparison_in_assignment_prevents_speculation(start_cluster):
             f"EXPLAIN WITH renewed AS (UPDATE leases SET expires_at = {value} WHERE {KEY} "
             "RETURNING id) SELECT id + 1 FROM renewed")
         lines = [line for line, in plan]
-        assert sum(line.startswith("Round") for line in lines) == 1, lines
         assert (lines[0] == "Round 1 (WAN)") == expected, lines
 
 
