@@ -9,12 +9,13 @@ namespace {
 
 using lock::LockMode;
 
-void add_step(Branch& branch, const proto::Lock& lock, int operation_index) {
+void add_step(Branch& branch, const proto::Lock& lock, int operation_index,
+              const proto::Operation* declaring_operation = nullptr) {
   const bool is_range = !lock.end_key().empty();
   if (is_range && lock.end_key() <= lock.key()) return;
-  const LockMode mode = branch.workspace->get_needed_lock(
-      branch.round->part->operations(operation_index), is_range ? std::string_view() : lock.key(),
-      kv::get_access(lock) | LockMode::existence);
+  LockMode mode = kv::get_access(lock) | LockMode::existence;
+  if (declaring_operation != nullptr && !is_range)
+    mode = branch.workspace->get_needed_lock(*declaring_operation, lock.key(), mode);
   branch.round->steps.push_back({{lock.key(), lock.end_key(), mode},
                                  operation_index,
                                  nullptr,
@@ -94,7 +95,7 @@ void plan_declared_locks(Branch& branch) {
       if (lock_count > max_row_lock_count) {
         escalated_locks.push_back(lock);
       } else {
-        add_step(branch, lock, index);
+        add_step(branch, lock, index, &operation);
       }
     }
   }
