@@ -21,6 +21,9 @@ void add_demo_command(CLI::App& application);
 void add_import_command(CLI::App& application);
 void add_backup_command(CLI::App& application);
 void add_archive_command(CLI::App& application);
+// restore-site, restore-node, list-losses and local restore-site. Call it after
+// add_local_commands().
+void add_site_restore_commands(CLI::App& application);
 void add_changes_command(CLI::App& application);
 void add_status_command(CLI::App& application);
 void add_topology_commands(CLI::App& application);
@@ -29,6 +32,9 @@ void add_topology_commands(CLI::App& application);
 CLI::Option* add_node_set_option(CLI::App& command, const char* name, NodeSet& nodes,
                                  const char* help);
 CLI::Option* add_region_option(CLI::App& command, std::optional<kv::RegionId>& region);
+
+// Makes every option that takes a path refuse a URL. Call it once all commands are added.
+void add_path_checks(CLI::App& application);
 
 // Adds the options that `local up` and `demo` share. `options` must outlive `command`.
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options);

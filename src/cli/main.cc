@@ -33,8 +33,10 @@ int main(int argc, char** argv) {
   interlock::cli::add_import_command(application);
   interlock::cli::add_backup_command(application);
   interlock::cli::add_archive_command(application);
+  interlock::cli::add_site_restore_commands(application);
   interlock::cli::add_changes_command(application);
   interlock::cli::add_proxy_command(application);
+  interlock::cli::add_path_checks(application);
 
   try {
     application.parse(argc, argv);

@@ -44,6 +44,11 @@ inline constexpr std::string_view list_site_ids = "list_site_ids";
 inline constexpr std::string_view read_topology = "read_topology";
 // Cluster version 5. It is also a view, with one row.
 inline constexpr std::string_view list_members = "interlock_members";
+// Cluster version 5. Returns one value: a proto::SiteHistory in Base64.
+inline constexpr std::string_view read_site_history = "read_site_history";
+// Cluster version 5. Argument: a proto::HeardPosition in Base64, with a restore term. The site
+// never again accepts earlier data of that site. Returns one value: its clock, in decimal.
+inline constexpr std::string_view fence_site = "fence_site";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "kv/error_conversion.h"
+#include "kv/forced_recovery.h"
 #include "txn/errors.h"
 
 namespace interlock::site {
@@ -62,6 +63,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
       coordinator_(context_, participant_, delivery_, tuner_, resources.send_to_gateway),
+      resolver_({context_, log_, resources.state, participant_, coordinator_, delivery_,
+                 resources.options.retained_decision_count}),
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
@@ -88,7 +91,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     exporter_,
                     resources.state,
                     resources.topology,
-                    resources.membership} {
+                    resources.membership,
+                    log_,
+                    resources.lineage_guard,
+                    resolver_} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   // A new cluster has no nodes of an earlier release to wait for.
   log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version
@@ -99,6 +105,10 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   for (const auto& [id, commit] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, commit.prepared_sites, commit.timestamp);
   }
+  const Term repair_term = resources.lineage_guard.get_repair_term();
+  resolver_.start_term(repair_term == kv::unknown_recovery_term ? Term() : repair_term,
+                       resources.raft_log.get_log());
+  if (resolver_.get_unresolved_term() != 0) return;
   // No earlier term can commit anything more, and each site's first message holds those commits.
   for (SiteId site = 1; context_.is_valid_site(site); ++site) {
     if (site != context_.site) context_.outbox.get_message(site).set_lists_earlier_commits(true);
@@ -152,6 +162,7 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
     participant_.schedule_inquiries(source);
     next_sweep_time_ = context_.now;
   }
+  resolver_.receive_message(source, message);
   dispatch_message(source, message);
   coordinator_.receive_clock(source, message);
 }
@@ -161,7 +172,7 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
     return get_home_site(TransactionId{body.transaction_id()}) == source;
   };
   participant_.receive_watermark(source, message.term(), message.watermark());
-  for (const proto::Decision& decision : message.decisions()) receive_decision(decision);
+  for (const proto::Decision& decision : message.decisions()) receive_decision(source, decision);
   if (message.lists_earlier_commits()) participant_.abort_earlier_terms(source, message.term());
   for (proto::Execute& execute : *message.mutable_executes()) {
     if (is_from_home(execute)) participant_.receive_execute(std::move(execute));
@@ -198,8 +209,11 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   }
 }
 
-void Leader::receive_decision(const proto::Decision& decision) {
-  if (!context_.is_valid_site(get_home_site(TransactionId{decision.transaction_id()}))) return;
+void Leader::receive_decision(SiteId source, const proto::Decision& decision) {
+  const TransactionId id{decision.transaction_id()};
+  if (!context_.is_valid_site(get_home_site(id))) return;
+  // It may be a late copy of a lost commit, which this site has since reported not to know.
+  if (source != get_home_site(id) && participant_.precedes_recovery(id)) return;
   if (decision.forward_to() == 0) return participant_.receive_decision(decision);
   if (!context_.is_valid_site(decision.forward_to())) return;
   proto::Decision& forwarded = *context_.outbox.get_message(decision.forward_to()).add_decisions();
@@ -225,7 +239,8 @@ void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
     return coordinator_.resolve_status(
         id, [this, id, send_decision](proto::TransactionStatus status) {
           if (status != proto::TRANSACTION_PENDING) {
-            send_decision(status == proto::TRANSACTION_COMMITTED, delivery_.get_timestamp(id));
+            const bool is_committed = status == proto::TRANSACTION_COMMITTED;
+            send_decision(is_committed, is_committed ? find_commit_timestamp(id) : LogicalTime());
           }
         });
   }
@@ -235,6 +250,14 @@ void Leader::receive_inquiry(SiteId source, const proto::Inquiry& inquiry) {
   } else if (context_.is_reachable(home_site)) {
     *context_.outbox.get_message(home_site).add_inquiries() = inquiry;
   }
+}
+
+// Only a participant that has lost the end of its log asks about a commit that it has acknowledged.
+LogicalTime Leader::find_commit_timestamp(TransactionId id) const {
+  if (const LogicalTime timestamp = delivery_.get_timestamp(id); timestamp != 0) return timestamp;
+  const auto commits = resources_.state.get_recovery().get_retained_commits(context_.site);
+  const auto found = std::ranges::find(commits, id, &kv::CommitStamp::id);
+  return found == commits.end() ? LogicalTime() : found->timestamp;
 }
 
 void Leader::receive_gateway_request(proto::GatewayRequest request) {
@@ -373,6 +396,7 @@ void Leader::sweep_timeouts() {
   coordinator_.sweep_timeouts();
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
+  resolver_.sweep_timeouts();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
   exporter_.sweep_timeouts();
@@ -477,6 +501,7 @@ void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) cons
   message.set_cluster_version(to_integer(log_.get_cluster_version()));
   message.set_clock(context_.read_clock());
   message.set_backup_id(backup_.get_marked_id());
+  message.set_unresolved_term(resolver_.get_unresolved_term());
   message.set_watermark(coordinator_.get_watermark());
 }
 

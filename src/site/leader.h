@@ -8,6 +8,7 @@
 #include "raft/replicated_log.h"
 #include "site/backup_source.h"
 #include "site/change_publisher.h"
+#include "site/in_doubt_resolver.h"
 #include "site/leader_log.h"
 #include "site/lineage_guard.h"
 #include "site/log_exporter.h"
@@ -85,8 +86,9 @@ class Leader {
   void renew_clock_bound();
   void adjust_clock_bound_lead(Duration log_latency);
   void dispatch_message(SiteId source, proto::SiteMessage& message);
-  void receive_decision(const proto::Decision& decision);
+  void receive_decision(SiteId source, const proto::Decision& decision);
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
+  LogicalTime find_commit_timestamp(TransactionId id) const;
   void receive_call(SiteId source, const proto::RemoteCall& call);
   void answer_position_request(const proto::GatewayRequest& request);
   void sweep_timeouts();
@@ -111,6 +113,7 @@ class Leader {
   txn::Participant participant_;
   txn::CommitDelivery delivery_;
   txn::Coordinator coordinator_;
+  InDoubtResolver resolver_;
   txn::SnapshotService snapshots_;
   BackupSource backup_;
   ChangePublisher publisher_;

@@ -34,6 +34,12 @@ void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
                                        std::move(on_confirmed));
 }
 
+proto::TransactionStatus LeaderLog::get_logged_status(TransactionId id) const {
+  const proto::TransactionStatus status = state_.get_logged_status(id);
+  if (status == proto::TRANSACTION_COMMITTED || get_home_term(id) >= recovery_term_) return status;
+  return is_recovery_resolved_ ? proto::TRANSACTION_UNKNOWN : proto::TRANSACTION_PENDING;
+}
+
 void LeaderLog::activate_cluster_version(ClusterVersion version) {
   if (version <= cluster_version_) return;
   propose_records();  // Earlier records keep the format in which they were built.

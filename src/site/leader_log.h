@@ -50,8 +50,11 @@ class LeaderLog final : public txn::SiteLog {
   const kv::SealedWrites* find_prepared_writes(TransactionId id) const override {
     return state_.find_prepared_writes(id);
   }
-  proto::TransactionStatus get_logged_status(TransactionId id) const override {
-    return state_.get_logged_status(id);
+  proto::TransactionStatus get_logged_status(TransactionId id) const override;
+  // The log may have lost commit records of the terms before `recovery_term`.
+  void set_recovery(Term recovery_term, bool is_resolved) {
+    recovery_term_ = recovery_term;
+    is_recovery_resolved_ = is_resolved;
   }
 
   // Does nothing unless `version` is newer than the current one. Every node must support it.
@@ -76,6 +79,8 @@ class LeaderLog final : public txn::SiteLog {
   const ReplicaEnvironment& environment_;
   LineageGuard& lineage_guard_;
   ClusterVersion cluster_version_;
+  Term recovery_term_;
+  bool is_recovery_resolved_ = true;
   proto::EntryPayload entry_;
   std::size_t entry_bytes_ = 0;
   std::deque<std::size_t> unapplied_entry_bytes_;  // Of each proposed entry.

@@ -31,8 +31,14 @@ bool are_known_and_different(std::uint64_t left, std::uint64_t right) {
 }
 
 bool is_further(const proto::SitePosition& left, const proto::SitePosition& right) {
-  return std::tuple(left.term(), left.applied_index()) >
-         std::tuple(right.term(), right.applied_index());
+  return std::tuple(left.restore_term(), left.term(), left.applied_index()) >
+         std::tuple(right.restore_term(), right.term(), right.applied_index());
+}
+
+// True if `successor` is of a later restore of the site of `position`.
+bool is_replaced_by(const auto& position, const auto& successor) {
+  return position.site_id() == successor.site_id() &&
+         position.restore_term() < successor.restore_term();
 }
 
 bool has_original_data(const proto::LineageStamp& stamp) {
@@ -48,7 +54,8 @@ bool have_same_leader(const proto::SitePosition& left, const proto::SitePosition
 // every committed entry unless an operator forced it. Earlier leaders count too, because a site on
 // old disks soon grows its log past `known`.
 bool has_lost_entries(const proto::SitePosition& known, const proto::LineageStamp& stamp) {
-  if (stamp.forced_recovery_term() > known.term()) return false;
+  if (stamp.forced_recovery_term() > known.term() || is_replaced_by(known, stamp.position()))
+    return false;
   proto::SitePosition current_start = stamp.position();
   current_start.set_applied_index(stamp.first_index());
   return kv::lacks_position(current_start, known) ||
@@ -73,8 +80,8 @@ std::string describe_site_conflict(SiteId site, SiteId refusing_site,
     case proto::CONFLICT_SITE_ID:
       return fmt::format(
           "site {0} was bootstrapped or restored again, but site {1} has transactions with the "
-          "earlier site {0}. Start site {0} with its original disks, or restore all sites from one "
-          "backup",
+          "earlier site {0}. Start site {0} with its original disks, or rebuild it with `interlock "
+          "restore-site`, or restore all sites from one backup",
           site, refusing_site);
     default:
       return fmt::format(
@@ -100,6 +107,13 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
 }
 
 std::string LineageGuard::describe_refusal() const {
+  if (is_fenced()) {
+    return fmt::format(
+        "site {} was restored from a backup and replaced, and this node has data of the earlier "
+        "site, which never serves again. Start the node with an empty data directory to join the "
+        "restored site",
+        options_.address.site);
+  }
   if (refusing_sites_ != 0) return problem_;
   return fmt::format(
       "the data directories of site {0} are copies, which may be old. It serves once all other "
@@ -184,7 +198,13 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_has_log_entries(has_log_entries_);
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
+  position.set_restore_term(state_.get_lineage().restore_term());
   if (destination == options_.address.site || !leadership_) return;
+  if (const proto::SitePosition& known = peers_[destination - 1].position;
+      known.restore_term() != 0) {
+    stamp.mutable_restored_receiver()->set_site_id(known.site_id());
+    stamp.mutable_restored_receiver()->set_restore_term(known.restore_term());
+  }
   position.set_term(leadership_->term);
   position.set_leader_nonce(options_.seed);
   position.set_applied_index(applied_index_);
@@ -203,11 +223,26 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   const bool is_own_site = source.site == options_.address.site;
   if (!message.has_lineage()) return true;
   const proto::LineageStamp& stamp = message.lineage();
+  const bool is_outdated =
+      precedes_restore(is_own_site ? stamp.position() : stamp.restored_receiver(), status);
+  if (is_outdated && !is_fenced()) {
+    is_fenced_ = true;
+    next_record_time_ = now;
+    log_event_(fmt::format("this node does not serve: {}", describe_refusal()));
+  }
   if (!is_own_site) {
     return source.site >= 1 && source.site <= options_.site_count &&
            admit_site_message(source.site, stamp, status, now);
   }
   has_log_entries_ = status.last_index != 0;
+  if (is_outdated) return false;
+  if (is_replaced_by(stamp.position(), state_.get_lineage())) {
+    report_conflict(fmt::format("node {} has data from before the restore of this site. Start it "
+                                "with an empty data directory",
+                                source.node),
+                    now);
+    return false;
+  }
   const proto::LineageConflict conflict = find_node_conflict(stamp);
   if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
     const bool is_source_old = stamp.has_diverged() || stamp.has_old_disks();
@@ -241,6 +276,33 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   return false;
 }
 
+// `own_site` is what another node knows of this node's site.
+bool LineageGuard::precedes_restore(const proto::SitePosition& own_site,
+                                    const raft::Status& status) const {
+  // A restored site has no log without a checkpoint, which names the site.
+  return state_.get_lineage().site_id() == 0
+             ? own_site.restore_term() != 0 && status.last_index != 0
+             : is_replaced_by(state_.get_lineage(), own_site);
+}
+
+std::optional<Error> LineageGuard::fence_site(SiteId site, const proto::SitePosition& position) {
+  merge_logged_position(site);
+  Peer& peer = peers_[site - 1];
+  if (have_same_leader(peer.position, position)) return std::nullopt;  // A repeated call.
+  if (are_known_and_different(peer.position.site_id(), position.site_id()) ||
+      std::max(peer.position.term(), peer.position.restore_term()) >= position.restore_term()) {
+    return Error(
+        error_code::object_not_in_prerequisite_state,
+        fmt::format("site {} cannot fence site {} at term={}: it has heard of term={} or "
+                    "of another site_id. Another restore may be running",
+                    options_.address.site, site, position.restore_term(), peer.position.term()));
+  }
+  peer = {.position = position};
+  log_event_(fmt::format("site {} is fenced, and continues from a backup at term={}", site,
+                         position.restore_term()));
+  return std::nullopt;
+}
+
 proto::LineageConflict LineageGuard::find_node_conflict(const proto::LineageStamp& stamp) const {
   if (stamp.site_count() != options_.site_count) return proto::CONFLICT_SITE_COUNT;
   if (stamp.node_count() != options_.node_count) return proto::CONFLICT_NODE_COUNT;
@@ -259,6 +321,16 @@ bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& 
   // It is from before the site logged its id: either late, or from a new site that is refused soon.
   if (position.site_id() == 0 && peer.position.site_id() != 0 && stamp.origin() == get_origin()) {
     return false;
+  }
+  if (is_replaced_by(position, peer.position)) {
+    report_conflict(fmt::format("site {} runs on data from before its restore", source), now);
+    return false;
+  }
+  // This site has lost the record of the fence.
+  if (is_replaced_by(peer.position, position)) {
+    peer = {};
+    peer.position.set_site_id(position.site_id());
+    peer.position.set_restore_term(position.restore_term());
   }
   const proto::LineageConflict conflict = find_site_conflict(peer, stamp, now);
   if (conflict == proto::CONFLICT_NONE && position.term() < peer.position.term()) return false;
@@ -355,6 +427,8 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   next_record_time_ = options_.site_count > 1 ? now + record_interval : TimePoint::max();
   proto::SiteLineage lineage;
   lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
+  lineage.set_restore_term(state_.get_lineage().restore_term());
+  lineage.set_is_fenced(is_fenced());
   lineage.set_earlier_release_term(leadership_->earlier_release_term);
   lineage.set_repair_term(get_repair_term());
   *lineage.mutable_recovered_sites() = lineage.repair_term() == state_.get_lineage().repair_term()
@@ -401,7 +475,7 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
-  return (!is_accepted_ || is_copy()) && refusing_sites_ == 0 && leadership_ &&
+  return (!is_accepted_ || is_copy()) && refusing_sites_ == 0 && !is_fenced() && leadership_ &&
          now < leadership_->start_time + acceptance_timeout;
 }
 
@@ -423,6 +497,8 @@ std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerpri
                                         : message.lineage().repair_term();
   message.clear_lineage();
   message.mutable_lineage()->set_repair_term(repair_term);
+  // Their sites may continue from before the terms that they name.
+  if (message.has_recovery()) message.mutable_recovery()->clear_notices();
   message.clear_log_readers();  // They follow the history that ends here.
   // The bit keeps it apart from bootstrap_origin, and from 0.
   message.mutable_lineage()->set_backup_fingerprint(backup_fingerprint | 2);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/copy_state.h"
+#include "base/error.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/peer.pb.h"
@@ -23,7 +24,11 @@ namespace interlock::site {
 //
 // Each message says where its sender's data came from, and a receiver drops it if that contradicts
 // what it knows. Between sites it also tells the sender, whose site then stops serving. The other
-// sites go on as if that one were unreachable. Not thread-safe.
+// sites go on as if that one were unreachable.
+//
+// A site that is restored alone keeps its id, and gets a higher restore term. Whoever has heard of
+// that term drops the messages of the site's earlier data, which then never serves again. Not
+// thread-safe.
 class LineageGuard {
  public:
   struct Options {
@@ -58,6 +63,10 @@ class LineageGuard {
   bool admit_message(NodeAddress source, const proto::PeerMessage& message,
                      const raft::Status& status, TimePoint now);
 
+  // While this node leads: accepts only data of `site` with the restore term of `position`, or a
+  // later one. The next entry logs that. Returns an error if another restore has preceded it.
+  std::optional<Error> fence_site(SiteId site, const proto::SitePosition& position);
+
   // Returns what the leader must log now, if anything.
   std::optional<proto::SiteLineage> take_record(TimePoint now);
   // Call it for each entry that the leader proposes. A record may depend on another site's entry,
@@ -69,11 +78,11 @@ class LineageGuard {
   bool is_awaiting_acceptance(TimePoint now) const;
   // True if another site refuses this site's data, or if that is a copy that not all other sites
   // have accepted. It must then not be served.
-  bool is_site_refused() const { return refusing_sites_ != 0 || is_copy(); }
+  bool is_site_refused() const { return refusing_sites_ != 0 || is_copy() || is_fenced(); }
   // Requires is_site_refused(). A copy is no get_problem(), because it usually serves in a moment.
   std::string describe_refusal() const;
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
-  const std::string& get_problem() const { return problem_; }
+  std::string get_problem() const { return is_fenced() ? describe_refusal() : problem_; }
 
  private:
   struct Leadership {
@@ -106,6 +115,8 @@ class LineageGuard {
                           const raft::Status& status, TimePoint now);
   void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
   bool is_copy() const { return copy_state_.kind != CopyKind::original; }
+  bool is_fenced() const { return is_fenced_ || state_.get_lineage().is_fenced(); }
+  bool precedes_restore(const proto::SitePosition& own_site, const raft::Status& status) const;
   bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
   bool is_from_other_branch(const proto::LineageStamp& stamp) const;
   void compare_copy_state(NodeId source, const proto::LineageStamp& stamp,
@@ -123,6 +134,7 @@ class LineageGuard {
   Term applied_term_ = 0;
   LogIndex applied_index_;
   bool is_accepted_;
+  bool is_fenced_ = false;
   CopyState copy_state_;
   bool has_log_entries_ = false;  // At the last message from this site.
   txn::SiteMask accepting_sites_ = 0;

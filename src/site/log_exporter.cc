@@ -49,7 +49,7 @@ LogExporter::LogExporter(Resources resources)
       registry_(resources_.state.get_log_readers()) {}
 
 std::uint32_t LogExporter::get_history_id() const {
-  return to_history_id(resources_.state.get_lineage().site_id());
+  return to_history_id(resources_.state.get_lineage());
 }
 
 void LogExporter::read_page(std::string_view argument, Callback on_page) {

@@ -16,9 +16,10 @@ inline constexpr std::string_view invalid_position = "IL080";
 inline constexpr std::string_view snapshot_too_old = "72000";
 inline constexpr std::size_t max_log_page_bytes = std::size_t{8} << 20;
 
-// Returns the LogPosition.history_id of a SiteLineage.site_id. Only 0 gives 0.
-constexpr std::uint32_t to_history_id(std::uint64_t site_id) {
-  return static_cast<std::uint32_t>(site_id);
+// Returns the LogPosition.history_id of a proto::SiteLineage or a proto::SitePosition. It is 0 only
+// until the site has logged its id, which is odd.
+std::uint32_t to_history_id(const auto& site) {
+  return static_cast<std::uint32_t>(site.site_id() ^ (site.restore_term() << 1));
 }
 
 // Returns the LogPosition.checksum of an entry, which is never 0. It takes constant time.

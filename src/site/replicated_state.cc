@@ -99,6 +99,8 @@ void ReplicatedState::apply_record(proto::Record& record) {
       if (decision.is_committed()) {
         versions_.commit_prepared(id, resolve_timestamp(decision.timestamp()),
                                   decision.counter_writes());
+        if (cluster_version_ >= ClusterVersion::v5)
+          recovery_.add_decision({decision.timestamp(), id});
       } else {
         versions_.abort_prepared(id);
       }
@@ -114,9 +116,15 @@ void ReplicatedState::apply_record(proto::Record& record) {
       outcomes_.record_commit(id);
       if (commit.prepared_sites() != 0) {
         unacknowledged_commits_[id] = {commit.prepared_sites(), commit.timestamp()};
+        if (cluster_version_ >= ClusterVersion::v5)
+          recovery_.add_own_commit({commit.timestamp(), id});
       }
       break;
     }
+    case proto::Record::kRecovery:
+      recovery_.apply_record(record.recovery());
+      adopt_commits(record.recovery().resolution());
+      break;
     case proto::Record::kClockBound:
       clock_bound_ = std::max<LogicalTime>(clock_bound_, record.clock_bound());
       break;
@@ -135,6 +143,14 @@ void ReplicatedState::apply_record(proto::Record& record) {
     case proto::Record::kBarrier:
     case proto::Record::BODY_NOT_SET:
       break;
+  }
+}
+
+void ReplicatedState::adopt_commits(const proto::Resolution& resolution) {
+  for (const kv::CommitStamp& stamp : decode_stamps(resolution.adopted_commits())) {
+    outcomes_.record_commit(stamp.id);
+    unacknowledged_commits_[stamp.id] = {resolution.other_sites(), stamp.timestamp};
+    recovery_.add_own_commit(stamp);
   }
 }
 
@@ -159,6 +175,7 @@ std::function<std::string()> ReplicatedState::capture_state() const {
   *state.mutable_tuner_state() = tuner_state_;
   *state.mutable_lineage() = lineage_;
   if (!log_readers_.readers().empty()) *state.mutable_log_readers() = log_readers_;
+  if (cluster_version_ >= ClusterVersion::v5) *state.mutable_recovery() = recovery_.save_state();
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
   return [base = std::move(state), prepares = std::move(prepares)] {
@@ -188,6 +205,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   clock_bound_ = state.clock_bound();
   tuner_state_ = state.tuner_state();
   lineage_ = state.lineage();
+  recovery_.restore_state(state.recovery());
   log_readers_ = state.log_readers();
   backup_id_ = state.backup_id();
   outcomes_.restore_state(state);

@@ -15,6 +15,7 @@
 #include "mvcc/version_store.h"
 #include "proto/records.pb.h"
 #include "site/outcome_history.h"
+#include "site/recovery_state.h"
 #include "txn/protocol.h"
 
 namespace interlock::site {
@@ -55,12 +56,14 @@ class ReplicatedState {
   txn::LogicalTime get_clock_bound() const { return clock_bound_; }
   std::uint64_t get_backup_id() const { return backup_id_; }
   const proto::SiteLineage& get_lineage() const { return lineage_; }
+  const RecoveryState& get_recovery() const { return recovery_; }
   const proto::LogReaders& get_log_readers() const { return log_readers_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
  private:
   void add_prepared(proto::PrepareRecord& record);
   void apply_record(proto::Record& record);
+  void adopt_commits(const proto::Resolution& resolution);
   LogicalTime resolve_timestamp(LogicalTime timestamp);
 
   mvcc::VersionStore versions_;
@@ -70,6 +73,7 @@ class ReplicatedState {
   txn::LogicalTime clock_bound_ = 0;
   proto::TunerState tuner_state_;
   proto::SiteLineage lineage_;
+  RecoveryState recovery_;
   proto::LogReaders log_readers_;
   std::uint64_t backup_id_ = 0;
 };

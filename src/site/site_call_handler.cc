@@ -190,6 +190,45 @@ std::string format_site_ids(const proto::SiteLineage& lineage, SiteId own_site) 
   return fmt::format("{}", fmt::join(site_ids, ","));
 }
 
+// The barrier also logs the positions that this leader has heard.
+void read_site_history(const SiteCallHandler& handler, const SiteCallHandler::Callback& on_result) {
+  handler.context.log.append_barrier([&handler, on_result] {
+    proto::SiteHistory history;
+    history.set_cluster_version(to_integer(handler.state.get_cluster_version()));
+    history.set_applied_index(handler.log.get_applied_index());
+    *history.mutable_lineage() = handler.state.get_lineage();
+    *history.mutable_point() = handler.state.get_recovery().get_point();
+    history.set_heard_sites(handler.context.failure_detector.get_heard_sites(handler.context.now));
+    history.set_is_recovering(handler.resolver.get_unresolved_term() != 0 ||
+                              handler.context.awaits_repair());
+    for (const TransactionId id : handler.state.list_prepared_ids())
+      history.add_prepared_ids(to_integer(id));
+    on_result(make_value_table(absl::Base64Escape(serialize_message(history))));
+  });
+}
+
+void fence_site(const SiteCallHandler& handler, const proto::SiteCall& call,
+                const SiteCallHandler::Callback& on_result) {
+  txn::LeaderContext& context = handler.context;
+  proto::HeardPosition fence;
+  if (std::string bytes; call.arguments_size() != 1 ||
+                         !absl::Base64Unescape(call.arguments(0), &bytes) ||
+                         !parse_message(bytes, fence) || !context.is_valid_site(fence.site()) ||
+                         fence.site() == context.site) {
+    return on_result(
+        Error(error_code::invalid_parameter_value, "expected a position of another site"));
+  }
+  if (!context.is_version_active(ClusterVersion::v5)) {
+    return on_result(
+        Error(error_code::feature_not_supported, "fencing a site needs cluster version 5"));
+  }
+  if (std::optional<Error> error = handler.lineage_guard.fence_site(fence.site(), fence.position()))
+    return on_result(std::move(*error));
+  // The barrier's entry has the position.
+  context.log.append_barrier(
+      [&context, on_result] { on_result(make_value_table(context.read_clock())); });
+}
+
 std::optional<Error> run_tuner_command(tuner::Tuner& tuner, const proto::SiteCall& call) {
   if (call.name() == kv::site_call::reset_timeouts) {
     tuner.reset_timeouts();
@@ -236,6 +275,8 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
         make_value_table(absl::Base64Escape(serialize_message(topology.encode_known()))));
   if (call.name() == kv::site_call::list_site_ids)
     return on_result(make_value_table(format_site_ids(state.get_lineage(), context.site)));
+  if (call.name() == kv::site_call::read_site_history) return read_site_history(*this, on_result);
+  if (call.name() == kv::site_call::fence_site) return fence_site(*this, call, on_result);
   if (call.name() == kv::site_call::get_next_backup_id) {
     return on_result(make_value_table(backup.get_marked_id() + 1));
   }

@@ -6,6 +6,8 @@
 #include "kv/row_store.h"
 #include "proto/operation.pb.h"
 #include "site/backup_source.h"
+#include "site/in_doubt_resolver.h"
+#include "site/lineage_guard.h"
 #include "site/log_exporter.h"
 #include "site/membership_controller.h"
 #include "site/mirror_controller.h"
@@ -39,6 +41,9 @@ struct SiteCallHandler {
   const ReplicatedState& state;
   const TopologyTracker& topology;
   const MembershipController& membership;
+  const LeaderLog& log;
+  LineageGuard& lineage_guard;
+  const InDoubtResolver& resolver;
 };
 
 }  // namespace interlock::site

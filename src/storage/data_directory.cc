@@ -172,7 +172,8 @@ void initialize_data_directory(const fs::path& path, const NodeIdentity& identit
   const LogIndex index =
       snapshot ? install_snapshot(path / rows_name, *snapshot, identity.restored_voters)
                : LogIndex{0};
-  create_initialized_log(path / log_name, index + 1);
+  create_initialized_log(path / log_name, index + 1,
+                         snapshot.value_or(InitialSnapshot()).hard_state);
   write_identity(path, identity);
   fs::remove(marker_path);
   sync_directory(path);

@@ -35,6 +35,7 @@ struct InitialSnapshot {
   // `rows`, and call `wait_for_flush` to limit their memory.
   std::function<kv::Checkpoint(kv::RowStore& rows, const std::function<void()>& wait_for_flush)>
       complete_rows;
+  raft::HardState hard_state{.is_initialized = true};
 };
 
 // Creates the data directory of a founding member of a new site. Only such a directory can

@@ -47,7 +47,9 @@ class SiteLog {
   // Returns null unless the prepare of `id` is applied and its decision is not.
   virtual const kv::SealedWrites* find_prepared_writes(TransactionId id) const = 0;
   // For an id of this site. Returns committed, unknown past the retention horizon, and otherwise
-  // aborted: the absence of a record, which is final only if nothing can still propose one.
+  // aborted: the absence of a record, which is final only if nothing can still propose one. If
+  // the log may have lost that record, it returns pending until the sites have resolved such
+  // transactions, and then committed or unknown.
   virtual proto::TransactionStatus get_logged_status(TransactionId id) const = 0;
 };
 

@@ -51,6 +51,8 @@ class Cluster {
   // These do nothing if the node is in that state already. A stop is a loss of power.
   void start_node(Node& node);
   void stop_node(Node& node);
+  // Call it when the log of `site` is replaced, so that it may repeat terms and indexes.
+  void forget_site_history(SiteId site) { site_histories_.erase(site); }
   // Calls `observer` once for each new leader, from within its process.
   void set_election_observer(std::function<void(Node&)> observer) {
     election_observer_ = std::move(observer);

@@ -63,6 +63,7 @@ struct Machine {
   ClusterVersion supported_version = latest_cluster_version;  // Of the installed release.
   kv::Topology cluster_file;                                  // It may be outdated.
   Disk disk;
+  bool is_recovery_forced = false;  // For the next start.
   TimePoint slow_disk_end_time;
   Duration min_slow_disk_latency{};
   Duration max_slow_disk_latency{};

@@ -16,6 +16,7 @@
 #include "simulation/node_races.h"
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
+#include "simulation/site_loss.h"
 
 namespace interlock::simulation {
 namespace {
@@ -28,6 +29,7 @@ struct RunnerOptions : SimulationOptions {
   std::uint64_t max_failure_count = 20;
   bool runs_races = false;
   bool runs_node_races = false;
+  bool runs_site_loss = false;
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
   bool runs_generated_transactions = false;
 };
@@ -80,6 +82,7 @@ class SeedRunner {
     const SimulationResult result = options_.runs_races ? run_scripted_race(seed)
                                     : options_.runs_node_races
                                         ? run_node_race(seed, options_.trace_level)
+                                    : options_.runs_site_loss ? run_site_loss(seed, options_)
                                     : options_.runs_generated_transactions
                                         ? run_generated_transactions(seed, options_.trace_level)
                                         : run_simulation(seed, options_);
@@ -147,6 +150,8 @@ int main(int argument_count, char** arguments) {
       ->delimiter('=');
   application.add_flag("--races", options.runs_races,
                        "Run scripted races instead of random faults");
+  application.add_flag("--site-loss", options.runs_site_loss,
+                       "Restore lost sites, or force their recovery, under load and faults");
   application.add_flag("--generated", options.runs_generated_transactions,
                        "Compare generated transactions with a serial run, without faults");
   application.add_flag("--skip-invariants", options.skips_invariants,

@@ -67,10 +67,12 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
     mirrors_ = mirror::create_mirror_service(options, views_, *this);
   }
   const tuner::TunerOptions& tuner_options = scenario.get_tuner_options(machine.address.site);
+  raft::Options raft_options = scenario.raft;
+  raft_options.force_recovery = std::exchange(machine.is_recovery_forced, false);
   replica_ = site::create_replica(
       {.address = machine.address,
        .topology = machine.cluster_file,
-       .raft = scenario.raft,
+       .raft = raft_options,
        .tuner = tuner_options,
        .contention = scenario.contention,
        .versions = scenario.versions,
@@ -78,6 +80,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
        .mirrors = mirrors_.get(),
        .has_mirrors_on_followers = scenario.has_mirrors_on_followers,
        .min_unversioned_bytes_per_second = scenario.min_unversioned_bytes_per_second,
+       .retained_decision_count = scenario.retained_decision_count,
        .supported_version = machine.supported_version,
        .seed = context.random.draw_bits()},
       log_store_, row_store_, *executor_, *this);

@@ -55,6 +55,7 @@ struct Scenario {
   raft::Options raft;
   txn::ContentionOptions contention;
   mvcc::VersionStoreOptions versions;
+  std::size_t retained_decision_count = 4;
   tuner::TunerOptions tuner;
   std::map<SiteId, tuner::TunerOptions> site_tuners;  // They replace `tuner` at some sites.
   bool checks_invariants = true;  // After each turn. Experiments under load save that time.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/serialization.h"
 #include "cli/backup/archive_directory.h"
 #include "cli/common/log_follower.h"
 #include "kv/reservation.h"
@@ -17,21 +18,39 @@
 namespace interlock::cli {
 namespace {
 
+Error make_other_history_error(const std::filesystem::path& archive_directory, SiteId site) {
+  return {error_code::invalid_parameter_value,
+          fmt::format("the archive \"{}\" has another history of site {} than the backup: it is of "
+                      "another cluster, or a restore lies between them",
+                      archive_directory.native(), site)};
+}
+
 // `lineage` is of the backup of `site`, or of its archived log. It names the history of that site,
 // and of the others that it has heard.
 void check_histories(const RecoveryTarget& target, SiteId site, const proto::SiteLineage& lineage) {
   for (int index = 0; std::cmp_less(index, target.history_ids.size()); ++index) {
-    const std::uint32_t expected_id =
-        site::to_history_id(SiteId(index + 1) == site      ? lineage.site_id()
-                            : index < lineage.sites_size() ? lineage.sites(index).site_id()
-                                                           : 0);
+    const std::uint32_t expected_id = SiteId(index + 1) == site ? site::to_history_id(lineage)
+                                      : index < lineage.sites_size()
+                                          ? site::to_history_id(lineage.sites(index))
+                                          : 0;
     const std::uint32_t archived_id = target.history_ids[index];
     if (expected_id == 0 || archived_id == 0 || archived_id == expected_id) continue;
-    throw_error(error_code::invalid_parameter_value,
-                "the archive \"{}\" has another history of site {} than the backup: it is of "
-                "another cluster, or a restore lies between them",
-                target.archive_directory.native(), index + 1);
+    throw make_other_history_error(target.archive_directory, index + 1);
   }
+}
+
+bool is_backup_mark(const proto::LogPosition& position, const proto::EntryPayload& entry,
+                    const kv::Checkpoint& backup, std::uint64_t backup_id) {
+  return position.index() == backup.index && position.term() == backup.term &&
+         entry.records().rbegin()->backup_id() == backup_id;
+}
+
+Error make_uncovered_backup_error(const std::filesystem::path& archive_directory, SiteId site,
+                                  LogIndex backup_index) {
+  return {error_code::invalid_parameter_value,
+          fmt::format("the archive \"{}\" does not cover the backup of site {}, at index {}: it "
+                      "starts later, ends earlier or is of another cluster",
+                      archive_directory.native(), site, backup_index)};
 }
 
 // A site that lost a decision in a forced recovery logs it again without its timestamp.
@@ -79,6 +98,13 @@ class Replay {
  private:
   // Returns false if the record must be left out.
   bool revise_record(proto::Record& record) const {
+    if (record.recovery().has_resolution()) {
+      proto::CommitStamps& adopted =
+          *record.mutable_recovery()->mutable_resolution()->mutable_adopted_commits();
+      for (const kv::CommitStamp& stamp : site::decode_stamps(std::exchange(adopted, {}))) {
+        if (stamp.timestamp <= target_) site::append_stamp(adopted, stamp);
+      }
+    }
     if (record.has_commit()) return record.commit().timestamp() <= target_;
     // It may be of a term that its restored home site has yet to reach.
     if (record.has_prepare()) return record.prepare().vote_time() <= target_;
@@ -148,8 +174,7 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
               *site::ReplicatedState::parse_entry(archived.payload(), arena);
           if (!has_passed_backup) {
             has_passed_backup =
-                position.index() == checkpoint.index && position.term() == checkpoint.term &&
-                entry.records().rbegin()->backup_id() == replay.get_state().get_backup_id();
+                is_backup_mark(position, entry, checkpoint, replay.get_state().get_backup_id());
             if (!has_passed_backup) return false;
             continue;
           }
@@ -163,12 +188,8 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
         }
         return !has_reached_target(page.closed_timestamp());
       });
-  if (!has_passed_backup) {
-    throw_error(error_code::invalid_parameter_value,
-                "the archive \"{}\" does not cover the backup of site {}, at index {}: it starts "
-                "later, ends earlier or is of another cluster",
-                target.archive_directory.native(), site, checkpoint.index);
-  }
+  if (!has_passed_backup)
+    throw make_uncovered_backup_error(target.archive_directory, site, checkpoint.index);
   if (!is_target_after_backup && target.shortest_site != 0) {
     throw_error(error_code::invalid_parameter_value,
                 "the archive \"{}\" of site {} ends before the backup of site {}: let the archive "
@@ -185,6 +206,59 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
                 target.archive_directory.native(), site);
   }
   checkpoint.state = replay.get_state().capture_state()();
+  return checkpoint;
+}
+
+std::int64_t visit_entries_after_backup(
+    const std::filesystem::path& archive_directory, SiteId site, const kv::Checkpoint& backup,
+    absl::FunctionRef<bool(const proto::LogPosition&, proto::EntryPayload&)> visitor) {
+  proto::SiteState state;
+  if (!parse_message(backup.state, state))
+    throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
+  bool has_passed_backup = false;
+  std::int64_t end_time_us = 0;
+  const auto precedes_backup = [&](const proto::LogPage& page) {
+    return page.start().index() < backup.index;
+  };
+  visit_archived_pages(archive_directory, site, precedes_backup, [&](const proto::LogPage& page) {
+    const std::uint32_t history_id = page.start().history_id();
+    if (history_id != 0 && history_id != site::to_history_id(state.lineage()))
+      throw make_other_history_error(archive_directory, site);
+    for (const proto::LogPage::Entry& archived : page.entries()) {
+      const proto::LogPosition& position = archived.position();
+      if (position.index() < backup.index || archived.payload().empty()) continue;
+      google::protobuf::Arena arena;
+      proto::EntryPayload& entry = *site::ReplicatedState::parse_entry(archived.payload(), arena);
+      if (has_passed_backup) {
+        if (!visitor(position, entry)) return false;
+        continue;
+      }
+      has_passed_backup = is_backup_mark(position, entry, backup, state.backup_id());
+      if (!has_passed_backup) return false;
+    }
+    if (const std::int64_t time_us = find_end_time_us(page); time_us != 0) end_time_us = time_us;
+    return true;
+  });
+  if (!has_passed_backup) throw make_uncovered_backup_error(archive_directory, site, backup.index);
+  return end_time_us;
+}
+
+kv::Checkpoint replay_site_log(const std::filesystem::path& archive_directory, SiteId site,
+                               LogIndex last_index, kv::RowStore& rows,
+                               const std::function<void()>& wait_for_flush) {
+  const kv::Checkpoint backup = rows.get_checkpoint();
+  kv::Checkpoint checkpoint{backup.index, backup.term};
+  site::ReplicatedState state(rows, {});
+  state.restore_state(backup.state);
+  visit_entries_after_backup(archive_directory, site, backup,
+                             [&](const proto::LogPosition& position, proto::EntryPayload& entry) {
+                               if (position.index() > last_index) return false;
+                               state.apply_entry(entry, {});
+                               checkpoint = {position.index(), position.term()};
+                               if (rows.is_overloaded()) wait_for_flush();
+                               return position.index() < last_index;
+                             });
+  checkpoint.state = state.capture_state()();
   return checkpoint;
 }
 

@@ -52,7 +52,7 @@ class EventReader {
       google::protobuf::Arena arena;
       const auto& entry = *site::ReplicatedState::parse_entry(archived.payload(), arena);
       for (const proto::Record& record : entry.records()) {
-        if (record.has_lineage()) history_id_ = site::to_history_id(record.lineage().site_id());
+        if (record.has_lineage()) history_id_ = site::to_history_id(record.lineage());
         if (!visit(true, record.commit().timestamp(), entry.proposal_time_us())) return false;
       }
       if (!visit(false, entry.closed_timestamp(), entry.proposal_time_us())) return false;

@@ -91,15 +91,15 @@ void TableEncoder::append_upsert(std::string& output, SiteId site, const sql::In
   output += '}';
 }
 
-void TableEncoder::append_delete(std::string& output, SiteId site, const sql::Index& key_index,
-                                 const kv::Write& erasure) const {
+void TableEncoder::append_keyed_change(std::string& output, std::string_view operation, SiteId site,
+                                       const sql::Index& key_index, std::string_view key) const {
   sql::Row& row = reset_row_buffer(table_.columns.size());
-  std::string_view key = erasure.key.substr(kv::key_space_size);
+  key.remove_prefix(kv::key_space_size);
   for (std::size_t index = 0; index < key_index.columns.size(); ++index) {
     row[key_index.columns[index]] =
         sql::consume_ordered_key_value(key, key_index.order.is_descending(index));
   }
-  append_header(output, "delete", site, key_index, row);
+  append_header(output, operation, site, key_index, row);
   output += '}';
 }
 

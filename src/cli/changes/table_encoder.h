@@ -28,7 +28,12 @@ class TableEncoder {
   void append_upsert(std::string& output, SiteId site, const sql::Index& key_index,
                      const kv::Write& put) const;
   void append_delete(std::string& output, SiteId site, const sql::Index& key_index,
-                     const kv::Write& erasure) const;
+                     const kv::Write& erasure) const {
+    append_keyed_change(output, "delete", site, key_index, erasure.key);
+  }
+  // For a change of the row at `key` of which only that key is known.
+  void append_keyed_change(std::string& output, std::string_view operation, SiteId site,
+                           const sql::Index& key_index, std::string_view key) const;
   void append_addition(std::string& output, SiteId site, const sql::Index& key_index,
                        const SiteChanges::Addition& addition) const;
 

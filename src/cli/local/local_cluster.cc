@@ -104,7 +104,8 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
   const SiteId site_count = options.site_count.value_or(
       backup ? SiteId(read_manifest(*backup).size()) : default_site_count);
   if (backup) verify_backup(*backup, site_count);
-  const std::optional<RecoveryTarget> target = options.recovery.find_target(site_count);
+  const std::optional<RecoveryTarget> target =
+      backup ? options.recovery.find_target(site_count) : std::nullopt;
   node::ClusterConfig config;
   config.topology = kv::Topology::make_founding(
       std::vector<NodeId>(site_count, options.nodes_per_site.value_or(default_nodes_per_site)));

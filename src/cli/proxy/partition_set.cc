@@ -48,6 +48,12 @@ void PartitionSet::insert_node(NodeAddress node, bool is_wan_only) {
   if (!is_wan_only) masks_->isolated_nodes[node.site] |= bit;
 }
 
+void PartitionSet::erase_site(SiteId site) {
+  masks_->sites &= ~(std::uint64_t{1} << site);
+  masks_->wan_nodes[site] = 0;
+  masks_->isolated_nodes[site] = 0;
+}
+
 void PartitionSet::clear() {
   masks_->sites = masks_->regions = 0;
   for (auto& mask : masks_->wan_nodes) mask = 0;

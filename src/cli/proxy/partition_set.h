@@ -27,6 +27,8 @@ class PartitionSet {
   void insert_site(SiteId site);
   // Cuts `node` off from the other regions and, unless `is_wan_only`, from its own region too.
   void insert_node(NodeAddress node, bool is_wan_only);
+  // Reconnects `site` and all of its nodes.
+  void erase_site(SiteId site);
   void clear();
 
   bool has_region(kv::RegionId region) const;

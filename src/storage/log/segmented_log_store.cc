@@ -119,12 +119,13 @@ bool has_log_files(const std::filesystem::path& directory) {
                              });
 }
 
-void create_initialized_log(const std::filesystem::path& directory, LogIndex next_index) {
+void create_initialized_log(const std::filesystem::path& directory, LogIndex next_index,
+                            const raft::HardState& hard_state) {
   create_durable_directory(directory);
   raft::RecoveredLog recovered;
   LogFiles files(directory, {}, recovered);
   files.add_reset(next_index);
-  files.add_write({.hard_state = raft::HardState{.is_initialized = true}});
+  files.add_write({.hard_state = hard_state});
   files.sync_changes();
 }
 

@@ -28,8 +28,8 @@ bool has_log_files(const std::filesystem::path& directory);
 std::unique_ptr<raft::LogStore> open_log_store(const std::filesystem::path& directory,
                                                const LogStoreOptions& options, PostFunction post);
 
-// Creates an empty log whose HardState::is_initialized is true, and whose first entry will have
-// `next_index`. Throws Error.
-void create_initialized_log(const std::filesystem::path& directory, LogIndex next_index);
+// Creates an empty log whose first entry will have `next_index`. Throws Error.
+void create_initialized_log(const std::filesystem::path& directory, LogIndex next_index,
+                            const raft::HardState& hard_state);
 
 }  // namespace interlock::storage

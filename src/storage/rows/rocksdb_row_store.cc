@@ -24,7 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view manifest_name = "checkpoint";
 // The share of RowStoreOptions::memory_bytes that caches blocks for range scans.
 constexpr std::size_t block_cache_divisor = 16;
 

@@ -11,6 +11,9 @@
 
 namespace interlock::storage {
 
+// The file with a proto::RowStoreManifest, in a store's directory and in a snapshot.
+inline constexpr std::string_view manifest_name = "checkpoint";
+
 struct RowStoreOptions {
   // The total for unflushed writes, cached rows and cached blocks. Allocated on demand.
   std::size_t memory_bytes = std::size_t{768} << 20;

@@ -1,12 +1,15 @@
 #include "txn/coordinator/commit_delivery.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace interlock::txn {
 
 void CommitDelivery::deliver_commit(TransactionId id, SiteMask prepared_sites,
                                     LogicalTime timestamp) {
-  if (prepared_sites != 0) send_commit(id, deliveries_[id] = {prepared_sites, timestamp});
+  if (prepared_sites == 0) return;
+  max_timestamp_ = std::max(max_timestamp_, timestamp);
+  send_commit(id, deliveries_[id] = {prepared_sites, timestamp});
 }
 
 void CommitDelivery::send_commit(TransactionId id, Delivery& delivery) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <ranges>
+
 #include "base/ids.h"
 #include "txn/leader_context.h"
 
@@ -24,6 +26,9 @@ class CommitDelivery {
     const auto found = deliveries_.find(id);
     return found == deliveries_.end() ? LogicalTime{} : found->second.timestamp;
   }
+  // Every commit of this site up to this timestamp is acknowledged, or among get_pending_ids().
+  LogicalTime get_max_timestamp() const { return max_timestamp_; }
+  auto get_pending_ids() const { return std::views::keys(deliveries_); }
   bool empty() const { return deliveries_.empty(); }
 
  private:
@@ -37,6 +42,7 @@ class CommitDelivery {
 
   LeaderContext& context_;
   absl::btree_map<TransactionId, Delivery> deliveries_;
+  LogicalTime max_timestamp_;
 };
 
 }  // namespace interlock::txn

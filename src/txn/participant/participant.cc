@@ -58,6 +58,7 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
       assigners_(context),
       duplicate_filters_(context.get_site_count() + 1),
+      recovery_terms_(context.get_site_count() + 1),
       recent_decisions_(context.get_site_count() + 1) {}
 
 // Reading a large row takes milliseconds. So a turn reads one, and its waiters share that read.
@@ -322,6 +323,12 @@ void Participant::abort_earlier_terms(SiteId home_site, Term term) {
   for (const proto::Decision& abort : aborts) receive_decision(abort);
 }
 
+bool Participant::set_recovery_term(SiteId home_site, Term term) {
+  if (term <= recovery_terms_[home_site]) return false;
+  recovery_terms_[home_site] = term;
+  return true;
+}
+
 void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp) {
   const TransactionId id = branch.id;
   branch.state = State::decided;
@@ -431,7 +438,7 @@ void Participant::sweep_timeouts() {
       downgrade_additive_locks(*branch);
     }
     if (!branch->has_lost_locks && context_.read_clock() > branch->lease &&
-        context_.failure_detector.is_silent(home_site, context_.now)) {
+        (context_.failure_detector.is_silent(home_site, context_.now) || precedes_recovery(id))) {
       expired_branches.push_back(branch.get());
     } else if (context_.now >= branch->next_inquiry_time) {
       send_inquiry(*branch);

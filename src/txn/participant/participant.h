@@ -45,6 +45,11 @@ class Participant final : private RoundExecutor::Listener {
   // Aborts the undecided transactions of `home_site` from before `term`, right after a message with
   // all of their commits. That saves the round trip of an inquiry after a failover.
   void abort_earlier_terms(SiteId home_site, Term term);
+  // `home_site` may have lost its records from before `term`. Returns false if that was known.
+  bool set_recovery_term(SiteId home_site, Term term);
+  bool precedes_recovery(TransactionId id) const {
+    return get_home_term(id) < recovery_terms_[get_home_site(id)];
+  }
   // Returns the decision on a transaction that was prepared here, if it is recent.
   std::optional<proto::Decision> find_decision(TransactionId id) const;
 
@@ -112,6 +117,7 @@ class Participant final : private RoundExecutor::Listener {
   std::optional<std::string> oversized_row_key_;
   proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.
   std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
+  std::vector<Term> recovery_terms_;                // By home site.
   struct RecentDecision {
     TransactionId id;
     bool is_committed;

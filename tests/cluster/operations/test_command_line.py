@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -204,3 +205,25 @@ def test_demo_checks_its_data_and_cleans_up_after_an_interrupt(tmp_path):
         assert demo.returncode == 0
         assert list(tmp_path.iterdir()) == []
         socket.create_server(("127.0.0.1", port)).close()
+
+
+def list_path_options(*command):
+    """Yields each command, with each of its options whose help text names a file or a directory."""
+    text = run_interlock(*command, "--help").stdout
+    options, _, subcommands = text.partition("Subcommands:")
+    pattern = r"^  (--[a-z-]+|files) TEXT(.*(?:\n {6}.*)*)"
+    for name, description in re.findall(pattern, options, re.M):
+        if re.search(r"director|file|node's data|local cluster", description):
+            yield [*command, name] if name.startswith("-") else [*command]
+    for name in re.findall(r"^  ([a-z-]+) ", subcommands, re.M):
+        yield from list_path_options(*command, name)
+
+
+def test_every_path_option_refuses_a_url(tmp_path):
+    commands = list(list_path_options())
+    assert ["backup", "--output-dir"] in commands and ["import"] in commands and len(commands) > 30
+    for command in commands:
+        result = subprocess.run([EXECUTABLE, *command, "s3://user:secret@bucket/name"],
+                                cwd=tmp_path, capture_output=True, text=True, timeout=60)
+        assert result.returncode != 0 and '"s3://..." is a URL' in result.stderr, command
+    assert list(tmp_path.iterdir()) == []

@@ -113,35 +113,20 @@ def read_repaired_copies(cluster):
     return read_copies(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-352: a site aborts a prepared write whose decision was lost")
-def test_copies_are_equal_after_a_lost_commit_decision(start_cluster):
-    # On a loaded machine the decision can reach site 2 before the signal.
-    for _ in range(5):
-        copies = read_repaired_copies(lose_commit_decision(start_cluster))
-        if copies != [copies[0]] * 3:
-            pytest.fail("the copies differ")
-
-
-def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_cluster):
-    for _ in range(5):  # On a loaded machine the decision can reach site 2 before the signal.
-        cluster = lose_commit_decision(start_cluster, forced_sites=[1, 2, 3])
-        commit_statement(cluster.connect(1), "SELECT FROM fares FOR UPDATE")
-        copies = read_copies(cluster)
-        if copies != [copies[0]] * 3:
-            break
-    assert copies != [copies[0]] * 3
-    wait_until(lambda: any('table \\"fares\\" differ at sites' in cluster.read_log(site)
-                           for site in (1, 2, 3)), 60)
-    commit_statement(cluster.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
-    assert read_copies(cluster) == [[(7,), (9,)]] * 3
+@pytest.mark.parametrize("forced_sites", [[1], [1, 2, 3]], ids=["one_site", "all_sites"])
+def test_copies_are_equal_after_a_lost_commit_decision(start_cluster, forced_sites):
+    """On a loaded machine the decision can reach site 2 before the signal, with the same result."""
+    cluster = lose_commit_decision(start_cluster, forced_sites=forced_sites)
+    assert read_repaired_copies(cluster) == [[(1,), (9,)]] * 3
 
 
 def test_second_forced_recovery_keeps_the_committed_row(start_cluster):
     """Site 3 has committed the row, and is down during both forced recoveries of site 1."""
     cluster = lose_commit_decision(start_cluster, stops_site_3=True)
-    wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+    wait_until(lambda: cluster.read_log(1).count("forced recovery from") == 1)
+    time.sleep(3)  # Site 2 asks site 1 about the transaction.
     cluster.run_command("restart", "--force-recovery", site=1)
-    wait_until(lambda: read_fares(cluster, 1) is not None, 120)
+    wait_until(lambda: cluster.read_log(1).count("forced recovery from") == 2)
+    time.sleep(3)
     cluster.run_command("restart", site=3)
-    assert read_repaired_copies(cluster)[2] == [(1,), (9,)]
+    assert read_repaired_copies(cluster) == [[(1,), (9,)]] * 3

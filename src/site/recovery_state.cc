@@ -1,0 +1,99 @@
+#include "site/recovery_state.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace interlock::site {
+namespace {
+
+// They give their timestamps to a participant that has lost decisions which it had acknowledged.
+constexpr std::ptrdiff_t own_commit_count = 4096;
+
+}  // namespace
+
+void append_stamp(proto::CommitStamps& stamps, const kv::CommitStamp& stamp) {
+  stamps.add_transaction_ids(to_integer(stamp.id));
+  stamps.add_timestamps(stamp.timestamp);
+}
+
+std::vector<kv::CommitStamp> decode_stamps(const proto::CommitStamps& stamps) {
+  if (stamps.transaction_ids_size() != stamps.timestamps_size()) {
+    throw_error(error_code::data_corrupted, "a list of commits has {} ids and {} timestamps",
+                stamps.transaction_ids_size(), stamps.timestamps_size());
+  }
+  std::vector<kv::CommitStamp> result;
+  result.reserve(stamps.timestamps_size());
+  for (int index = 0; index < stamps.timestamps_size(); ++index)
+    result.push_back({stamps.timestamps(index), TransactionId{stamps.transaction_ids(index)}});
+  return result;
+}
+
+void RecoveryState::add_own_commit(const kv::CommitStamp& stamp) {
+  std::vector<kv::CommitStamp>& commits = retained_commits_[get_home_site(stamp.id)];
+  if (std::ssize(commits) >= 2 * own_commit_count)
+    commits.erase(commits.begin(), commits.end() - own_commit_count);
+  commits.push_back(stamp);
+}
+
+void RecoveryState::apply_record(const proto::RecoveryRecord& record) {
+  if (record.has_point()) point_ = record.point();
+  if (record.has_notice()) noticed_terms_[record.notice().site()] = record.notice().recovery_term();
+  if (record.has_resolution()) {
+    point_.set_is_resolved(true);
+    *point_.mutable_adopted_ids() = record.resolution().adopted_commits().transaction_ids();
+  }
+  if (record.has_settlement()) apply_settlement(record.settlement());
+}
+
+void RecoveryState::apply_settlement(const proto::Settlement& settlement) {
+  std::vector<kv::CommitStamp>& commits = retained_commits_[settlement.home_site()];
+  const absl::flat_hash_set<std::uint64_t> pending_ids(settlement.pending_ids().begin(),
+                                                       settlement.pending_ids().end());
+  const auto end =
+      commits.end() - std::min<std::ptrdiff_t>(std::ssize(commits), settlement.retained_count());
+  commits.erase(std::remove_if(commits.begin(), end,
+                               [&](const kv::CommitStamp& stamp) {
+                                 return stamp.timestamp <= settlement.timestamp() &&
+                                        !pending_ids.contains(to_integer(stamp.id));
+                               }),
+                end);
+}
+
+Term RecoveryState::get_noticed_term(SiteId site) const {
+  const auto found = noticed_terms_.find(site);
+  return found == noticed_terms_.end() ? Term() : found->second;
+}
+
+std::span<const kv::CommitStamp> RecoveryState::get_retained_commits(SiteId home_site) const {
+  const auto found = retained_commits_.find(home_site);
+  if (found == retained_commits_.end()) return {};
+  return found->second;
+}
+
+proto::RecoveryState RecoveryState::save_state() const {
+  proto::RecoveryState state;
+  *state.mutable_point() = point_;
+  for (const auto& [site, term] : noticed_terms_) {
+    proto::RecoveryNotice& notice = *state.add_notices();
+    notice.set_site(site);
+    notice.set_recovery_term(term);
+  }
+  for (const auto& [site, commits] : retained_commits_) {
+    for (const kv::CommitStamp& stamp : commits)
+      append_stamp(*state.mutable_retained_commits(), stamp);
+  }
+  return state;
+}
+
+void RecoveryState::restore_state(const proto::RecoveryState& state) {
+  *this = {};
+  point_ = state.point();
+  for (const proto::RecoveryNotice& notice : state.notices())
+    noticed_terms_[notice.site()] = notice.recovery_term();
+  for (const kv::CommitStamp& stamp : decode_stamps(state.retained_commits())) add_decision(stamp);
+}
+
+}  // namespace interlock::site
