@@ -35,6 +35,13 @@ add_test(NAME simulation_of_upgrades
          COMMAND simulate --upgrade --seeds 1:200 --require "upgrades under load=30")
 add_test(NAME simulation_of_upgrades_with_mirrors
          COMMAND simulate --upgrade --mirrors --seeds 1:60 --require "upgrades under load=10")
+add_test(NAME simulation_with_job_clients
+         COMMAND simulate --job-clients --seeds 1:120 --require "jobs succeeded=120" --require "jobs canceled=120"
+                 --require "jobs failed=25" --require "counting jobs resumed=100")
+add_test(NAME simulation_with_mirrors_and_job_clients
+         COMMAND simulate --job-clients --mirrors --seeds 1:30 --require "jobs succeeded=25")
+add_test(NAME simulation_of_upgrades_with_job_clients
+         COMMAND simulate --job-clients --upgrade --seeds 1:30 --require "jobs succeeded=25")
 add_test(NAME simulation_of_generated_transactions
          COMMAND simulate --generated --seeds 1:200 --require "statements answered at home=5000"
                  --require "generated commits=1000" --require "generated aborts=500")

@@ -78,11 +78,11 @@ Task<> CountingJobs::create_jobs(sql::LeaderJobContext& leader) {
   while (job_count_ < max_job_count) {
     co_await leader.sleep_for(context_.draw_duration(100ms, 4s));
     if (context_.get_time() >= end_time_ || job_count_ == max_job_count) continue;
-    const sql::JobDefinition definition{.id = sql::JobId{++job_count_},
-                                        .kind = kind,
-                                        .site = leader.get_home_site(),
-                                        .description = "counting",
-                                        .progress = "0"};
+    sql::JobDefinition definition{.id = sql::JobId{++job_count_},
+                                  .kind = kind,
+                                  .site = leader.get_home_site(),
+                                  .description = "counting",
+                                  .progress = "0"};
     // It is driven as by a statement, or left to the runner.
     const bool is_driven_here = context_.random.draw_chance(0.7);
     CountingJob job(context_, leader);

@@ -60,8 +60,8 @@ Task<JobDriver::Outcome> JobDriver::drive_job() {
       watch_other_driver();
       delay = owner_poll_interval;
     } catch (const JobFailure& failure) {
-      request_rollback(failure.error);
-      delay = 0s;
+      can_roll_back() ? request_rollback(failure.error) : handle_failure(failure.error);
+      delay = get_job_backoff(failure_count_);
     } catch (const Error& error) {
       handle_failure(error);
       // A canceled statement cannot sleep until a transaction has reported the cancel.
@@ -80,7 +80,7 @@ Task<bool> JobDriver::refresh_ownership() {
   rows_ = co_await read_job_rows(context_, site, id_);
   if (rows_.is_empty() || rows_.is_finished()) co_return false;
   if (const proto::JobRecord record = rows_.decode_record();
-      record.has_recovery_epoch() && !rollback_reason_ && !is_rolling_back()) {
+      record.has_recovery_epoch() && can_roll_back()) {
     const std::string epoch = co_await read_recovery_epoch(context_, site);
     if (epoch != record.recovery_epoch())
       request_rollback(
@@ -115,25 +115,28 @@ void JobDriver::watch_other_driver() {
 void JobDriver::handle_failure(const Error& error) {
   ++failure_count_;
   const bool is_new_message = std::exchange(failure_message_, error.message) != error.message;
-  const bool can_roll_back = !rollback_reason_ && !is_rolling_back() && !rows_.is_empty() &&
-                             rows_.decode_record().is_cancelable();
   if (role_ == Role::leader) {
-    if (can_roll_back && is_caused_by_data(error)) return request_rollback(error);
+    if (can_roll_back() && is_caused_by_data(error)) return request_rollback(error);
     if (is_new_message && !is_transient_failure(error)) {
       context_.report_progress(fmt::format("a step of job {} failed, and will be retried: {}",
                                            static_cast<std::uint64_t>(id_), error.message));
     }
-  } else if (can_roll_back && !is_transient_failure(error)) {
+  } else if (can_roll_back() && !is_transient_failure(error)) {
     request_rollback(error);
-  } else if (can_roll_back && failure_count_ >= max_statement_failure_count) {
+  } else if (can_roll_back() && failure_count_ >= max_statement_failure_count) {
     request_rollback(make_stalled_job_error(error));
   }
 }
 
 void JobDriver::request_rollback(Error reason) {
-  CHECK(rows_.decode_record().is_cancelable());
+  CHECK(can_roll_back());
   rollback_reason_ = std::move(reason);
   failure_count_ = 0;
+}
+
+bool JobDriver::can_roll_back() const {
+  return !rows_.is_empty() && rows_.decode_record().is_cancelable() && !rollback_reason_ &&
+         !is_rolling_back();
 }
 
 bool JobDriver::is_rolling_back() const {

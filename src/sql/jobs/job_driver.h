@@ -66,6 +66,7 @@ class JobDriver final : private JobSteps {
   void watch_other_driver();
   void handle_failure(const Error& error);
   void request_rollback(Error reason);
+  bool can_roll_back() const;  // False too if a rollback is already requested.
   bool is_rolling_back() const;
   Outcome get_outcome() const;
   void report_progress();
