@@ -41,6 +41,8 @@ class JobContext {
   std::int64_t read_clock() { return get_environment().clock(); }
   // Returns the last estimate, or 0 before the first, and refreshes it in the background.
   virtual double estimate_row_count(const Table& table) = 0;
+  // Likewise, for the commits a second of all sites.
+  virtual double estimate_commit_rate() { return 0; }
   // Sends `message` to whoever waits for the job: a client, or the log.
   virtual void report_progress(std::string message) = 0;
 

@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration owner_poll_interval = 200ms;
 constexpr Duration progress_report_interval = 5s;
+constexpr Duration max_step_pause = 1s;  // Well below JobRunner::owner_timeout.
 
 // An expression can raise almost any error for a row, so this lists the classes that have another
 // cause: connections, transactions, resources, locks, cancellation and system failures.
@@ -52,6 +53,7 @@ Task<JobDriver::Outcome> JobDriver::drive_job() {
       if (delay > 0s) co_await context_.sleep_for(delay);
       if (!is_owner) is_owner = co_await refresh_ownership();
       if (is_owner) {
+        step_start_time_ = context_.read_clock();
         Task<> work = is_rolling_back() ? job_.roll_back(*this) : job_.run(*this);
         co_await work;
         CHECK(rows_.is_finished());
@@ -169,6 +171,14 @@ void JobDriver::report_progress() {
                   static_cast<int>(100 * rows_.decode_owner().fraction_completed())));
 }
 
+// A job that must finish, or that rolls back, may be what clients are waiting for.
+Task<> JobDriver::yield_to_clients() {
+  const Duration step_duration(context_.read_clock() - step_start_time_);
+  if (can_roll_back() && context_.estimate_commit_rate() >= busy_commit_rate && step_duration > 0s)
+    co_await context_.sleep_for(std::min(step_duration, max_step_pause));
+  step_start_time_ = context_.read_clock();
+}
+
 JobRows JobDriver::make_owned_rows(double fraction_completed) const {
   proto::JobOwner owner;
   owner.set_driver_id(driver_id_);
@@ -211,12 +221,14 @@ Task<OperationResults> JobDriver::commit_step(SiteOperations operations, JobChec
       co_await commit_rows(std::move(operations), make_checkpoint_rows(std::move(checkpoint)));
   has_rollback_step_ = is_rolling_back();
   report_progress();
+  co_await yield_to_clients();
   co_return results;
 }
 
 Task<> JobDriver::commit_step(JobTransaction& transaction, JobCheckpoint checkpoint) {
   co_await commit_rows(transaction, make_checkpoint_rows(std::move(checkpoint)));
   report_progress();
+  co_await yield_to_clients();
 }
 
 Task<> JobDriver::commit_last_step(SiteOperations operations) {

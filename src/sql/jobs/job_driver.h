@@ -18,6 +18,8 @@ class JobDriver final : private JobSteps {
   // A statement's driver starts a rollback after this many failures without progress, and gives
   // that up after as many. With the backoff, it outlasts a failover and lasts about 6 s.
   static constexpr std::uint32_t max_statement_failure_count = 20;
+  // From this many commits a second in the cluster, a job pauses for as long as each step took.
+  static constexpr double busy_commit_rate = 500;
 
   enum class Role {
     // Any error but a transient one starts a rollback, a cancel of the statement included. While
@@ -70,6 +72,7 @@ class JobDriver final : private JobSteps {
   bool is_rolling_back() const;
   Outcome get_outcome() const;
   void report_progress();
+  Task<> yield_to_clients();
 
   JobRows make_owned_rows(double fraction_completed) const;
   JobRows make_checkpoint_rows(JobCheckpoint checkpoint);
@@ -90,6 +93,7 @@ class JobDriver final : private JobSteps {
   std::uint32_t failure_count_ = 0;  // Since the last progress.
   std::string failure_message_;
   std::int64_t last_report_time_;
+  std::int64_t step_start_time_ = 0;
 };
 
 }  // namespace interlock::sql

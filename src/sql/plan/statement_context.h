@@ -124,7 +124,8 @@ class StatementContext : public RoundRunner {
     co_return;
   }
   virtual kv::QueryResources& get_query_resources() = 0;
-  // See RowCountCache::get_row_count().
+  // See RowCountCache and CommitRateCache.
+  virtual double estimate_commit_rate() { return 0; }
   virtual double estimate_row_count(const Table& /*table*/) { return 0; }
 
   virtual SessionScope get_session_scope() = 0;

@@ -14,6 +14,7 @@
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/catalog_check.h"
+#include "sql/session/commit_rate_cache.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/schema_starvation_tracker.h"
 #include "sql/session/search_path.h"
@@ -50,6 +51,7 @@ struct Engine {
         catalog_cache(service),
         catalog_checker(service, catalog_cache, std::bind_front(&Engine::start_timer, this)),
         row_count_cache(service),
+        commit_rate_cache(service),
         sequence_client(service, engine_environment) {}
 
   [[nodiscard]] TimerQueue::Timer start_timer(Duration delay, std::function<void()> callback) {
@@ -64,6 +66,7 @@ struct Engine {
   CatalogCache catalog_cache;
   CatalogChecker catalog_checker;
   RowCountCache row_count_cache;
+  CommitRateCache commit_rate_cache;
   SequenceClient sequence_client;
   StatementCache statement_cache;
   SearchPathCache search_path_cache;

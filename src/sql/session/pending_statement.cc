@@ -346,6 +346,11 @@ void PendingStatement::send_progress_notice(std::string message) {
   session_.get_client().flush_notices();
 }
 
+double PendingStatement::estimate_commit_rate() {
+  Engine& engine = session_.get_engine();
+  return engine.commit_rate_cache.get_commit_rate(engine.environment.get_time());
+}
+
 double PendingStatement::estimate_row_count(const Table& table) {
   Engine& engine = session_.get_engine();
   return engine.row_count_cache.get_row_count(table, engine.environment.get_time());

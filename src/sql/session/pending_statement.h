@@ -76,6 +76,7 @@ class PendingStatement final : public StatementContext {
   void add_warning(std::string message) override;
   void send_progress_notice(std::string message) override;
   Task<> drain_notices() override;
+  double estimate_commit_rate() override;
   double estimate_row_count(const Table& table) override;
   std::string get_user_name() const override;
   std::uint32_t get_job_step_row_count() const override;

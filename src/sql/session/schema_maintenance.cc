@@ -65,6 +65,7 @@ SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
       environment_{.random_state = {seed, ~seed},
                    .clock = [read = std::move(get_wall_time)] { return to_timestamp(read()); }},
       row_count_cache_(transactions),
+      commit_rate_cache_(transactions),
       runner_(*this, list_job_types(*this, recovery_term, list_other_types)) {}
 
 Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperations> rounds) {

@@ -9,6 +9,7 @@
 
 #include "kv/transaction_service.h"
 #include "sql/jobs/job_runner.h"
+#include "sql/session/commit_rate_cache.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/timer_queue.h"
 
@@ -45,6 +46,7 @@ class SchemaMaintenance final : private LeaderJobContext {
   double estimate_row_count(const Table& table) override {
     return row_count_cache_.get_row_count(table, get_time_());
   }
+  double estimate_commit_rate() override { return commit_rate_cache_.get_commit_rate(get_time_()); }
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;
   std::unique_ptr<JobTransaction> begin_transaction() override;
@@ -58,6 +60,7 @@ class SchemaMaintenance final : private LeaderJobContext {
   Environment environment_;
   TimerQueue timers_;
   RowCountCache row_count_cache_;
+  CommitRateCache commit_rate_cache_;
   JobRunner runner_;
 };
 
