@@ -173,18 +173,22 @@ Task<std::vector<Row>> JobClients::query_rows(std::string query) {
 }
 
 Task<> JobClients::wait_for_jobs() {
-  // It reads the stores, because the view skips a site that does not answer.
-  for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
-    const Node* leader = cluster_.find_leader(site);
-    const auto has_unfinished_job = [&] {
-      return std::ranges::any_of(
-          sql::group_job_rows(list_rows(leader->process->get_rows(), sql::get_job_range())),
-          [](const auto& job) { return !job.second.is_finished(); });
-    };
-    for (; leader == nullptr || has_unfinished_job(); leader = cluster_.find_leader(site))
-      co_await context_.sleep_for(200ms);
+  // The view skips a site that does not answer, so it must match the stores.
+  while (true) {
+    final_jobs_ = co_await query_rows(
+        "SELECT job_id, description, state FROM interlock_jobs WHERE end_time IS NOT NULL");
+    std::size_t job_count = 0;
+    bool has_all_leaders = true;
+    for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
+      const Node* leader = cluster_.find_leader(site);
+      has_all_leaders = leader != nullptr;
+      if (!has_all_leaders) break;
+      job_count +=
+          sql::group_job_rows(list_rows(leader->process->get_rows(), sql::get_job_range())).size();
+    }
+    if (has_all_leaders && final_jobs_.size() == job_count) co_return;
+    co_await context_.sleep_for(200ms);
   }
-  final_jobs_ = co_await query_rows("SELECT job_id, description, state FROM interlock_jobs");
 }
 
 Task<> JobClients::check_outcomes() {
