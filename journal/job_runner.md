@@ -33,10 +33,10 @@ The machine had a load average of about 110 on 32 cores, so these figures show o
 |---|---|---|---|---|
 | No clients | | | | 20 s |
 | No pauses | 2,253; 2,225 | 1,867; 2,063 | 83%; 93% | 27 s; 48 s |
-PACED_ROW
+| Pauses, at a load average of 50 to 65 | 2,489; 2,304 | 2,320; 2,310 | 93%; 100% | 39 s; 68 s (15 s without clients) |
 
 The locked chunks are 1.3% of each site's rows, which explains little of that loss. The rest is probably the replica thread and the processors.
-So a job now pauses for as long as its step took, while the cluster commits 500 transactions a second or more. The count of running transactions was the
+The runs with and without pauses were not alternated, so they do not prove the gain. A job now pauses for as long as its step took, while the cluster commits 500 transactions a second or more. The count of running transactions was the
 other candidate for a signal, but a busy single site has only a few. The rate includes the job's own commits, which matters only for steps under 20 ms.
 A fixed duty cycle is crude. Priority for bookings in each site's admission would use idle time better.
 
