@@ -105,6 +105,7 @@ Task<bool> JobRunner::take_over_job(const JobType& type, JobId id, JobRows rows)
 
 Task<> JobRunner::erase_expired_jobs(std::map<JobId, JobRows> jobs) {
   std::vector<std::pair<std::int64_t, JobId>> end_times;
+  end_times.reserve(jobs.size());
   for (const auto& [id, rows] : jobs) end_times.emplace_back(rows.decode_record().end_time(), id);
   std::ranges::sort(end_times, std::greater());
   const std::int64_t min_end_time = context_.read_clock() - record_retention.count();
