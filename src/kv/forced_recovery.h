@@ -1,43 +1,20 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 
-#include "base/error.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "proto/lineage.pb.h"
 
-// What the layers that take part in the repair after a forced recovery share.
+// What the layers that take part in the recovery from the loss of a site's log share.
 namespace interlock::kv {
 
-// Requests wait this long after an election for the repair. Later ones are refused.
-inline constexpr Duration repair_timeout = 5s;
+// Requests wait this long after an election for the recovery. Later ones are refused.
+inline constexpr Duration recovery_wait_timeout = 5s;
 
-// The repair term of a site that was restored from the data of a release which logs no forced
-// recovery. Such a site only has its catalog confirmed before it serves.
+// The recovery term of a site that was restored from the data of a release which logs no forced
+// recovery. It may have been between a loss and its repair.
 inline constexpr std::uint64_t unknown_recovery_term = UINT64_MAX;
-
-// From cluster version 4, a site appends this to the version row of a global key's entry table
-// while its entries may be incomplete. Every operation on them then fails its version check: at the
-// leader, in a snapshot and in a mirror.
-inline constexpr std::string_view unrepaired_version_suffix = "!";
-
-inline bool is_unrepaired_version(std::string_view version_row) {
-  return version_row.size() == sizeof(std::uint64_t) + unrepaired_version_suffix.size() &&
-         version_row.ends_with(unrepaired_version_suffix);
-}
-
-// Returns the error of a version check that found `version_row` instead of `expected_row`.
-inline Error make_version_error(std::string_view version_row, std::string_view expected_row) {
-  if (!is_unrepaired_version(version_row) ||
-      version_row.substr(0, sizeof(std::uint64_t)) != expected_row)
-    return {error_code::stale_catalog, "a table changed after the statement was planned"};
-  Error error(error_code::serialization_failure,
-              "after a forced recovery, a global key must be compared with the rows of every site");
-  error.hint = "Start all sites.";
-  return error;
-}
 
 // True if the log of the leader that began at `term_start` lacks `known`, a position of its site.
 inline bool lacks_position(const proto::SitePosition& term_start,

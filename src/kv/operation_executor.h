@@ -14,6 +14,7 @@
 #include "kv/key_range.h"
 #include "kv/key_space_set.h"
 #include "kv/leader_time.h"
+#include "kv/recovery_status.h"
 #include "kv/reservation.h"
 #include "kv/row_store.h"
 #include "kv/work_meter.h"
@@ -150,9 +151,10 @@ class OperationExecutor {
     return {};
   }
 
-  // True if `rows` may be served after the forced recovery of `term`.
-  virtual bool is_recovery_repaired(std::uint64_t /*term*/, const RowReader& /*rows*/) const {
-    return true;
+  // Returns how far the site of `rows` has recovered from its loss in `term`.
+  virtual RecoveryStatus read_recovery_status(std::uint64_t /*term*/,
+                                              const RowReader& /*rows*/) const {
+    return {};
   }
 
   // Returns a value that changes whenever list_mirrored_tables() may. It reads one row.

@@ -46,7 +46,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
               },
           .max_worker_operation_count = 2 * resources.options.worker_thread_count,
           .is_congested = std::bind_front(&Leader::is_congested, this),
-          .awaits_repair = resources.awaits_repair,
+          .get_recovery_status = resources.get_recovery_status,
           .contention = resources.options.contention,
           .mirrors = resources.options.mirrors != nullptr ? resources.options.views : nullptr,
           .random = Random(seed),

@@ -44,7 +44,7 @@ struct LeaderResources {
   LineageGuard& lineage_guard;
   const MirrorController& mirror_controller;
   txn::GatewaySender send_to_gateway;
-  std::function<bool()> awaits_repair;
+  std::function<kv::RecoveryStatus()> get_recovery_status;
 };
 
 // Everything that exists only while a node leads its site, for one term. It routes messages to the

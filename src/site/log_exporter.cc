@@ -62,12 +62,12 @@ void LogExporter::read_page(std::string_view argument, Callback on_page) {
     return on_page(Error(error_code::serialization_failure,
                          fmt::format("site {} has not logged its history id yet", context_.site)));
   }
-  // A feed reads the catalog and the rows of its start. Before the repair, that catalog can name
-  // key spaces that the other sites have erased, and the repair logs only this site's rows.
+  // A feed reads the catalog and the rows of its start. During a recovery, that catalog can name
+  // key spaces that the other sites have erased, and the recovery logs only this site's rows.
   const bool starts_feed =
       !request.has_position() && !request.has_copy() && !request.starts_at_oldest();
-  if (starts_feed && context_.awaits_repair())
-    return on_page(txn::make_unrepaired_error(context_.site));
+  if (starts_feed && context_.is_recovering())
+    return on_page(txn::make_recovering_site_error(context_.site, context_.get_recovery_status()));
   const proto::LogPosition& position = request.position();
   if (position.history_id() != 0 && position.history_id() != get_history_id()) {
     return on_page(make_history_error(context_.site, position));

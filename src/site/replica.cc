@@ -20,6 +20,7 @@
 #include "site/mirror_controller.h"
 #include "site/mirror_reads.h"
 #include "site/reader_registry.h"
+#include "site/recovery_fence.h"
 #include "site/replicated_state.h"
 #include "txn/errors.h"
 #include "txn/failure_detector.h"
@@ -217,7 +218,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             node_monitor_.get_silent_nodes(),
             node_monitor_.get_recovering_nodes(),
             lineage_guard_.get_repair_term(),
-            membership_.is_own_node_replaced()};
+            membership_.is_own_node_replaced(),
+            get_recovery_status().description};
   }
 
  private:
@@ -273,8 +275,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void on_leadership_acquired(Term term) override {
     lineage_guard_.record_leadership_start(raft_log_->get_status(), environment_.get_time());
     update_membership();  // An earlier term may have changed the topology.
-    unrepaired_term_ = lineage_guard_.get_repair_term();
-    repair_deadline_ = environment_.get_time() + kv::repair_timeout;
+    recovery_wait_deadline_ = environment_.get_time() + kv::recovery_wait_timeout;
     state_.get_versions().start_history(environment_.get_time());
     mirror_controller_.publish_own_view(state_.get_versions());
     const LeaderResources resources{options_,
@@ -291,7 +292,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                     lineage_guard_,
                                     mirror_controller_,
                                     std::bind_front(&ReplicaImpl::send_to_gateway, this),
-                                    std::bind_front(&ReplicaImpl::awaits_repair, this)};
+                                    std::bind_front(&ReplicaImpl::get_recovery_status, this)};
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
     release_early_requests();
@@ -338,8 +339,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void receive_stream_message(NodeAddress source, proto::StreamMessage message) {
-    // Only an accepted and repaired site's data may enter a mirror.
-    if (leader_ && get_status().is_serving && !awaits_repair())
+    // Only an accepted and recovered site's data may enter a mirror.
+    if (leader_ && get_status().is_serving && !is_site_recovering())
       leader_->receive_stream_message(source, std::move(message));
   }
 
@@ -359,29 +360,30 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_node_ == options_.address.node) early_requests_.push_back(std::move(request));
   }
 
-  // After a forced recovery the catalog, the sequences and the global keys may be outdated, and
-  // their repair could discard what clients write meanwhile.
-  bool awaits_repair() {
-    if (unrepaired_term_ != 0 &&
-        executor_.is_recovery_repaired(unrepaired_term_.get_value(), row_store_))
-      unrepaired_term_ = 0;
-    return unrepaired_term_ != 0;
+  kv::RecoveryStatus get_recovery_status() const {
+    // A follower learns the term from its leader's first entry.
+    const Term term = lineage_guard_.get_repair_term();
+    return recovery_fence_.get_status(term != 0 ? term : Term{state_.get_lineage().repair_term()});
+  }
+
+  bool is_site_recovering() const {
+    return get_recovery_status().state != kv::RecoveryState::complete;
   }
 
   void receive_request_as_leader(proto::GatewayRequest request) {
-    const bool is_unrepaired = awaits_repair() && !request.is_maintenance() && !request.has_call();
+    const bool is_fenced = is_site_recovering() && !request.is_maintenance() && !request.has_call();
     if (lineage_guard_.is_awaiting_acceptance(environment_.get_time()) ||
-        (is_unrepaired && environment_.get_time() < repair_deadline_)) {
+        (is_fenced && environment_.get_time() < recovery_wait_deadline_)) {
       return early_requests_.push_back(std::move(request));
     }
-    const bool is_refused = lineage_guard_.is_site_refused() || is_unrepaired;
+    const bool is_refused = lineage_guard_.is_site_refused() || is_fenced;
     if (is_refused && request.has_position_request_number()) return;
     if (!is_refused || !starts_data_access(request))
       return leader_->receive_gateway_request(std::move(request));
     const proto::Error error = kv::encode_error(
         lineage_guard_.is_site_refused()
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
-            : txn::make_unrepaired_error(options_.address.site));
+            : txn::make_recovering_site_error(options_.address.site, get_recovery_status()));
     proto::GatewayReply reply;
     for (const proto::SnapshotRead& read : request.snapshot().reads()) {
       reply.mutable_snapshot()->set_read_id(read.read_id());
@@ -579,8 +581,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   bool has_clients_ = true;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;
-  Term unrepaired_term_ = 0;  // See awaits_repair().
-  TimePoint repair_deadline_;
+  RecoveryFence recovery_fence_{executor_, row_store_};
+  TimePoint recovery_wait_deadline_;
   std::vector<proto::GatewayRequest> early_requests_;  // From the election until it serves.
   absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
 

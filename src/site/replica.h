@@ -102,6 +102,8 @@ struct ReplicaStatus {
   // While it leads: the term of the forced recovery that the site must have repaired, or 0.
   Term repair_term = 0;
   bool is_replaced = false;  // It is leaving, and the remaining nodes are ready for its clients.
+  // What the site's recovery job does or waits for. Unless it is empty, clients are refused.
+  std::string recovery;
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

@@ -200,7 +200,7 @@ void read_site_history(const SiteCallHandler& handler, const SiteCallHandler::Ca
     *history.mutable_point() = handler.state.get_recovery().get_point();
     history.set_heard_sites(handler.context.failure_detector.get_heard_sites(handler.context.now));
     history.set_is_recovering(handler.resolver.get_unresolved_term() != 0 ||
-                              handler.context.awaits_repair());
+                              handler.context.is_recovering());
     for (const TransactionId id : handler.state.list_prepared_ids())
       history.add_prepared_ids(to_integer(id));
     on_result(make_value_table(absl::Base64Escape(serialize_message(history))));

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "kv/recovery_status.h"
 #include "kv/transaction_service.h"
 
 // The aborts that more than one role of the protocol reports.
@@ -66,11 +67,15 @@ inline Error make_lost_locks_error(SiteId site) {
   return make_site_error(site, "no longer holds the transaction's locks");
 }
 
-inline Error make_unrepaired_error(SiteId site) {
-  return {error_code::serialization_failure,
-          fmt::format(
-              "after its forced recovery, site {} must compare its catalog with the other sites",
-              site)};
+inline Error make_changed_table_error() {
+  return {error_code::stale_catalog, "a table changed after the statement was planned"};
+}
+
+inline Error make_recovering_site_error(SiteId site, const kv::RecoveryStatus& status) {
+  Error error(error_code::serialization_failure,
+              fmt::format("site {} is recovering from the loss of its log", site));
+  error.detail = fmt::format("Its status is: {}.", status.description);
+  return error;
 }
 
 }  // namespace interlock::txn

@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "kv/leader_time.h"
+#include "kv/recovery_status.h"
 #include "mirror/mirror_set.h"
 #include "txn/contention_options.h"
 #include "txn/failure_detector.h"
@@ -34,8 +35,7 @@ struct LeaderContext {
   std::size_t max_worker_operation_count = 16;
   // True while large messages for the clients of `home_site` wait for the network.
   std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
-  // True from a forced recovery until its repair. Only maintenance transactions may start then.
-  std::function<bool()> awaits_repair = [] { return false; };
+  std::function<kv::RecoveryStatus()> get_recovery_status = [] { return kv::RecoveryStatus(); };
   ContentionOptions contention;
   const mirror::MirrorSet* mirrors = nullptr;  // Null if this node can keep none.
   Random random;
@@ -46,6 +46,8 @@ struct LeaderContext {
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
   const TimePoint term_start_time = now;
   MemoryBudget waiting_result_memory{std::size_t{1} << 30};  // See WaitingResults.
+
+  bool is_recovering() const { return get_recovery_status().state != kv::RecoveryState::complete; }
 
   void record_vote(SiteId voting_site, LogicalTime vote_time) {
     vote_times[voting_site - 1] = std::max(vote_times[voting_site - 1], vote_time);

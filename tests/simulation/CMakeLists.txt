@@ -54,6 +54,11 @@ add_test(NAME simulation_of_node_races COMMAND simulate --node-races --seeds 1:2
 add_test(NAME simulation_of_site_loss
          COMMAND simulate --site-loss --seeds 1:100 --require "commits adopted=200" --require "forced recoveries=8"
                  --require "half-applied transactions listed=400" --require "returns of fenced disks=8")
+add_test(NAME simulation_of_forced_recoveries
+         COMMAND simulate --forced-recovery --seeds 1:150 --require "losses during a recovery=50"
+                 --require "reported: replicated_copy=25" --require "reported: saved_rows=5"
+                 --require "reported: invalid_key=2" --require "reported: orphan_row=10"
+                 --require "kept rows checked=5000" --require "sequence values checked=1000")
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible

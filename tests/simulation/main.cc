@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "simulation/generated_transactions.h"
 #include "simulation/node_races.h"
+#include "simulation/recovery_simulation.h"
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
 #include "simulation/site_loss.h"
@@ -30,6 +31,7 @@ struct RunnerOptions : SimulationOptions {
   bool runs_races = false;
   bool runs_node_races = false;
   bool runs_site_loss = false;
+  bool forces_recoveries = false;
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
   bool runs_generated_transactions = false;
 };
@@ -79,13 +81,14 @@ class SeedRunner {
     const rlimit cpu_limit{max_cpu_seconds_per_seed, max_cpu_seconds_per_seed};
     setrlimit(RLIMIT_CPU, &cpu_limit);
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
-    const SimulationResult result = options_.runs_races ? run_scripted_race(seed)
-                                    : options_.runs_node_races
-                                        ? run_node_race(seed, options_.trace_level)
-                                    : options_.runs_site_loss ? run_site_loss(seed, options_)
-                                    : options_.runs_generated_transactions
-                                        ? run_generated_transactions(seed, options_.trace_level)
-                                        : run_simulation(seed, options_);
+    const SimulationResult result =
+        options_.runs_races          ? run_scripted_race(seed)
+        : options_.runs_node_races   ? run_node_race(seed, options_.trace_level)
+        : options_.runs_site_loss    ? run_site_loss(seed, options_)
+        : options_.forces_recoveries ? run_recovery_simulation(seed, options_)
+        : options_.runs_generated_transactions
+            ? run_generated_transactions(seed, options_.trace_level)
+            : run_simulation(seed, options_);
     std::string text = result.violation.value_or("");
     for (const auto& [name, count] : result.statistics) text += fmt::format("\n{} {}", count, name);
     std::_Exit(write(descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
@@ -152,6 +155,8 @@ int main(int argument_count, char** arguments) {
                        "Run scripted races instead of random faults");
   application.add_flag("--site-loss", options.runs_site_loss,
                        "Restore lost sites, or force their recovery, under load and faults");
+  application.add_flag("--forced-recovery", options.forces_recoveries,
+                       "Make sites lose the ends of their logs, and check their recovery");
   application.add_flag("--generated", options.runs_generated_transactions,
                        "Compare generated transactions with a serial run, without faults");
   application.add_flag("--skip-invariants", options.skips_invariants,

@@ -47,7 +47,8 @@ void MaintenanceService::poll_replica() {
         *gateway_, kv::get_unlimited_resources(), status.repair_term.get_value(),
         process_.context_.random.draw_bits(), std::bind_front(&MaintenanceService::get_time, this),
         std::bind_front(&Process::get_wall_time, &process_),
-        std::bind_front(&Process::log_event, &process_), process_.scenario_.list_other_job_types);
+        std::bind_front(&Process::log_event, &process_), process_.scenario_.list_other_job_types,
+        process_.scenario_.recovery_step_row_count);
   }
   std::vector<sql::KeyValue> rows;
   process_.get_row_store().scan_rows(sql::get_job_range(), kv::ScanOrder::ascending,

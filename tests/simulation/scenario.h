@@ -78,6 +78,7 @@ struct Scenario {
   bool has_schema_changes = false;
   bool has_job_runner = false;  // Each leader runs sql::SchemaMaintenance.
   sql::SchemaMaintenance::TypeFactory list_other_job_types;
+  std::uint32_t recovery_step_row_count = sql::max_step_row_count;
   bool has_upgrade = false;  // The nodes start at the previous cluster version.
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.

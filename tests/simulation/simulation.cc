@@ -258,11 +258,17 @@ class Simulation {
 }  // namespace
 
 SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options) {
+  return run_in_context(seed, options,
+                        [&](Context& context) { Simulation(context, options).run_phases(); });
+}
+
+SimulationResult run_in_context(std::uint64_t seed, const SimulationOptions& options,
+                                const std::function<void(Context&)>& run) {
   Context context(seed, options.trace_level);
   context.checks_replica_invariants = !options.skips_invariants;
   SimulationResult result;
   try {
-    Simulation(context, options).run_phases();
+    run(context);
   } catch (const Violation& violation) {
     result.violation = violation.what();
   } catch (const std::exception& failure) {

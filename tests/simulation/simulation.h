@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -24,6 +25,10 @@ struct SimulationResult {
   std::optional<std::string> violation;
   Statistics statistics;
 };
+
+// Calls `run` with the context of `seed`, and returns the violation that it throws.
+SimulationResult run_in_context(std::uint64_t seed, const SimulationOptions& options,
+                                const std::function<void(Context&)>& run);
 
 // Runs the cluster, clients and faults that `seed` determines, and checks every promise.
 SimulationResult run_simulation(std::uint64_t seed, const SimulationOptions& options);

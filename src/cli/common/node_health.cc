@@ -28,6 +28,7 @@ void fetch_node_health(const kv::NodeEndpoints& node, NodeHealth& health) {
   health.state = body.value("state", health.state);
   health.epoch = body.value("epoch", health.epoch);
   health.problem = body.value("problem", "");
+  health.recovery = body.value("recovery", "");
 }
 
 }  // namespace
@@ -59,7 +60,8 @@ nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config,
           {"host", node.host},
           {"sql_port", node.sql_port},
           {"http_port", node.http_port},
-          {"problem", health.problem}};
+          {"problem", health.problem},
+          {"recovery", health.recovery}};
 }
 
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes) {
@@ -74,6 +76,10 @@ void print_health_table(const node::ClusterConfig& config, const std::vector<Nod
     if (health.state != "active")
       fmt::print("Site {} node {} is {}.\n", health.address.site, health.address.node,
                  health.state);
+    if (health.is_leader() && !health.recovery.empty()) {
+      fmt::print("Site {} is recovering from the loss of its log: {}.\n", health.address.site,
+                 health.recovery);
+    }
     if (health.problem.empty()) continue;
     fmt::print("Site {} node {}: {}.\n", health.address.site, health.address.node, health.problem);
   }

@@ -14,7 +14,8 @@ struct NodeHealth {
   bool is_serving = false;
   std::string state = "active";  // A kv::NodeState, as the node knows it.
   std::uint64_t epoch = 0;
-  std::string problem;  // The operator's mistake that keeps it from serving, if any.
+  std::string problem;   // The operator's mistake that keeps it from serving, if any.
+  std::string recovery;  // What the recovery job of its site does or waits for, if there is one.
 
   bool is_reachable() const { return role != "unreachable"; }
   bool is_leader() const { return role == "leader"; }

@@ -15,7 +15,9 @@ struct NodeReport {
   bool is_stopping = false;
   WallTime start_time;
 
-  bool is_serving() const { return replica.status.is_serving && !is_stopping; }
+  bool is_serving() const {
+    return replica.status.is_serving && replica.status.recovery.empty() && !is_stopping;
+  }
 
   // Returns "leader", "follower", "candidate" or "recovering".
   std::string_view get_role() const {

@@ -136,6 +136,7 @@ Json make_health(const NodeReport& report) {
     health["epoch"] = topology.epoch;
   }
   if (!report.replica.status.problem.empty()) health["problem"] = report.replica.status.problem;
+  if (!report.replica.status.recovery.empty()) health["recovery"] = report.replica.status.recovery;
   return health;
 }
 

@@ -448,7 +448,7 @@ class WriteBinder {
     std::vector<std::uint32_t> arbiters;
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {
       const Index& index = table_->indexes[position];
-      if (index.is_unique && index.state == IndexState::ready &&
+      if (index.is_unique && index.state != IndexState::building &&
           (index.name == clause.conname || is_inferred(index)))
         arbiters.push_back(position);
     }

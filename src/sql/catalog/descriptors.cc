@@ -214,37 +214,6 @@ void check_column_positions(const Table& table) {
   for (const Trigger& trigger : table.triggers) check_list(trigger.columns);
 }
 
-void encode_rewrite(const TableRewrite& rewrite, proto::TableRewrite& encoded) {
-  encoded.set_source(static_cast<std::uint64_t>(rewrite.source));
-  encoded.set_column_count(rewrite.column_count);
-  for (const auto& [position, value] : rewrite.initial_values) {
-    proto::TableRewrite::ColumnValue& column = *encoded.add_initial_values();
-    column.set_position(position);
-    if (value) encode_expression(*value, *column.mutable_value());
-  }
-  for (const auto& [position, value] : rewrite.conversions) {
-    proto::TableRewrite::ColumnValue& column = *encoded.add_conversions();
-    column.set_position(position);
-    encode_expression(value, *column.mutable_value());
-  }
-  encoded.set_time_zone(rewrite.time_zone);
-  encoded.set_timestamp(rewrite.timestamp);
-}
-
-TableRewrite decode_rewrite(const proto::TableRewrite& encoded) {
-  TableRewrite rewrite{.source = KeySpace{encoded.source()},
-                       .column_count = encoded.column_count(),
-                       .time_zone = encoded.time_zone(),
-                       .timestamp = encoded.timestamp()};
-  for (const auto& column : encoded.initial_values()) {
-    std::optional<Expression>& value = rewrite.initial_values[column.position()];
-    if (column.has_value()) value = decode_expression(column.value());
-  }
-  for (const auto& column : encoded.conversions())
-    rewrite.conversions[column.position()] = decode_expression(column.value());
-  return rewrite;
-}
-
 }  // namespace
 
 std::optional<std::uint32_t> Table::find_column(std::string_view column_name) const {
@@ -268,7 +237,7 @@ std::optional<std::uint32_t> Table::find_unique_index(
     std::span<const std::uint32_t> key_columns) const {
   for (std::uint32_t position = 0; position < indexes.size(); ++position) {
     const Index& index = indexes[position];
-    if (index.is_unique && index.is_plain() && index.state == IndexState::ready &&
+    if (index.is_unique && index.is_plain() && index.state != IndexState::building &&
         std::ranges::is_permutation(index.columns, key_columns)) {
       return position;
     }
@@ -371,8 +340,6 @@ std::string encode_table(const Table& table) {
   encode_list(table.referencing_key_ids, *encoded.mutable_referencing_key_ids());
   encode_list(table.referenced_columns, *encoded.mutable_referenced_columns());
   for (const Trigger& trigger : table.triggers) encode_trigger(trigger, *encoded.add_triggers());
-  for (const TableRewrite& rewrite : table.rewrites)
-    encode_rewrite(rewrite, *encoded.add_rewrites());
   encoded.set_fixed_site(table.fixed_site);
   encoded.set_indexed_table_name(table.indexed_table_name);
   encoded.set_is_mirrored(table.is_mirrored);
@@ -400,7 +367,6 @@ Table decode_table(std::string_view row) {
     table.foreign_keys.push_back(decode_foreign_key(key));
   table.referencing_key_ids = decode_list(encoded.referencing_key_ids());
   table.referenced_columns = decode_list(encoded.referenced_columns());
-  for (const auto& rewrite : encoded.rewrites()) table.rewrites.push_back(decode_rewrite(rewrite));
   table.indexed_table_name = encoded.indexed_table_name();
   for (const auto& trigger : encoded.triggers()) table.triggers.push_back(decode_trigger(trigger));
   check_column_positions(table);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -62,6 +61,9 @@ struct StoredExpression {
 enum class IndexState : std::uint8_t {
   building = 0,  // Writes maintain and enforce it, but reads must not use it.
   ready = 1,
+  // Cluster version 5. A global key whose entries a recovery could not rebuild. Each site's own
+  // index is complete. Nothing reads the entries, and a write that would add one fails.
+  invalid = 2,
 };
 
 // The order of an index's keys. Bit i of a mask is for its column i.
@@ -152,18 +154,6 @@ struct Trigger {
   std::vector<std::string> arguments;
 };
 
-// What a rewrite did to each row, so that a site which has lost it can repeat it.
-struct TableRewrite {
-  KeySpace source{};               // Of the rows before it.
-  std::uint32_t column_count = 0;  // After it.
-  // By column: its value in a row that lacks it, unless that is NULL. nullopt stands for a default
-  // that only a gateway can compute.
-  std::map<std::uint32_t, std::optional<Expression>> initial_values;
-  std::map<std::uint32_t, Expression> conversions;  // By column, over the columns before it.
-  std::string time_zone;
-  std::int64_t timestamp = 0;
-};
-
 // Columns are only ever appended, so their positions are stable.
 struct Table {
   // Skips hidden columns.
@@ -198,8 +188,6 @@ struct Table {
   // The primary key's key space before the first rewrite since the table was created or truncated,
   // or 0 without such a rewrite.
   KeySpace original_key_space{};
-  std::vector<TableRewrite>
-      rewrites;  // The latest ones, oldest first. None before cluster version 4.
   std::vector<ForeignKey> foreign_keys;
   // The foreign keys whose parent this table is, and the union of their parent_columns, both
   // sorted. So adding one changes this table's version, and no plan can overlook it.

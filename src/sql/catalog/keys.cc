@@ -1,6 +1,7 @@
 #include "sql/catalog/keys.h"
 
 #include "base/big_endian.h"
+#include "sql/catalog/recovery_keys.h"
 
 namespace interlock::sql {
 namespace {
@@ -162,7 +163,7 @@ std::string make_schema_lock_key() { return make_key_prefix(schema_lock_key_spac
 
 std::string make_recovery_key() { return make_key_prefix(recovery_key_space); }
 
-std::string make_recovery_epoch_key() { return make_recovery_key() + 'e'; }
+std::string make_recovery_epoch_key() { return make_recovery_key(RecoveryRowKind::epoch); }
 
 JobId get_job_id(std::string_view key) {
   key.remove_prefix(kv::key_space_size);

@@ -78,7 +78,7 @@ std::string make_table_lease_key(std::uint64_t table_id);
 // Never has a row. It is locked at schema_lock_site; see StatementContext::lock_schema().
 std::string make_schema_lock_key();
 
-// Its row has the term of the last forced recovery that the site has repaired.
+// The prefix of the keys of recovery_keys.h.
 std::string make_recovery_key();
 // Its row changes at every site when the repair after a forced recovery starts.
 std::string make_recovery_epoch_key();

@@ -8,7 +8,7 @@
 namespace interlock::sql {
 
 // A counter at or past this position hands out nothing (55000) until it gets a new origin. Only the
-// repair after a forced recovery reaches it. Earlier releases take it for the end of the sequence.
+// recovery job reaches it. Earlier releases take it for the end of the sequence.
 inline constexpr std::uint64_t suspended_position = std::uint64_t{3} << 62;
 
 bool has_suspended_counter(const std::vector<proto::CounterState>& counters);

@@ -21,6 +21,9 @@ Task<> rename_relation(SchemaContext& context);
 Task<> rename_column(SchemaContext& context);
 Task<> rename_constraint(SchemaContext& context);
 
+// In reindex_command.cc.
+Task<> reindex_global_key(SchemaContext& context);
+
 // In schema_commands.cc.
 Task<> create_schema(SchemaContext& context);
 Task<> drop_schemas(SchemaContext& context);

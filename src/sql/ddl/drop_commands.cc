@@ -117,9 +117,6 @@ Task<> truncate_tables(SchemaContext& context) {
   for (const std::shared_ptr<const Table>& original : tables) {
     Table table = *original;
     table.original_key_space = {};
-    table.rewrites.clear();
-    // A rewrite without a source tells a repair that the earlier rows are not needed.
-    table.rewrites.emplace_back();
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
       change.drop_key_space(index.key_space);

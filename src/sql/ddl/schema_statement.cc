@@ -78,6 +78,8 @@ std::optional<Command> find_command(const Node& node) {
       return Command{"CREATE TABLE", create_table};
     case PG_QUERY__NODE__NODE_INDEX_STMT:
       return Command{"CREATE INDEX", create_index};
+    case PG_QUERY__NODE__NODE_REINDEX_STMT:
+      return Command{"REINDEX", reindex_global_key};
     case PG_QUERY__NODE__NODE_VIEW_STMT:
       return Command{"CREATE VIEW", create_view};
     case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:

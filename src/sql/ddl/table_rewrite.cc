@@ -20,8 +20,6 @@
 namespace interlock::sql {
 namespace {
 
-constexpr std::size_t max_recorded_rewrite_count = 8;
-
 // A scan of a partitioned table skips a row that is not at the site which it names. Release 0.3.0
 // could store such rows, and a rewrite must not discard them, so it reads each site as a table.
 std::vector<Table> make_source_tables(SchemaContext& context, const Table& original) {
@@ -71,32 +69,12 @@ std::shared_ptr<const Catalog> make_copy_catalog(const Catalog& catalog, const T
   return std::make_shared<const Catalog>(catalog.apply_change(change));
 }
 
-// Returns TableRewrite::time_zone: the zone's name, a NUL, and the output style.
-std::string encode_settings(const Environment& environment) {
-  const OutputStyle& style = environment.output_style;
-  return std::string(environment.time_zone.name()) + '\0' + (style.has_iso_intervals ? 'i' : 'p') +
-         style.zone_abbreviation.value_or("");
-}
-
-TableRewrite describe_rewrite(const TableEdit& edit, const Table& original,
-                              const Environment& environment) {
-  TableRewrite rewrite{.source = original.get_primary_key().key_space,
-                       .column_count = static_cast<std::uint32_t>(edit.table.columns.size()),
-                       .time_zone = encode_settings(environment),
-                       .timestamp = environment.transaction_timestamp};
-  for (std::uint32_t position = 0; position < original.columns.size(); ++position) {
-    const Column& column = original.columns[position];
-    if (!column.missing_value.is_null())
-      rewrite.initial_values[position] = make_constant(column.missing_value, column.type);
+// Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
+Table suspend_unvalidated_checks(Table table) {
+  for (CheckConstraint& check : table.checks) {
+    if (check.is_not_valid) check.condition = make_constant(Value(true), TypeId::boolean);
   }
-  for (const auto& [position, column] : edit.added_columns) {
-    if (column.default_value || !column.default_text.empty() || column.identity != Identity::none)
-      rewrite.initial_values[position] = column.default_value;
-  }
-  for (const auto& [position, conversion] : edit.conversions)
-    rewrite.conversions[position] =
-        make_cast(conversion.value, edit.table.columns[position].type, CastContext::assignment);
-  return rewrite;
+  return table;
 }
 
 bool has_converted_column(const TableEdit& edit, const Table& child, const ForeignKey& key) {
@@ -128,30 +106,10 @@ Table make_source_table(const Catalog& catalog, const Table& original, SiteId si
   return source;
 }
 
-void restore_settings(const TableRewrite& rewrite, Environment& environment) {
-  const std::string& settings = rewrite.time_zone;
-  const std::size_t name_size = std::min(settings.find('\0'), settings.size());
-  environment.time_zone = find_time_zone(settings.substr(0, name_size)).value_or(TimeZone());
-  const std::string style = settings.substr(std::min(name_size + 1, settings.size()));
-  environment.output_style = {.has_iso_intervals = style.starts_with('i')};
-  if (style.size() > 1) environment.output_style.zone_abbreviation = style.substr(1);
-}
-
-Table suspend_unvalidated_checks(Table table) {
-  for (CheckConstraint& check : table.checks) {
-    if (check.is_not_valid) check.condition = make_constant(Value(true), TypeId::boolean);
-  }
-  return table;
-}
-
 Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
   Table& table = edit.table;
   const std::shared_ptr<const Table> original = context.get_catalog().find_table_by_id(table.id);
   table.original_key_space = original->get_original_key_space();
-  if (table.rewrites.size() == max_recorded_rewrite_count)
-    table.rewrites.erase(table.rewrites.begin());
-  table.rewrites.push_back(
-      describe_rewrite(edit, *original, context.get_session().get_environment()));
   const std::vector<Table> sources = make_source_tables(context, *original);
   CatalogChange change;
   for (const Index& index : std::span(original->indexes).subspan(1))

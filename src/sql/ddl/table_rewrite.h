@@ -13,10 +13,4 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit);
 Table make_source_table(const Catalog& catalog, const Table& original, SiteId site,
                         std::string_view prefix, Environment& environment);
 
-// Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
-Table suspend_unvalidated_checks(Table table);
-
-// Gives `environment` the time zone and the output style that `rewrite` ran with.
-void restore_settings(const TableRewrite& rewrite, Environment& environment);
-
 }  // namespace interlock::sql

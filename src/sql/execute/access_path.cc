@@ -188,7 +188,7 @@ class PathChooser {
                              const Expression* disjunction) {
     for (std::uint32_t position = 0; position < table_.indexes.size(); ++position) {
       const Index& index = table_.indexes[position];
-      if (index.state != IndexState::ready || !index.covers_rows(request_.conditions)) continue;
+      if (index.state == IndexState::building || !index.covers_rows(request_.conditions)) continue;
       Candidate candidate{.index_position = position,
                           .score = std::numeric_limits<int>::max(),
                           .implied_disjunction = disjunction};

@@ -16,6 +16,7 @@
 #include "sql/catalog/additive_change.h"
 #include "sql/catalog/job_rows.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/recovery_keys.h"
 #include "sql/execute/column_update.h"
 #include "sql/execute/fragment_run.h"
 #include "sql/execute/key_description.h"
@@ -152,9 +153,18 @@ class Executor final : public kv::OperationExecutor {
     return list_additive_table_keys(writes, rows);
   }
 
-  bool is_recovery_repaired(std::uint64_t term, const kv::RowReader& rows) const override {
-    std::string row;
-    return rows.read_row(make_recovery_key(), row) && load_big_endian(row) == term;
+  kv::RecoveryStatus read_recovery_status(std::uint64_t term,
+                                          const kv::RowReader& rows) const override {
+    const auto read_row = [&](RecoveryRowKind kind) {
+      std::string row;
+      return rows.read_row(make_recovery_key(kind), row) ? row : std::string();
+    };
+    if (read_row(RecoveryRowKind::completed_term) == encode_version(term)) return {};
+    const std::string status = read_row(RecoveryRowKind::status);
+    return {read_row(RecoveryRowKind::recorded_term) == encode_version(term)
+                ? kv::RecoveryState::recorded
+                : kv::RecoveryState::unrecorded,
+            status.empty() ? "starting" : status};
   }
 
   std::string read_catalog_version(const kv::RowReader& rows) const override {

@@ -18,14 +18,14 @@ namespace {
 constexpr std::size_t max_key_size = 4096;
 constexpr std::size_t max_described_length = 64;
 
+}  // namespace
+
 void check_key_size(const Index& index, std::string_view key) {
   if (key.size() <= max_key_size) return;
   throw_error(error_code::program_limit_exceeded,
               "index row size {} exceeds maximum {} for index \"{}\"", key.size(), max_key_size,
               index.name);
 }
-
-}  // namespace
 
 void TableWriter::compute_generated_columns(std::span<Value> row) {
   for (std::size_t position = 0; position < row.size(); ++position) {

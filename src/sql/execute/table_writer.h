@@ -11,6 +11,9 @@
 
 namespace interlock::sql {
 
+// Throws Error (54000) if `key` is too long for `index`.
+void check_key_size(const Index& index, std::string_view key);
+
 // Writes the rows of a run's table, and keeps its constraints and indexes. Methods throw Error.
 class TableWriter {
  public:

@@ -23,6 +23,8 @@ namespace interlock::sql {
 enum class JobKind : std::uint32_t {
   index_build = 0,
   forced_recovery = 1,
+  foreign_key_check = 2,
+  global_key_rebuild = 3,
   topology_change = 4,
 };
 

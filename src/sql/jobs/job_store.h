@@ -10,6 +10,11 @@
 // The transactions that read and change a job's rows. The tasks throw Error.
 namespace interlock::sql {
 
+// Returns a random id, apart from those of index builds and recoveries.
+inline JobId draw_job_id(Environment& environment) {
+  return JobId{0x0300'0000'0000'0000 | environment.draw_random_bits() >> 8};
+}
+
 // Returns the rows of a new job. With a `driver_id` of 0 any driver may claim it.
 JobRows make_job_rows(const JobDefinition& definition, std::uint64_t driver_id,
                       std::int64_t start_time);

@@ -56,7 +56,7 @@ std::optional<KeyedProgram> make_action_program(const std::shared_ptr<const Tabl
 
 std::uint32_t get_referenced_index(const Table& parent, const ForeignKey& key) {
   if (const auto position = parent.find_unique_index(key.parent_columns)) return *position;
-  // A catalog repair builds indexes again.
+  // A recovery can make a site build an index again.
   throw_error(error_code::serialization_failure,
               "the index that foreign key \"{}\" refers to is being built", key.name);
 }
@@ -82,7 +82,9 @@ ForeignKeyPlan::ForeignKeyPlan(const Catalog& catalog, std::shared_ptr<const Tab
       delete_program(make_action_program(child, *parent, key, true)),
       update_program(make_action_program(child, *parent, key, false)),
       index_position_(get_referenced_index(*parent, key)),
-      entry_table_(get_entry_table(catalog, parent->indexes[index_position_])),
+      entry_table_(has_invalid_parent_key()
+                       ? nullptr
+                       : get_entry_table(catalog, parent->indexes[index_position_])),
       parent_lookup_(entry_table_
                          ? make_entry_lookup(entry_table_, parent->indexes[index_position_], key)
                          : KeyedProgram(parent, key.parent_columns, {})),

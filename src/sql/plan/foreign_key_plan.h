@@ -31,6 +31,11 @@ class ForeignKeyPlan {
   // With MATCH FULL it also returns a key that is only partly NULL, which fails every check.
   std::optional<Row> find_required_key(std::span<const Value> child_row) const;
 
+  // True if no single site can tell whether the parent has a key. Use verify_keys() then, and not
+  // the next two.
+  bool has_invalid_parent_key() const {
+    return parent->indexes[index_position_].state == IndexState::invalid;
+  }
   // Returns an operation that fails unless the parent has `key`. Nothing needs its result.
   SiteOperation build_check(const Row& key, Environment& environment, SiteId home_site,
                             SiteId site_count) const;

@@ -1,6 +1,7 @@
 #include "sql/plan/global_key_plan.h"
 
 #include <absl/container/btree_map.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -63,6 +64,7 @@ SiteOperations GlobalKeyPlan::build_insertions(const EntryChanges& changes,
     for (int count = change.count; count > 0; --count)
       entries_by_site[change.entry.front().get_integer()].push_back(change.entry);
   }
+  if (!entries_by_site.empty()) check_valid();
   SiteOperations operations;
   for (const auto& [site, entries] : entries_by_site) {
     operations.push_back({.site = static_cast<SiteId>(site), .is_secondary = true});
@@ -91,6 +93,7 @@ void GlobalKeyPlan::submit_changes(Execution& execution, const EntryChanges& cha
 
 absl::btree_map<std::string, std::int64_t> GlobalKeyPlan::lock_entries(Execution& execution,
                                                                        const KeySet& keys) const {
+  if (!keys.empty()) check_valid();
   const std::vector<RequestPointer> requests = lock_program_.submit(execution, keys);
   execution.wait_for_queue();
   absl::btree_map<std::string, std::int64_t> sites;
@@ -98,6 +101,18 @@ absl::btree_map<std::string, std::int64_t> GlobalKeyPlan::lock_entries(Execution
     sites[encode_key_values(std::span(entry).first(entry.size() - 1))] = entry.back().get_integer();
   }
   return sites;
+}
+
+void GlobalKeyPlan::check_valid() const {
+  const Index& index = table_.indexes[index_position_];
+  if (index.state != IndexState::invalid) return;
+  Error error(error_code::object_not_in_prerequisite_state,
+              fmt::format(R"(cannot store a value of the invalid key "{}")", index.name));
+  error.detail = "A recovery could not rebuild it. See interlock_recovery_report.";
+  error.hint = "Delete the duplicate rows, then run REINDEX INDEX.";
+  error.table_name = table_.name;
+  error.constraint_name = index.name;
+  throw std::move(error);
 }
 
 Row add_key_site(Row key, const Index& index) {

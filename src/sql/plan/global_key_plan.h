@@ -41,6 +41,9 @@ class GlobalKeyPlan {
                                                           const KeySet& keys) const;
 
  private:
+  // Throws 55000 if the entries cannot tell whether a value is in use.
+  void check_valid() const;
+
   const Table& table_;
   std::uint32_t index_position_;
   std::shared_ptr<const Table> entries_;

@@ -202,7 +202,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     // Several rows may repeat a key, which an Execution checks once.
     if (completion_ != nullptr &&
         (templates_.size() > 1 ||
-         std::ranges::any_of(table_.foreign_keys, &ForeignKey::is_deferrable)))
+         std::ranges::any_of(table_.foreign_keys, &ForeignKey::is_deferrable) ||
+         std::ranges::any_of(completion_->own_keys, &ForeignKeyPlan::has_invalid_parent_key)))
       return {};
     std::vector<Row> rows;
     rows.reserve(templates_.size());

@@ -213,7 +213,8 @@ class CompletionRun {
       if (plan.definition.is_deferrable && try_to_defer(work)) continue;
       plan.verify_keys(execution_, std::move(work.removed_keys), true);
       // An action or a routine may have changed or deleted the child that required a key.
-      if (may_have_changed_child_ || work.required_keys.size() > max_direct_check_count) {
+      if (may_have_changed_child_ || plan.has_invalid_parent_key() ||
+          work.required_keys.size() > max_direct_check_count) {
         plan.verify_keys(execution_, std::move(work.required_keys), false);
       } else if (!work.required_keys.empty()) {
         plan.submit_checks(execution_, work.required_keys);

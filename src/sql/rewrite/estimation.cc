@@ -114,7 +114,7 @@ Estimate estimate_scan(const logical::Scan& scan, const ConditionPointers& condi
   double read_count = row_count;
   Restrictions remainder = restrictions;
   for (const Index& index : table.indexes) {
-    if (index.state != IndexState::ready) continue;
+    if (index.state == IndexState::building) continue;
     Restrictions unused = restrictions;
     const double count = estimate_search(table, index, row_count, unused);
     if (count >= read_count) continue;

@@ -118,7 +118,7 @@ bool has_ordered_index(const logical::Scan& scan, const Conditions& conditions, 
   };
   return std::ranges::any_of(scan.table->indexes, [&](const Index& index) {
     const auto position = std::ranges::find(index.columns, column - scan.first_column);
-    return index.state == IndexState::ready && !index.predicate &&
+    return index.state != IndexState::building && !index.predicate &&
            position != index.columns.end() &&
            std::all_of(index.columns.begin(), position, is_fixed);
   });

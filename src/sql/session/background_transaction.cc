@@ -2,14 +2,11 @@
 
 #include <cstdint>
 #include <functional>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/future.h"
-#include "sql/ddl/sequence_recovery.h"
-#include "sql/execute/sequence_counters.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/deferred_checks.h"
 #include "sql/session/merged_round.h"
@@ -43,8 +40,7 @@ class BackgroundTransaction final : public JobTransaction {
 
   Task<StatementResult> run_query(std::string text,
                                   std::shared_ptr<const Catalog> catalog) override {
-    catalog_ = std::move(catalog);
-    PrepareEnvironment environment = make_prepare_environment(catalog_);
+    PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
     environment.is_nested = true;
     const std::shared_ptr<const Statement> statement =
         prepare_statement(parse_query(text).front(), environment, {});
@@ -57,30 +53,6 @@ class BackgroundTransaction final : public JobTransaction {
     round.set_commit(true);
     Task<proto::RoundResult> commit = run_round(std::move(round));
     co_await commit;
-  }
-
-  // The counter is locked until the transaction ends. It may be one that a forced recovery has
-  // reset.
-  Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
-                                                           std::size_t count) override {
-    const Sequence sequence = resolve_site_count(
-        *catalog_->get_sequences().find_by_id(get_sequence_id(table, column)), get_site_count());
-    const SiteId site = sequence.get_counter_site(get_home_site());
-    if (advanced_sequence_ids_.insert(sequence.id).second) {
-      Task<> skip = skip_share_of_values(*this, sequence, site);
-      co_await skip;
-    }
-    proto::CounterCommand command;
-    command.set_key(sequence.counter_key);
-    command.set_refill_token(environment_.draw_random_bits() | 1);
-    command.set_take_count(count);
-    Task<proto::OperationResult> take = run_operation(site, make_counter_operation(command));
-    const proto::OperationResult result = co_await take;
-    const proto::CounterState counter = decode_counter_state(result);
-    std::vector<std::int64_t> values(count);
-    for (std::size_t index = 0; index < count; ++index)
-      values[index] = sequence.get_value(site, counter, counter.position() + index);
-    co_return values;
   }
 
   Task<> run_on_worker(std::function<void()> slice) override {
@@ -101,6 +73,10 @@ class BackgroundTransaction final : public JobTransaction {
   void add_notice(std::string) override {}
   void add_warning(std::string) override {}
 
+  Task<std::vector<std::int64_t>> allocate_identity_values(const Table&, std::uint32_t,
+                                                           std::size_t) override {
+    throw_session_required();
+  }
   Task<std::uint64_t> add_savepoint() override { throw_session_required(); }
   Task<> end_savepoint(std::uint64_t, bool) override { throw_session_required(); }
   Task<> send_rows(RowPage) override { throw_session_required(); }
@@ -124,9 +100,7 @@ class BackgroundTransaction final : public JobTransaction {
   kv::QueryResources& resources_;
   Environment& environment_;
   const std::unique_ptr<kv::Transaction> transaction_;
-  std::shared_ptr<const Catalog> catalog_;  // Of the running query.
   DeferredChecks deferred_checks_;
-  std::set<std::uint64_t> advanced_sequence_ids_;
 
   Task<proto::RoundResult> run_round(proto::Round round) {
     const Future<Result<proto::RoundResult>> finished;

@@ -6,47 +6,27 @@
 #include <utility>
 
 #include "base/future.h"
-#include "sql/ddl/catalog_repair.h"
 #include "sql/ddl/index_build.h"
-#include "sql/ddl/site_recovery.h"
 #include "sql/ddl/topology_job.h"
+#include "sql/recovery/foreign_key_check.h"
+#include "sql/recovery/global_key_rebuild.h"
+#include "sql/recovery/recovery_job.h"
 #include "sql/session/background_transaction.h"
 #include "sql/session/merged_round.h"
 
 namespace interlock::sql {
 namespace {
 
-struct RepairState {
-  SiteRecovery recovery;
-  RepairFailures failures;
-};
-
-Task<std::vector<JobDefinition>> repair_site(LeaderJobContext& context, RepairState& state) {
-  // The first call needs only one other site, and a repair needs all.
-  co_await state.recovery.advance_recovery();
-  const std::vector<std::string> messages = co_await repair_catalogs(context, state.failures);
-  for (const std::string& message : messages) context.log_event(message);
-  if (!messages.empty()) co_await state.recovery.advance_recovery();
-  if (!state.recovery.is_finished())
-    throw Error(error_code::serialization_failure, "the repair needs other sites");
-  co_return std::vector<JobDefinition>();
-}
-
-// The repair records its own progress, so it needs no stored job. Each new leader runs it, because
-// a forced recovery always makes one.
-JobType make_recovery_job_type(LeaderJobContext& context, std::uint64_t recovery_term) {
-  const auto state = std::make_shared<RepairState>(SiteRecovery(
-      context, recovery_term, std::bind_front(&LeaderJobContext::log_event, &context)));
-  return {.kind = JobKind::forced_recovery,
-          .list_required_jobs = [&context, state] { return repair_site(context, *state); }};
-}
-
 std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t recovery_term,
+                                    std::uint32_t recovery_step_row_count,
                                     const SchemaMaintenance::TypeFactory& list_other_types) {
-  std::vector<JobType> types = {make_recovery_job_type(context, recovery_term),
-                                make_index_build_type(context)};
+  std::vector<JobType> types = {
+      make_recovery_job_type(context, recovery_term, recovery_step_row_count),
+      make_foreign_key_check_type(context), make_global_key_rebuild_type(context),
+      make_index_build_type(context)};
   types.push_back(make_topology_job_type(context));
   if (list_other_types) std::ranges::move(list_other_types(context), std::back_inserter(types));
+  types.push_back(make_catalog_comparison_type(context));  // It waits for every site.
   return types;
 }
 
@@ -57,7 +37,8 @@ SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
                                      std::uint64_t seed, std::function<TimePoint()> get_time,
                                      std::function<WallTime()> get_wall_time,
                                      std::function<void(std::string_view)> log_event,
-                                     const TypeFactory& list_other_types)
+                                     const TypeFactory& list_other_types,
+                                     std::uint32_t recovery_step_row_count)
     : transactions_(transactions),
       resources_(resources),
       get_time_(std::move(get_time)),
@@ -66,7 +47,8 @@ SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
                    .clock = [read = std::move(get_wall_time)] { return to_timestamp(read()); }},
       row_count_cache_(transactions),
       commit_rate_cache_(transactions),
-      runner_(*this, list_job_types(*this, recovery_term, list_other_types)) {}
+      runner_(*this,
+              list_job_types(*this, recovery_term, recovery_step_row_count, list_other_types)) {}
 
 Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperations> rounds) {
   struct Attempt {

@@ -23,12 +23,14 @@ class SchemaMaintenance final : private LeaderJobContext {
   using TypeFactory = std::function<std::vector<JobType>(LeaderJobContext&)>;
 
   // `transactions` and `resources` must outlive this object. `recovery_term` is that of the site's
-  // last forced recovery, or 0. `list_other_types` lets a test add kinds of job.
+  // last forced recovery, or 0. `list_other_types` lets a test add kinds of job, and the last
+  // argument lets it make a recovery of small tables take many steps.
   SchemaMaintenance(kv::TransactionService& transactions, kv::QueryResources& resources,
                     std::uint64_t recovery_term, std::uint64_t seed,
                     std::function<TimePoint()> get_time, std::function<WallTime()> get_wall_time,
                     std::function<void(std::string_view)> log_event,
-                    const TypeFactory& list_other_types = {});
+                    const TypeFactory& list_other_types = {},
+                    std::uint32_t recovery_step_row_count = max_step_row_count);
 
   // Call it every poll_interval. See JobRunner::observe_jobs().
   void observe_jobs(const std::vector<KeyValue>& rows) { runner_.observe_jobs(rows, get_time_()); }

@@ -124,7 +124,8 @@ void Coordinator::receive_round(const proto::GatewayAddress& gateway, proto::Rou
   Transaction& transaction = *(transactions_[id] = std::make_unique<Transaction>());
   transaction.id = id;
   transaction.gateway = gateway;
-  transaction.is_maintenance = is_maintenance;
+  // The leader of a recovering site runs no job but the recovery.
+  transaction.is_maintenance = is_maintenance && context_.is_recovering();
   transaction.deadline = context_.now + Duration(request.remaining_us());
   transaction.request = std::move(request);
   const Attempt& attempt = transaction.attempt =

@@ -40,11 +40,11 @@ const proto::LoggedLocks& parse_locks(const kv::SealedWrites& sealed, proto::Log
   return locks;
 }
 
-// With such an operation, another site's repair asks whether this site awaits its own.
-bool refuses_waits(const proto::Execute& request) {
-  proto::Part part;
-  return parse_message(request.part(), part) &&
-         std::ranges::any_of(part.operations(), &proto::Operation::refuses_waits);
+bool is_admitted(const proto::Execute& request, kv::RecoveryState state, SiteId site) {
+  if (state == kv::RecoveryState::complete) return true;
+  return request.is_maintenance() &&
+         (state == kv::RecoveryState::recorded ||
+          get_home_site(TransactionId{request.transaction_id()}) == site);
 }
 
 }  // namespace
@@ -125,10 +125,9 @@ void Participant::receive_execute(proto::Execute request) {
       send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
       return;
     }
-    if (context_.awaits_repair() && (!request.is_maintenance() || refuses_waits(request))) {
-      Error error = make_unrepaired_error(context_.site);
-      if (request.is_maintenance()) error.code = error_code::lock_not_available;
-      send_abort_reply(id, round_number, error);
+    if (const kv::RecoveryStatus recovery = context_.get_recovery_status();
+        !is_admitted(request, recovery.state, context_.site)) {
+      send_abort_reply(id, round_number, make_recovering_site_error(context_.site, recovery));
       return;
     }
     branch = (branches_[id] = std::make_unique<Branch>()).get();

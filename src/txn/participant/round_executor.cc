@@ -9,7 +9,6 @@
 #include "base/check.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
-#include "kv/forced_recovery.h"
 #include "kv/transaction_service.h"
 #include "txn/errors.h"
 #include "txn/participant/lock_plan.h"
@@ -586,8 +585,7 @@ std::optional<Error> RoundExecutor::find_version_error(const Branch& branch,
     } else if (!rows_.read_row(check.key(), version)) {
       version.clear();
     }
-    if (version != check.expected_value())
-      return kv::make_version_error(version, check.expected_value());
+    if (version != check.expected_value()) return make_changed_table_error();
   }
   return std::nullopt;
 }

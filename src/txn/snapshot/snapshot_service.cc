@@ -65,7 +65,7 @@ void SnapshotService::relay_read(const proto::GatewayAddress& gateway, proto::Sn
 
 void SnapshotService::receive_site_message(SiteId source, proto::SiteMessage& message) {
   for (proto::SnapshotCall& call : *message.mutable_snapshot_calls()) {
-    if (call.has_read() && (context_.awaits_repair() || !early_reads_.empty())) {
+    if (call.has_read() && (context_.is_recovering() || !early_reads_.empty())) {
       early_reads_.emplace_back(ReadOrigin{source, call.gateway()},
                                 std::move(*call.mutable_read()));
     } else if (call.has_read()) {
@@ -82,11 +82,13 @@ void SnapshotService::receive_site_message(SiteId source, proto::SiteMessage& me
 
 void SnapshotService::release_early_reads() {
   if (early_reads_.empty()) return;
-  const bool awaits_repair = context_.awaits_repair();
-  if (awaits_repair && context_.now < context_.term_start_time + kv::repair_timeout) return;
+  const bool is_recovering = context_.is_recovering();
+  if (is_recovering && context_.now < context_.term_start_time + kv::recovery_wait_timeout) return;
   for (auto& [origin, read] : std::exchange(early_reads_, {})) {
-    if (awaits_repair) {
-      send_reply(origin, make_failed_reply(read, make_unrepaired_error(context_.site)));
+    if (is_recovering) {
+      send_reply(origin,
+                 make_failed_reply(read, make_recovering_site_error(
+                                             context_.site, context_.get_recovery_status())));
     } else {
       reads_.receive_read(origin, std::move(read));
     }

@@ -54,7 +54,7 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   const mvcc::VersionStore& versions_;
   const GatewaySender send_to_gateway_;
   SnapshotExecutor reads_;
-  // Other sites' reads that wait for the repair after a forced recovery.
+  // Other sites' reads that wait for the recovery job.
   std::vector<std::pair<ReadOrigin, proto::SnapshotRead>> early_reads_;
 
   std::vector<LogicalTime> resolved_timestamps_;                 // By SiteId, as last heard.

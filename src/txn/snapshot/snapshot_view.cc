@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "kv/error_conversion.h"
-#include "kv/forced_recovery.h"
 #include "mvcc/change.h"
 #include "txn/errors.h"
 
@@ -177,8 +176,7 @@ class SnapshotView final : public kv::TransactionView {
     std::string version;
     for (const proto::VersionCheck& check : operation.version_checks()) {
       if (!read_row(check.key(), kv::Access::shared, version)) version.clear();
-      if (version != check.expected_value())
-        throw kv::make_version_error(version, check.expected_value());
+      if (version != check.expected_value()) throw make_changed_table_error();
     }
   }
 

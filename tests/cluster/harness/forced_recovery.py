@@ -1,4 +1,5 @@
-"""Makes a site of a LocalCluster lose commits in a forced recovery, and waits for its repair."""
+"""Makes a site of a LocalCluster lose commits in a forced recovery, and waits for the
+recovery job."""
 import contextlib
 import shutil
 import time
@@ -47,6 +48,33 @@ def force_recovery(cluster, survivor):
         shutil.rmtree(cluster.directory / f"site2-node{node}")
         cluster.run_command("restart", site=2, node=node)
     cluster.run_command("restart", "--force-recovery", site=2, node=survivor)
+
+
+def wait_for_recovery_status(cluster, site, text):
+    """Waits until the health of the leader of `site` has a recovery status with `text`."""
+    node, = wait_until(lambda: [node for node in cluster.get_nodes(site)
+                                if node["role"] == "leader" and text in node["recovery"]])
+    assert not node["is_serving"]
+
+
+def read_report(cluster, columns, kind):
+    """Waits until all sites serve and the last recovery's report is complete. Returns its entries
+    of `kind`."""
+    wait_until(lambda: all(node["is_serving"] for node in cluster.get_nodes()), 120)
+    entries = """FROM interlock_recovery_report WHERE recovery_number =
+                 (SELECT max(recovery_number) FROM interlock_recovery_report) AND kind ="""
+    last_entry = f"SELECT {entries} 'finished'"
+    wait_until(lambda: cluster.poll_query(last_entry, timeout_s=60).rowcount, 120)
+    return cluster.poll_query(f"SELECT {columns} {entries} '{kind}' ORDER BY entry_number",
+                              timeout_s=60).fetchall()
+
+
+def read_saved_rows(cluster, table, columns="*"):
+    """Returns the sorted rows that the last recovery has saved from `table`, by site."""
+    return {site: sorted(cluster.poll_query(f"SELECT {columns} FROM {name}", timeout_s=60))
+            for kind in ("saved_rows", "replicated_copy") for site, object_name, name
+            in read_report(cluster, "site, object_name, recovered_table", kind)
+            if object_name == table and name}
 
 
 def commit_statement(connection, sql):

@@ -61,7 +61,7 @@ DROP TABLE {", ".join(tables)}
 SELECT * FROM narrowed ORDER BY id
 -- expected: 1 | 1 | other site / 2 | 2 | NULL
 SELECT * FROM rewritten ORDER BY id
--- expected: 1 | 1 / 2 | 2
+-- expected: 1 | 1
 TABLE truncated
 -- expected: no rows
 TABLE fares

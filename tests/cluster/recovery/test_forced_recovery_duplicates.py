@@ -5,16 +5,16 @@ import contextlib
 import psycopg
 import pytest
 
-from forced_recovery import commit_statement, replace_with_old_disks
+from forced_recovery import commit_statement, read_report, replace_with_old_disks
 from local_cluster import poll_until
-from support import BY_SITE
+from support import BY_SITE, assert_script_results
 
 CODES = range(1, 21)
 
 
 def reuse_codes_after_deletion(start_cluster, is_lost, key="UNIQUE"):
     """Site 2's rows are deleted, and rows at site 1 take their codes. Site 2 is then forced to
-    recover, without these commits if `is_lost`. Returns a connection, after the key's repair."""
+    recover, without these commits if `is_lost`. Returns the cluster, after its recovery."""
     cluster = start_cluster(2, 1)
     connection = cluster.connect()
     commit_statement(
@@ -26,9 +26,9 @@ def reuse_codes_after_deletion(start_cluster, is_lost, key="UNIQUE"):
         commit_statement(connection, "DELETE FROM wagons")
         commit_statement(connection, insert.format(1))
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
-    for code in CODES:  # Site 2 refuses its entries until it has compared them.
-        commit_statement(connection, f"SELECT FROM wagons WHERE code = {code} FOR UPDATE")
-    return connection
+    assert read_report(cluster, "detail", "duplicate_key") == [
+        (f"Key (code)=({code}) has rows at sites 1, 2",) for code in CODES if is_lost]
+    return cluster
 
 
 def fetch_rows(connection, sql):
@@ -45,31 +45,31 @@ def list_missing_codes(connection):
             if not fetch_rows(connection, f"SELECT site FROM wagons WHERE code = {code}")]
 
 
-@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception,
-    reason="BUG-425: the deletion of a duplicate removes the entry that two rows share"))],
-    ids=["control", "lost"])
+@pytest.mark.parametrize("is_lost", [False, True], ids=["control", "lost"])
 def test_global_key_finds_a_row_after_the_deletion_of_its_duplicate(start_cluster, is_lost):
-    connection = reuse_codes_after_deletion(start_cluster, is_lost)
+    connection = reuse_codes_after_deletion(start_cluster, is_lost).connect()
     assert list_missing_codes(connection) == []
     commit_statement(connection, "DELETE FROM wagons WHERE site = 2")
     assert fetch_rows(connection, "TABLE wagons ORDER BY code") == [(1, code) for code in CODES]
-    if missing_codes := list_missing_codes(connection):
-        pytest.fail(f"lookups find no row for missing_codes={missing_codes}")
+    assert list_missing_codes(connection) == []
 
 
 @pytest.mark.parametrize("kept_site", [1, 2])
 @pytest.mark.parametrize("key", ["UNIQUE", "PRIMARY KEY"], ids=["unique", "primary_key"])
-def test_duplicates_are_listed_and_a_reinserted_row_is_found(start_cluster, key, kept_site):
+def test_reindex_makes_the_key_valid_once_its_duplicates_are_deleted(start_cluster, key, kept_site):
     """Follows "Duplicates of a global key" in docs/operations.md."""
-    connection = reuse_codes_after_deletion(start_cluster, is_lost=True, key=key)
+    connection = reuse_codes_after_deletion(start_cluster, is_lost=True, key=key).connect()
     assert fetch_rows(connection, "SELECT code, array_agg(site ORDER BY site) FROM wagons "
                       "GROUP BY code HAVING count(*) > 1 ORDER BY code") == [
                           (code, [1, 2]) for code in CODES]
-    for code in CODES:
-        commit_statement(connection, f"""DELETE FROM wagons WHERE site = 1 AND code = {code};
-            DELETE FROM wagons WHERE site = 2 AND code = {code};
-            INSERT INTO wagons VALUES ({kept_site}, {code})""")
+    reindex = f"REINDEX INDEX {'wagons_code_key' if key == 'UNIQUE' else 'wagons_pkey'}"
+    commit_statement(connection, "SET interlock.job_step_rows = 3")
+    commit_statement(connection, f"DELETE FROM wagons WHERE site <> {kept_site} AND code < 20")
+    with pytest.raises(psycopg.errors.UniqueViolation, match=r"\(20\) has rows at sites 1, 2"):
+        connection.execute(reindex)
+    commit_statement(connection, f"DELETE FROM wagons WHERE site <> {kept_site}")
+    connection.execute(reindex)
+    assert fetch_rows(connection, "SELECT FROM pg_index WHERE NOT indisvalid") == []
     assert fetch_rows(connection, "TABLE wagons ORDER BY code") == [
         (kept_site, code) for code in CODES]
     assert list_missing_codes(connection) == []
@@ -79,8 +79,49 @@ def test_duplicates_are_listed_and_a_reinserted_row_is_found(start_cluster, key,
 
 
 def test_new_global_key_finds_the_rows_that_lost_their_entries(start_cluster):
-    connection = reuse_codes_after_deletion(start_cluster, is_lost=True)
+    connection = reuse_codes_after_deletion(start_cluster, is_lost=True).connect()
     commit_statement(connection, "DELETE FROM wagons WHERE site = 2")
     commit_statement(
         connection, "ALTER TABLE wagons DROP CONSTRAINT wagons_code_key, ADD UNIQUE (code)")
     assert list_missing_codes(connection) == []
+
+
+def test_invalid_key_is_read_at_every_site_and_takes_no_new_value(start_cluster):
+    connection = reuse_codes_after_deletion(start_cluster, is_lost=True).connect()
+    assert_script_results(connection, f"""
+SELECT indisvalid FROM pg_index WHERE indexrelid = 'wagons_code_key'::regclass
+-- expected: f
+SELECT site FROM wagons WHERE code = 7 ORDER BY site
+-- expected: 1 / 2
+SELECT count(*) FROM generate_series(1, 3) n JOIN wagons ON code = n
+-- expected: 6
+INSERT INTO wagons VALUES (1, 21)
+-- expected: ERROR 55000
+INSERT INTO wagons VALUES (1, 21), (2, 22) ON CONFLICT (code) DO NOTHING
+-- expected: ERROR 55000
+UPDATE wagons SET code = 21 WHERE site = 1 AND code = 1
+-- expected: ERROR 55000
+UPDATE wagons SET code = NULL WHERE site = 1 AND code = 1
+-- expected: UPDATE 1
+CREATE TABLE loads (site int NOT NULL, code int REFERENCES wagons (code)) {BY_SITE}
+INSERT INTO loads VALUES (1, 1)
+INSERT INTO loads VALUES (1, 2), (2, 3)
+INSERT INTO loads VALUES (1, 21)
+-- expected: ERROR 23503
+DELETE FROM wagons WHERE site = 1 AND code = 2
+-- expected: DELETE 1
+DELETE FROM wagons WHERE code = 2
+-- expected: ERROR 23503
+REINDEX TABLE wagons
+-- expected: ERROR 0A000
+REINDEX INDEX wagons
+-- expected: ERROR 42809
+REINDEX INDEX missing
+-- expected: ERROR 42P01
+SELECT 1; REINDEX INDEX wagons_code_key
+-- expected: ERROR 25001
+CREATE USER guest
+SET ROLE guest
+REINDEX INDEX wagons_code_key
+-- expected: ERROR 42501
+""")

@@ -10,7 +10,6 @@ import pytest
 from forced_recovery import (commit_statement, count_fares, create_fares, read_copies, read_fares,
                              replace_with_old_disks, wait_until_repaired)
 from local_cluster import poll_until, wait_until
-from support import BY_SITE
 
 
 def lose_fare_at_site_1(start_cluster, site_count):
@@ -86,9 +85,8 @@ def lose_commit_decision(start_cluster, stops_site_3=False, forced_sites=(1,)):
     returns, 300 ms before its decision arrives. Returns the cluster."""
     cluster = start_cluster(3, 1, rtt_ms="600:600")
     connection = cluster.connect(1)  # So its old disk has no transaction in doubt.
-    commit_statement(connection, f"""
-        CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY) WITH (replicated = true);
-        CREATE TABLE IF NOT EXISTS wagons (site int NOT NULL, code int UNIQUE) {BY_SITE}""")
+    commit_statement(connection, "CREATE TABLE IF NOT EXISTS fares (id int PRIMARY KEY) "
+                                 "WITH (replicated = true)")
     commit_statement(connection, "SELECT FROM fares FOR UPDATE")
     with replace_with_old_disks(cluster, [1], forced_sites=forced_sites):
         connection = cluster.connect(1)
@@ -106,18 +104,12 @@ def lose_commit_decision(start_cluster, stops_site_3=False, forced_sites=(1,)):
     return cluster
 
 
-def read_repaired_copies(cluster):
-    # Site 1 refuses the entries of a global key until the last step of its repair.
-    commit_statement(cluster.connect(1), "INSERT INTO wagons SELECT 1, generate_series(1, 30) "
-                                         "ON CONFLICT DO NOTHING")
-    return read_copies(cluster)
-
-
 @pytest.mark.parametrize("forced_sites", [[1], [1, 2, 3]], ids=["one_site", "all_sites"])
 def test_copies_are_equal_after_a_lost_commit_decision(start_cluster, forced_sites):
     """On a loaded machine the decision can reach site 2 before the signal, with the same result."""
     cluster = lose_commit_decision(start_cluster, forced_sites=forced_sites)
-    assert read_repaired_copies(cluster) == [[(1,), (9,)]] * 3
+    cluster.wait_until_serving()
+    assert read_copies(cluster) == [[(1,), (9,)]] * 3
 
 
 def test_second_forced_recovery_keeps_the_committed_row(start_cluster):
@@ -129,4 +121,5 @@ def test_second_forced_recovery_keeps_the_committed_row(start_cluster):
     wait_until(lambda: cluster.read_log(1).count("forced recovery from") == 2)
     time.sleep(3)
     cluster.run_command("restart", site=3)
-    assert read_repaired_copies(cluster) == [[(1,), (9,)]] * 3
+    cluster.wait_until_serving()
+    assert read_copies(cluster) == [[(1,), (9,)]] * 3

@@ -1,13 +1,16 @@
 """After a forced recovery, global keys and sequences agree with the rows that survive."""
 
 import contextlib
+import re
 
 import psycopg
 import pytest
 
-from forced_recovery import (commit_statement, create_wagons, force_recovery_after, is_repaired,
-                             lose_sequence_values, replace_with_old_disks)
-from local_cluster import REPOSITORY, poll_until
+from forced_recovery import (commit_statement, create_wagons, force_recovery_after,
+                             lose_sequence_values, read_report, read_saved_rows,
+                             replace_with_old_disks, wait_for_recovery_status)
+from local_cluster import REPOSITORY, poll_until, wait_until
+from servers import run_interlock
 from stored_releases import install_data_directories
 from support import (BY_SITE, SUCCESS, assert_script_results, fetch_value, insert_series,
                      try_statement)
@@ -63,8 +66,8 @@ def test_global_key_is_repaired_when_a_missing_site_returns(start_cluster):
             return sum(fetch_value(connection, f"SELECT count(*) FROM wagons WHERE code = {code}")
                        for code in range(1, 41))
 
-    sql = "SELECT * FROM wagons WHERE site = 2 FOR UPDATE"
-    assert poll_until(lambda: try_statement(connection, sql) == SUCCESS, 60)
+    wait_for_recovery_status(cluster, 2, "waiting for every site: site 3")
+    assert try_statement(connection, "SELECT * FROM wagons WHERE site = 2 FOR UPDATE") == "40001"
     cluster.run_command("restart", site=3)
     assert poll_until(lambda: count_found_rows() == 40, 60)
 
@@ -96,7 +99,7 @@ def test_global_key_repair_exceeds_the_size_of_a_transaction(start_cluster):
     assert connection.execute(
         "SELECT DISTINCT site, code > 40000 FROM wagons ORDER BY site").fetchall() == [
             (1, False), (2, True)]
-    assert "could not repair" not in cluster.read_log(2)
+    assert read_report(cluster, "detail", "invalid_key") == []
 
 
 def list_found_codes(connection, sql, codes):
@@ -110,7 +113,7 @@ def list_found_codes(connection, sql, codes):
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["plain", "mirrored"])
-def test_global_key_finds_rows_while_a_site_is_missing(start_cluster, is_mirrored):
+def test_recovering_site_serves_nothing_while_a_site_is_missing(start_cluster, is_mirrored):
     cluster = start_cluster(3, 1)
     connection = cluster.connect()
     connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
@@ -124,17 +127,22 @@ def test_global_key_finds_rows_while_a_site_is_missing(start_cluster, is_mirrore
         commit_statement(connection, "DELETE FROM wagons WHERE site = 2")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         cluster.run_command("kill", site=3)
-    commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
+    wait_for_recovery_status(cluster, 2, "waiting for every site: site 3")
     lookup = "SELECT FROM wagons WHERE code = {}"
     codes = range(1, 41)
 
-    def finds_restored_row():
-        return list_found_codes(connection, lookup + " FOR UPDATE", range(21, 41))[0]
+    def read_refusal():  # A request also times out while it waits for the first 5 s.
+        with pytest.raises(psycopg.errors.SerializationFailure) as error:
+            cluster.connect(2).execute("SELECT FROM wagons WHERE site = 2")
+        return str(error.value)
 
-    assert poll_until(finds_restored_row, 60)
-    assert list_found_codes(cluster.connect(2), lookup + " FOR UPDATE", codes)[1] == []
-    for site in (1, 2):
-        assert list_found_codes(cluster.connect(site), lookup, range(1, 21))[1] == []
+    wait_until(lambda: re.search("(?s)site 2 is recovering.*site 3", read_refusal()))
+    status = run_interlock("status", "--config", cluster.directory / "cluster.toml", check=False)
+    assert "Site 2 is recovering from the loss of its log: waiting for every site" in status.stdout
+    # For the sites that serve, the deletion stays committed until the recovery ends.
+    assert list_found_codes(connection, lookup + " FOR UPDATE", range(21, 41))[0] == []
+    assert list_found_codes(connection, lookup + " FOR UPDATE", range(1, 21))[1] == []
+    commit_statement(connection, "INSERT INTO wagons VALUES (1, NULL)")
     for code in range(1, 21):
         assert try_statement(connection, f"INSERT INTO wagons VALUES (2, {code})") != SUCCESS
 
@@ -144,8 +152,6 @@ def test_global_key_finds_rows_while_a_site_is_missing(start_cluster, is_mirrore
     assert poll_until(lambda: list_found_codes(connection, lookup, codes) == ([*codes], []), 60)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-84: a site that was down does not know of another's forced recovery")
 def test_returning_site_finds_a_row_whose_deletion_was_lost(start_cluster):
     cluster = start_cluster(3, 1)
     connection = cluster.connect()
@@ -157,16 +163,18 @@ def test_returning_site_finds_a_row_whose_deletion_was_lost(start_cluster):
         commit_statement(connection, "DELETE FROM wagons")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         cluster.run_command("kill", site=3)
-    commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
+    wait_for_recovery_status(cluster, 2, "waiting for every site")
     cluster.run_command("kill", site=2)
     cluster.run_command("restart", site=3)
     commit_statement(connection, "SELECT FROM wagons WHERE site = 3 FOR UPDATE")
+    cluster.run_command("restart", site=2)
+    # No lookup misses a row once any statement has seen one.
+    commit_statement(connection, "SELECT FROM wagons WHERE site = 2 FOR UPDATE")
     lookup = "SELECT FROM wagons WHERE code = {}"
-    if poll_until(lambda: list_found_codes(connection, lookup, range(1, 21))[1], 30):
-        pytest.fail("a lookup finds no row, although site 2 has one")
+    assert list_found_codes(connection, lookup, range(1, 21)) == ([*range(1, 21)], [])
 
 
-def test_global_key_is_repaired_after_two_sites_served_without_a_third(start_cluster):
+def test_two_sites_recover_together_when_a_missing_site_returns(start_cluster):
     cluster = start_cluster(4, 1)
     connection = cluster.connect()
     connection.execute(f"CREATE TABLE wagons (site int, code int UNIQUE) {BY_SITE}")
@@ -176,8 +184,10 @@ def test_global_key_is_repaired_after_two_sites_served_without_a_third(start_clu
                          "ON CONFLICT DO NOTHING")
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         cluster.run_command("kill", site=4)
-    commit_statement(connection, "SELECT FROM wagons WHERE site IN (2, 3) FOR UPDATE")
+    for site in (2, 3):
+        wait_for_recovery_status(cluster, site, "waiting for every site: site 4")
     cluster.run_command("restart", site=4)
+    assert read_report(cluster, "site", "serving") == [(2,), (3,)]
     assert poll_until(lambda: len(list_found_codes(
         connection, "SELECT FROM wagons WHERE code = {}", range(1, 41))[0]) == 40, 60)
 
@@ -190,6 +200,7 @@ def test_replicated_copies_are_equal_after_forced_recovery(start_cluster):
     with force_recovery_after(cluster, is_lost=True):
         connection.execute("UPDATE fares SET price = price + 1 WHERE id < 4")
         connection.execute("DELETE FROM fares WHERE id = 8; INSERT INTO fares VALUES (2, 9)")
+    assert read_saved_rows(cluster, "fares") == {2: [(1, 5), (3, 500), (8, 700)]}
     connection.execute("UPDATE fares SET price = 7 WHERE id = 1")
     assert_script_results(cluster.connect(2, 1), """
 SELECT id, price FROM fares ORDER BY id
@@ -201,32 +212,7 @@ INSERT INTO fares VALUES (9, 501)
 """)
 
 
-def test_repair_converts_values_as_the_lost_rewrite_did(start_cluster):
-    cluster, connection = create_wagons(start_cluster)
-    columns = [("before", "'open'"), ("after", "'open'"), ("interval", "'1 day 2 hours'"),
-               ("text", "'ab    '")]
-    for name in ("before", "after"):
-        connection.execute(f"CREATE TYPE {name} AS ENUM ('open', 'closed')")
-    for index, (column_type, value) in enumerate(columns):
-        connection.execute(f"CREATE TABLE t{index} (site int NOT NULL, v {column_type}) {BY_SITE}")
-        connection.execute(f"INSERT INTO t{index} VALUES (2, {value})")
-    with force_recovery_after(cluster, is_lost=True):
-        assert_script_results(connection, """
-ALTER TYPE before RENAME VALUE 'open' TO 'free'
-ALTER TABLE t0 ALTER v TYPE text
-DROP TYPE before
-ALTER TABLE t1 ALTER v TYPE text
-ALTER TYPE after RENAME VALUE 'open' TO 'free'
-ALTER TABLE t3 ALTER v TYPE varchar(3)
-ALTER TABLE t3 ALTER v TYPE text
-SET IntervalStyle = iso_8601
-ALTER TABLE t2 ALTER v TYPE text
-""")
-    assert connection.execute("SELECT t0.v, t1.v, t2.v, t3.v FROM t0, t1, t2, t3").fetchall() == [
-        ("free", "open", "P1DT2H", "ab ")]
-
-
-def test_repair_repeats_a_conversion_from_a_dropped_enum(start_cluster):
+def test_lost_conversion_from_a_dropped_enum_keeps_the_labels(start_cluster):
     cluster = start_cluster(2, 1)
     connection = cluster.connect()
     connection.execute(f"""CREATE TABLE wagons (site int NOT NULL) {BY_SITE};
@@ -238,14 +224,8 @@ def test_repair_repeats_a_conversion_from_a_dropped_enum(start_cluster):
         for sql in ("ALTER TABLE loads ALTER note TYPE text USING state::text",
                     "ALTER TABLE doors ALTER state TYPE text", "DROP TYPE state CASCADE"):
             commit_statement(connection, sql)
-    assert poll_until(lambda: is_repaired(cluster), 60)
-    # Only the table that keeps the dropped column has a type of its own.
-    assert_script_results(cluster.connect(2), """
-SELECT note, state FROM loads, doors
--- expected: closed | open
-SELECT count(*) FROM pg_type WHERE typtype = 'e'
--- expected: 1
-""")
+    assert read_saved_rows(cluster, "loads", "state::text, note") == {2: [("closed", None)]}
+    assert read_saved_rows(cluster, "doors", "state::text") == {2: [("open",)]}
 
 
 def test_repair_exceeds_the_size_of_a_transaction(start_cluster):
@@ -262,12 +242,9 @@ def test_repair_exceeds_the_size_of_a_transaction(start_cluster):
             "CREATE TABLE fares (id int PRIMARY KEY, note text) WITH (replicated = true)")
         for first_id in range(0, 700, 100):
             insert_series(connection, "fares", f"{first_id} + n, repeat('x', 100000)", 100)
-    assert_script_results(cluster.connect(2, 1), """
-SELECT (SELECT count(*) FROM manifests), (SELECT count(*) FROM permits), count(*) FROM fares
--- expected: 340 | 340 | 700
-SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'
--- expected: no rows
-""")
+    for table in tables:
+        assert read_saved_rows(cluster, table, "count(*)") == {2: [(340,)]}
+    assert fetch_value(cluster.connect(2, 1), "SELECT count(*) FROM fares") == 700
 
 
 def test_small_sequence_does_not_repeat_lost_values(start_cluster):
@@ -335,3 +312,49 @@ def test_site_with_an_earlier_forced_recovery_serves_after_upgrade(start_cluster
 
     if not poll_until(try_insert, 30):
         pytest.fail("site 2 commits no local INSERT within timeout_s=30")
+
+
+def test_forced_recovery_at_cluster_version_4_waits_for_the_upgrade(start_cluster):
+    fixture = REPOSITORY / "tests" / "fixtures" / "0.3.1"
+    cluster = install_data_directories(start_cluster, fixture)
+    cluster.run_command("restart", "--force-recovery", site=2)
+    wait_for_recovery_status(cluster, 2, "waiting for cluster version 5")
+    cluster.start()
+    assert read_report(cluster, "site", "serving") == [(2,)]
+
+
+def test_unfinished_repair_of_release_0_3_1_is_completed(start_cluster):
+    """`tools/write_release_fixture --old-site 2 --down-site unfinished_repair/0.3.1` wrote the
+    fixture. Site 2 has suspended its entries of a global key, and a sequence's counter."""
+    cluster = install_data_directories(
+        start_cluster, REPOSITORY / "tests" / "fixtures" / "unfinished_repair" / "0.3.1", 3)
+    cluster.start()
+    assert read_report(cluster, "object_name", "sequence_suspended") == [("wagons_number_seq",)]
+    connection = cluster.connect(2)
+    codes = range(1, 41)
+    lookup = "SELECT FROM wagons WHERE code = {}"
+    assert list_found_codes(connection, lookup, codes) == ([*codes], [])
+    assert_script_results(connection, """
+INSERT INTO wagons VALUES (2, 41)
+-- expected: ERROR 55000
+SELECT setval('wagons_number_seq', 1000)
+INSERT INTO wagons SELECT 3, n FROM generate_series(1, 41) n ON CONFLICT DO NOTHING
+-- expected: INSERT 0 1
+""")
+
+
+def test_key_whose_rebuild_fails_is_invalid(start_cluster):
+    """An entry's key is a few bytes longer than that of the site's own index. So one of site 2's
+    rows, whose deletion it loses, fits only the latter."""
+    cluster = start_cluster(2, 1)
+    connection = cluster.connect()
+    connection.execute(f"""CREATE TABLE wagons (site int NOT NULL, code text) {BY_SITE};
+        INSERT INTO wagons SELECT 2, repeat('x', n) FROM generate_series(4070, 4100) n""")
+    with replace_with_old_disks(cluster, [2]):
+        commit_statement(connection, "DELETE FROM wagons; ALTER TABLE wagons ADD UNIQUE (code)")
+    (detail,), = read_report(cluster, "detail", "invalid_key")
+    assert "exceeds maximum 4096" in detail
+    lookup = "SELECT FROM wagons WHERE code = repeat('x', {})"
+    found_lengths, _ = list_found_codes(connection, lookup, range(4070, 4101))
+    saved_rows = read_saved_rows(cluster, "wagons", "length(code)")[2]
+    assert found_lengths + [length for length, in saved_rows] == [*range(4070, 4101)]

@@ -1,13 +1,12 @@
 """A sequence repeats no value after a forced recovery."""
 
-import contextlib
 import subprocess
 
 import psycopg
 import pytest
 
 from forced_recovery import (commit_statement, create_wagons, force_recovery_after,
-                             lose_sequence_values, replace_with_old_disks)
+                             lose_sequence_values, replace_with_old_disks, wait_for_recovery_status)
 from local_cluster import wait_until
 from support import BY_SITE, assert_script_results, fetch_value, try_statement
 
@@ -30,7 +29,7 @@ def count_duplicate_ids(cluster):
 @pytest.mark.parametrize("site_count, late_site", [(2, None), (3, 3), (3, 2)],
                          ids=["all_sites", "third_site_down", "complete_site_down"])
 def test_surviving_setval_is_kept(start_cluster, site_count, late_site):
-    """Site 2 loses nothing. The first two sites to be forced repair without `late_site`."""
+    """Site 2 loses nothing. The first two sites to be forced wait for `late_site`."""
     cluster = start_cluster(site_count, 1)
     sites = range(1, site_count + 1)
     connection = cluster.connect(2)
@@ -46,11 +45,12 @@ def test_surviving_setval_is_kept(start_cluster, site_count, late_site):
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         if late_site:
             cluster.run_command("kill", site=late_site)
-    for site in early_sites:
-        insert_wagons(cluster, site)
     if late_site:
+        for site in early_sites:
+            wait_for_recovery_status(cluster, site, f"waiting for every site: site {late_site}")
         cluster.run_command("restart", "--force-recovery", site=late_site)
-        insert_wagons(cluster, late_site)
+    for site in sites:
+        insert_wagons(cluster, site)
     assert count_duplicate_ids(cluster) == 0
     assert fetch_value(cluster.connect(2), "SELECT min(id) FROM wagons WHERE site = 2") > LOST_START
 
@@ -76,7 +76,7 @@ def test_surviving_setval_is_kept_in_either_direction(start_cluster):
 
 
 def lose_setval_while_site_2_is_down(start_cluster, value):
-    """Only site 2 keeps setval(`value`), and sites 1 and 3 serve without it. It also keeps
+    """Only site 2 keeps setval(`value`), and sites 1 and 3 wait for it. It also keeps
     values that each site has handed out after that call. Returns the cluster."""
     cluster = start_cluster(3, 1)
     connection = cluster.connect(2)
@@ -91,7 +91,7 @@ def lose_setval_while_site_2_is_down(start_cluster, value):
         commit_statement(connection, "SELECT FROM wagons FOR UPDATE")
         cluster.run_command("kill", site=2)
     for site in (1, 3):
-        insert_wagons(cluster, site)
+        wait_for_recovery_status(cluster, site, "waiting for every site: site 2")
     return cluster
 
 
@@ -101,23 +101,17 @@ def test_setval_is_repeated_when_its_site_returns(start_cluster, options):
     cluster = lose_setval_while_site_2_is_down(start_cluster, value)
     cluster.run_command("restart", *options, site=2)
 
-    def is_past_value(site):
-        with contextlib.suppress(psycopg.OperationalError), cluster.connect(site) as connection:
-            return fetch_value(connection, "SELECT nextval('wagons_id_seq')") > value
-
     for site in (1, 2, 3):
-        wait_until(lambda: is_past_value(site), 60)
+        cursor = cluster.poll_query("SELECT nextval('wagons_id_seq')", site, timeout_s=120)
+        assert cursor.fetchone()[0] > value
         insert_wagons(cluster, site)
     assert count_duplicate_ids(cluster) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-350: the repair does not wait for the only site with the setval()")
-def test_setval_of_unreachable_site_is_repeated(start_cluster):
-    value = 5_000_000_000
-    connection = lose_setval_while_site_2_is_down(start_cluster, value).connect(1)
-    if fetch_value(connection, "SELECT nextval('wagons_id_seq')") <= value:
-        pytest.fail("site 1 continues below the value of setval()")
+def test_no_value_is_handed_out_while_the_site_with_a_setval_is_down(start_cluster):
+    cluster = lose_setval_while_site_2_is_down(start_cluster, 5_000_000_000)
+    with pytest.raises(psycopg.OperationalError):
+        cluster.connect(1).execute("SELECT nextval('wagons_id_seq')")
 
 
 @pytest.mark.parametrize("options", ["MAXVALUE 200", "MAXVALUE 200 CYCLE"], ids=["plain", "cycle"])

@@ -126,6 +126,9 @@ def test_forced_copies_need_no_acceptance_by_every_site(start_cluster):
     for node in (2, 3):
         cluster.start_node(2, node)
     wait_until(lambda: not any("diverged" in mark.read_text() for mark in marks), 60)
+    status = ["status", "--config", cluster.directory / "cluster.toml"]
+    wait_until(lambda: "every site: site 3" in run_interlock(*status, check=False).stdout, 60)
+    start_site(cluster, 3)
     assert cluster.poll_query("SELECT count(*) FROM legs WHERE site = 2", site=2, timeout_s=60)
 
 
@@ -186,7 +189,6 @@ def test_forced_copy_that_had_a_leader_joins_an_unused_copy(start_cluster):
         pytest.fail("the site does not serve")
 
 
-@pytest.mark.xfail(strict=False, reason="BUG-395: the skip depends only on the disk")
 def test_second_forced_recovery_from_one_copy_repeats_no_id(start_cluster):
     """Rows with ids from the counter of site 2 survive at site 1."""
     cluster = start_cluster(2, is_manual=True)

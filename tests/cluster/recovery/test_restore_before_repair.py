@@ -7,12 +7,11 @@ import time
 from datetime import datetime, timezone
 
 import psycopg
-import pytest
 
 from forced_recovery import (commit_statement, count_fares, create_fares, create_wagons,
-                             force_recovery_after, is_repaired, read_copies, replace_with_old_disks,
-                             wait_until_repaired)
-from local_cluster import EXECUTABLE, REPOSITORY, poll_until, wait_until
+                             force_recovery_after, is_repaired, replace_with_old_disks,
+                             wait_for_recovery_status, wait_until_repaired)
+from local_cluster import EXECUTABLE, REPOSITORY, wait_until
 from servers import run_cluster, run_interlock
 from support import BY_SITE, fetch_value
 
@@ -81,7 +80,7 @@ def is_awaiting_repair(cluster, site):
         with cluster.connect(site) as connection:
             connection.execute(f"INSERT INTO wagons VALUES ({site})")
     except psycopg.Error as error:
-        return "after its forced recovery" in str(error)
+        return "is recovering from the loss" in str(error)
     return False
 
 
@@ -111,21 +110,9 @@ def restore_before_repair_of_all_sites(start_cluster, directory):
         yield restored
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-210: a restored site lacks the positions that show a complete copy")
 def test_copies_are_equal_after_a_restore_of_forced_sites(start_cluster, tmp_path):
     with restore_before_repair_of_all_sites(start_cluster, tmp_path) as restored:
-        if count_fares(restored, 2) != [1, 1]:
-            pytest.fail("the copies differ")
-
-
-def test_divergent_copies_are_logged_and_truncation_makes_them_equal(start_cluster, tmp_path):
-    with restore_before_repair_of_all_sites(start_cluster, tmp_path) as restored:
-        assert count_fares(restored, 2) == [1, 0]
-        wait_until(lambda: any('table \\"fares\\" differ at sites' in restored.read_log(site)
-                               for site in (1, 2)), 60)
-        commit_statement(restored.connect(2), "TRUNCATE fares; INSERT INTO fares VALUES (7)")
-        assert read_copies(restored) == [[(7,), (9,)]] * 2
+        assert count_fares(restored, 2) == [1, 1]
 
 
 def test_site_restored_from_an_earlier_release_repairs_before_it_serves(start_cluster):
@@ -146,10 +133,10 @@ def test_site_restored_from_an_earlier_release_repairs_before_it_serves(start_cl
             return connection.execute("INSERT INTO holds VALUES (2, 9)")
 
     cluster.run_command("restart", site=2)
-    cluster.wait_for_leader(2)
-    is_inserted = poll_until(try_insert, 5)
+    wait_for_recovery_status(cluster, 2, "waiting for")
+    assert not try_insert()
     cluster.start()
-    assert is_inserted or poll_until(try_insert, 120)
+    wait_until(try_insert, 120)
 
     def try_schema_change():
         with contextlib.suppress(psycopg.Error), cluster.connect(site=2) as connection:

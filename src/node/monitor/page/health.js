@@ -19,6 +19,9 @@ const formatNodes = numbers => `${numbers.length > 1 ? "nodes" : "node"} ${numbe
 // Returns why the serving node cannot know anything about the sites, or null if it can.
 function findOwnProblem(node) {
   if (node.problem) return {text: node.problem, isSevere: true};
+  if (node.recovery) {
+    return {text: `This site is recovering from the loss of its log: ${node.recovery}`, isSevere: true};
+  }
   if (node.is_isolated) {
     return {
       text: "This node is cut off from its site",

@@ -1,0 +1,253 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/big_endian.h"
+#include "sql/catalog/recovery_keys.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/recovery/phases.h"
+#include "sql/recovery/recovered_tables.h"
+
+namespace interlock::sql {
+namespace {
+
+struct StoredCatalog {
+  std::vector<KeyValue> rows;
+  Catalog catalog;
+};
+
+struct SiteCatalogs {
+  const StoredCatalog& get_stored(SiteId site) const { return by_version.at(versions.at(site)); }
+
+  std::map<SiteId, std::uint64_t> versions;
+  std::map<std::uint64_t, StoredCatalog> by_version;  // Empty if all sites have one version.
+};
+
+// A table whose rows at `site` the newest catalog does not describe as the site's own does.
+struct StaleTable {
+  SiteId site = 0;
+  std::shared_ptr<const Table> definition;
+  std::shared_ptr<const Table> successor;  // The table that has the rows now, or null.
+};
+
+Task<SiteCatalogs> read_site_catalogs(RecoveryStep& step) {
+  const std::vector<SiteId> sites = step.list_sites();
+  SiteOperations reads;
+  for (const SiteId site : sites)
+    reads.push_back({site, make_get_operation(make_catalog_version_key())});
+  const OperationResults results = co_await step.run_operations(std::move(reads));
+  SiteCatalogs catalogs;
+  std::map<std::uint64_t, SiteId> sites_by_version;
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    const std::vector<KeyValue> rows = decode_scanned_rows(results[index]);
+    const std::uint64_t version = rows.empty() ? 0 : load_big_endian(rows.front().value);
+    catalogs.versions[sites[index]] = version;
+    sites_by_version[version] = sites[index];
+  }
+  if (sites_by_version.size() == 1) co_return catalogs;
+  for (const auto& [version, site] : sites_by_version) {
+    SiteOperations read;
+    read.push_back({site, make_catalog_read_operation()});
+    const OperationResults scans = co_await step.run_operations(std::move(read));
+    std::vector<KeyValue> rows = decode_scanned_rows(scans.front());
+    for (auto& [key, row] : rows) {  // See resume_entry_tables().
+      if (get_catalog_row_kind(key) == CatalogRowKind::table_version) row.resize(sizeof(version));
+    }
+    Catalog catalog(rows);
+    if (catalog.get_version() != version)
+      throw_error(error_code::stale_catalog, "the catalog of site {} changed concurrently", site);
+    catalogs.by_version[version] = {std::move(rows), std::move(catalog)};
+  }
+  co_return catalogs;
+}
+
+// Release 0.2.0 drew unordered versions. If it made the lost change, the most common one wins.
+std::uint64_t choose_newest_version(const SiteCatalogs& catalogs) {
+  const auto count_ancestors = [&](const auto& candidate) {
+    return std::ranges::count_if(catalogs.versions, [&](const auto& other) {
+      return other.second == candidate.second ||
+             Catalog::is_later_version(candidate.second, other.second);
+    });
+  };
+  return std::ranges::max_element(catalogs.versions, {}, count_ancestors)->second;
+}
+
+// Returns the table of `catalog` that has the rows of `stale` at `site`, or null. An earlier
+// recovery may have given them to a table `recovered_*`.
+std::shared_ptr<const Table> find_successor(const Catalog& catalog, const Table& stale,
+                                            SiteId site) {
+  const KeySpace key_space = stale.get_primary_key().key_space;
+  if (auto table = catalog.find_table_by_id(stale.id);
+      table && table->get_primary_key().key_space == key_space)
+    return table;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (table->get_primary_key().key_space == key_space &&
+        (table->get_only_site(site) == 0 || table->get_only_site(site) == site))
+      return table;
+  }
+  return nullptr;
+}
+
+// Omits the tables without rows.
+Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCatalogs& catalogs,
+                                                const Catalog& newest) {
+  std::vector<StaleTable> candidates;
+  SiteOperations scans;
+  for (const auto& [site, version] : catalogs.versions) {
+    if (version == newest.get_version()) continue;
+    for (const auto& [name, stale] : catalogs.get_stored(site).catalog.get_tables()) {
+      if (stale->is_internal()) continue;
+      std::shared_ptr<const Table> successor = find_successor(newest, *stale, site);
+      if (successor && (successor->id != stale->id || !needs_row_recovery(*stale, *successor)))
+        continue;
+      candidates.push_back({site, stale, std::move(successor)});
+      scans.push_back(
+          {site, make_scan_operation(get_key_range(stale->get_primary_key().key_space))});
+      scans.back().operation.set_page_bytes(1);
+    }
+  }
+  const OperationResults results = co_await step.run_operations(std::move(scans));
+  std::vector<StaleTable> tables;
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (!results[index].data().empty()) tables.push_back(std::move(candidates[index]));
+  }
+  co_return tables;
+}
+
+// A lost transaction may have copied or converted the rows before it dropped them, and no recovery
+// can repeat that.
+void keep_dropped_rows(RecoveryStep& step, const Catalog& newest, const StaleTable& stale,
+                       CatalogChange& change) {
+  const Table recovered = make_recovered_table(newest, *stale.definition, stale.site,
+                                               step.get_context().get_environment(), change);
+  change.put_table(recovered);
+  const std::string name = newest.format_qualified_name(recovered.name);
+  step.add_report_entry(
+      {ReportKind::saved_rows, stale.site, stale.definition->name, name,
+       fmt::format(R"(site {} lost a DROP, TRUNCATE or rewrite of table "{}". Its earlier rows )"
+                   "are in {}",
+                   stale.site, stale.definition->name, name)});
+}
+
+// A site that serves must not read an index before it has the entries. An index build
+// publishes it again.
+void unpublish_incomplete_indexes(const StaleTable& stale, Environment& environment,
+                                  CatalogChange& change) {
+  const auto changed = change.writes.find(make_table_key(stale.successor->id));
+  Table table = changed == change.writes.end() ? *stale.successor : decode_table(*changed->second);
+  for (Index& index : table.indexes) {
+    if (!may_lack_entries(*stale.definition, index)) continue;
+    index.state = IndexState::building;
+    table.version = environment.draw_random_bits();
+    change.put_table(table);
+  }
+}
+
+// Returns the change from `stored` to `newest`. It keeps the key spaces of `recovered`.
+CatalogChange compute_catalog_difference(const StoredCatalog& stored, const StoredCatalog& newest,
+                                         const Catalog& recovered) {
+  CatalogChange change;
+  for (const auto& [key, row] : stored.rows) change.writes[key] = std::nullopt;
+  for (const auto& [key, row] : newest.rows) change.writes[key] = row;
+  for (const auto& [key, row] : stored.rows) {
+    if (change.writes[key] == row) change.writes.erase(key);
+  }
+  change.writes.erase(make_catalog_version_key());
+
+  std::set<KeySpace> key_spaces;
+  for (const auto& [name, table] : recovered.get_tables()) {
+    for (const Index& index : table->indexes) key_spaces.insert(index.key_space);
+  }
+  for (const auto& [name, table] : stored.catalog.get_tables()) {
+    for (const Index& index : table->indexes) {
+      if (!key_spaces.contains(index.key_space)) change.drop_key_space(index.key_space);
+    }
+  }
+  return change;
+}
+
+// Release 0.3.1 appended a byte to the version row of each entry table that a recovering site had
+// not yet compared.
+void resume_entry_tables(RecoveryStep& step, const Catalog& catalog) {
+  std::vector<KeyValue> rows;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (table->is_internal())
+      rows.push_back({make_table_version_key(table->id), encode_version(table->version)});
+  }
+  if (rows.empty()) return;
+  for (const auto& recovering : step.get_progress().recovering_sites())
+    step.add_operation(recovering.site(), make_put_operation(rows));
+}
+
+// A site that lacks a schema change lacks the rows that it wrote too.
+void remove_stale_sources(proto::RecoveryProgress& progress, const SiteCatalogs& catalogs,
+                          std::uint64_t newest_version) {
+  std::vector<SiteId> current_sites;
+  std::vector<SiteId> sources;
+  for (const auto& [site, version] : catalogs.versions) {
+    if (version != newest_version) continue;
+    current_sites.push_back(site);
+    if (std::ranges::count(progress.source_sites(), site.get_value()) != 0) sources.push_back(site);
+  }
+  progress.clear_source_sites();
+  for (const SiteId site : sources.empty() ? current_sites : sources)
+    progress.add_source_sites(site);
+}
+
+}  // namespace
+
+Task<bool> install_newest_catalog(RecoveryStep& step) {
+  const SiteCatalogs catalogs = co_await read_site_catalogs(step);
+  if (catalogs.by_version.empty()) {
+    // The job has read its catalog without waiting for a change that was in doubt.
+    if (catalogs.versions.begin()->second != step.get_catalog().get_version())
+      throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+    resume_entry_tables(step, step.get_catalog());
+    co_return true;
+  }
+  const StoredCatalog& newest = catalogs.by_version.at(choose_newest_version(catalogs));
+  const std::uint64_t newest_version = newest.catalog.get_version();
+  remove_stale_sources(step.get_progress(), catalogs, newest_version);
+  for (const auto& [site, version] : catalogs.versions) {
+    if (version == newest_version) continue;
+    step.add_report_entry(
+        {.kind = ReportKind::lost_schema_change,
+         .site = site,
+         .detail = fmt::format("site {} had lost a schema change, and has the newest catalog again",
+                               site)});
+  }
+
+  Environment& environment = step.get_context().get_environment();
+  CatalogChange additions;
+  const std::vector<StaleTable> tables = co_await list_stale_tables(step, catalogs, newest.catalog);
+  for (const StaleTable& stale : tables) {
+    if (!stale.successor) {
+      keep_dropped_rows(step, newest.catalog, stale, additions);
+      continue;
+    }
+    // The site stores this, and not the job, because a later recovery must find it too.
+    const KeyValue row{
+        make_recovery_key(RecoveryRowKind::stale_table) + encode_version(stale.definition->id),
+        encode_table(*stale.definition)};
+    step.add_operation(stale.site, make_put_operation({row}));
+    if (!step.is_recovering(stale.site))
+      unpublish_incomplete_indexes(stale, environment, additions);
+  }
+  additions.version = newest.catalog.make_next_version(environment.draw_random_bits());
+  const Catalog recovered = newest.catalog.apply_change(additions);
+  for (const auto& [site, version] : catalogs.versions) {
+    CatalogChange change = compute_catalog_difference(catalogs.get_stored(site), newest, recovered);
+    for (const auto& [key, row] : additions.writes) change.writes[key] = row;
+    change.version = additions.version;
+    step.add_operation(site, make_catalog_change_operation(version, change));
+  }
+  resume_entry_tables(step, recovered);
+  co_return true;
+}
+
+}  // namespace interlock::sql

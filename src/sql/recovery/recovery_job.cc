@@ -1,0 +1,279 @@
+#include "sql/recovery/recovery_job.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "sql/catalog/recovery_keys.h"
+#include "sql/ddl/index_build.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/jobs/job_store.h"
+#include "sql/recovery/foreign_key_check.h"
+#include "sql/recovery/phases.h"
+#include "sql/recovery/recovery_start.h"
+
+namespace interlock::sql {
+namespace {
+
+using Progress = proto::RecoveryProgress;
+
+constexpr Duration driver_poll_interval = 200ms;
+constexpr std::uint64_t first_recovery_job_id = 0x0100'0000'0000'0000;
+
+constexpr std::array<std::string_view, Progress::Phase_ARRAYSIZE> phase_descriptions = {
+    "waiting for every site",
+    "installing the newest catalog",
+    "checking the rows of tables whose definition was lost",
+    "comparing the copies of replicated tables",
+    "rebuilding global keys",
+    "advancing sequences",
+    "finishing"};
+
+Task<bool> have_different_catalogs(JobContext& context) {
+  const kv::KeyRange range = get_catalog_range(CatalogRowKind::catalog_version);
+  const auto are_different = [](const std::vector<std::vector<KeyValue>>& site_rows) {
+    return std::ranges::any_of(site_rows, [&](const std::vector<KeyValue>& rows) {
+      return !std::ranges::equal(rows, site_rows.front(), {}, &KeyValue::value, &KeyValue::value);
+    });
+  };
+  if (!are_different(co_await context.scan_each_site(range))) co_return false;
+  // A schema change may have been on its way. Locks are certain, but can abort one.
+  SiteOperations reads;
+  for (SiteId site = 1; site <= context.get_site_count(); ++site)
+    reads.push_back({site, make_get_operation(make_catalog_version_key())});
+  const OperationResults results = co_await context.run_transaction(std::move(reads));
+  std::vector<std::vector<KeyValue>> site_rows;
+  for (const proto::OperationResult& result : results)
+    site_rows.push_back(decode_scanned_rows(result));
+  co_return are_different(site_rows);
+}
+
+// A site may have lost the job of an unfinished index, and install_newest_catalog() may need one.
+Task<> start_missing_index_builds(RecoveryStep& step) {
+  for (const auto& entry : step.get_catalog().get_tables()) {
+    for (const Index& index : entry.second->indexes) {
+      if (index.state != IndexState::building) continue;
+      const std::optional<JobDefinition> build =
+          co_await find_missing_index_build(step.get_context(), *entry.second, index.key_space);
+      if (build) co_await create_job_if_absent(step.get_context(), *build);
+    }
+  }
+}
+
+class RecoveryJob final : public Job {
+ public:
+  RecoveryJob(LeaderJobContext& context, std::uint64_t term) : context_(context), term_(term) {}
+
+  Task<> run(JobSteps& steps) override {
+    std::optional<Error> failure;
+    try {
+      co_return co_await recover_sites(steps);
+    } catch (const Error& error) {
+      failure = error;
+    }
+    if (phase_ == Progress::GLOBAL_KEYS && page_size_.record_failure(*failure))
+      key_failure_ = failure;
+    co_await record_status(describe_failure(*failure));
+    throw Error(*failure);
+  }
+
+ private:
+  // Anybody may read the status, and the errors of the later phases can have values of rows.
+  std::string describe_failure(const Error& error) const {
+    const std::string_view phase = phase_descriptions[phase_];
+    if (phase_ != Progress::START) {
+      return fmt::format("{}, again after error {} (see interlock_jobs and interlock_in_doubt)",
+                         phase, error.code);
+    }
+    if (error.code == error_code::object_not_in_prerequisite_state) return error.message;
+    return fmt::format("{}: {}", phase, error.message);
+  }
+
+  Task<> recover_sites(JobSteps& steps) {
+    phase_ = Progress::START;
+    const SiteRecoveryRows rows = co_await read_home_recovery_rows(context_);
+    status_ = rows.status;
+    const bool is_home_recovering = term_ != 0 && rows.completed_term != encode_version(term_);
+    // A leader of an earlier release neither checks the epoch nor reads an invalid key.
+    if (context_.get_cluster_version() < ClusterVersion::v5) {
+      throw Error(
+          error_code::object_not_in_prerequisite_state,
+          "waiting for cluster version 5: start every node of every site with this release");
+    }
+    if (is_home_recovering && rows.recorded_term != encode_version(term_)) {
+      SiteOperations record;
+      record.push_back(
+          {context_.get_home_site(), make_loss_record_operation(context_, rows, term_)});
+      Task<OperationResults> step = steps.commit_step(std::move(record), {});
+      co_await step;
+    }
+    if (!co_await acquire_epoch(steps)) co_return co_await steps.commit_last_step(SiteOperations());
+
+    std::optional<Catalog> catalog;
+    for (bool is_first_step = true;; is_first_step = false) {
+      phase_ = decode_recovery_progress(steps).phase();
+      if (!catalog) catalog = co_await context_.read_home_catalog();
+      // The status keeps a failure until a step has committed.
+      if (!is_first_step || !status_.starts_with(phase_descriptions[phase_]))
+        co_await record_status(std::string(phase_descriptions[phase_]));
+      RecoveryStep step(context_, steps, *catalog);
+      if (phase_ == Progress::COMPLETION) co_return co_await complete_recovery(step);
+      if (co_await run_phase(step)) {
+        step.get_progress().set_phase(static_cast<Progress::Phase>(phase_ + 1));
+        step.get_progress().clear_cursor();
+      }
+      co_await step.commit(static_cast<double>(phase_) / Progress::Phase_ARRAYSIZE);
+      page_size_.record_success();
+      if (phase_ == Progress::CATALOG || !step.get_catalog_change().writes.empty()) catalog.reset();
+    }
+  }
+
+  // Starts the recovery again unless every site has the epoch of the job's progress. Returns false
+  // if nothing is left to do, as after another site's job has recovered this site.
+  Task<bool> acquire_epoch(JobSteps& steps) {
+    const SiteId home_site = context_.get_home_site();
+    for (;; co_await context_.sleep_for(driver_poll_interval)) {
+      const std::map<SiteId, SiteRecoveryRows> rows = co_await read_all_recovery_rows(context_);
+      const std::string epoch = decode_recovery_progress(steps).epoch();
+      if (!epoch.empty() &&
+          std::ranges::all_of(rows, [&](const auto& site) { return site.second.epoch == epoch; }))
+        co_return true;
+      if (!rows.at(home_site).is_recovering() && !co_await have_different_catalogs(context_))
+        co_return false;
+      const auto lowest =
+          std::ranges::find_if(rows, [](const auto& site) { return site.second.is_recovering(); });
+      if (lowest != rows.end() && lowest->first != home_site) {
+        std::string status = lowest->second.status;
+        if (status.empty()) status = phase_descriptions.front();
+        co_await record_status(
+            fmt::format("site {} runs the job, and is {}", lowest->first, status));
+        continue;
+      }
+      const Catalog unused_catalog;
+      RecoveryStep step(context_, steps, unused_catalog);
+      co_await start_recovery(step, rows);
+      co_await step.commit(0);
+      key_failure_.reset();
+      co_return true;
+    }
+  }
+
+  Task<bool> run_phase(RecoveryStep& step) {
+    switch (phase_) {
+      case Progress::CATALOG:
+        co_return co_await install_newest_catalog(step);
+      case Progress::STALE_ROWS:
+        co_return co_await recover_stale_rows(step);
+      case Progress::REPLICAS:
+        co_return co_await recover_replicas(step);
+      case Progress::GLOBAL_KEYS:
+        if (!key_failure_)
+          co_return co_await recover_global_keys(step, page_size_.choose_key_count(step));
+        invalidate_failed_key(step, *std::exchange(key_failure_, std::nullopt));
+        page_size_ = {};
+        co_return false;
+      case Progress::SEQUENCES:
+        co_return co_await recover_sequences(step);
+      default:
+        throw_error(error_code::data_corrupted, "the recovery job has an unexpected phase={}",
+                    static_cast<int>(phase_));
+    }
+  }
+
+  // The report's entries go to every site, so this checks the epoch of all.
+  Task<> complete_recovery(RecoveryStep& step) {
+    for (const Progress::RecoveringSite& recovering : step.get_progress().recovering_sites()) {
+      const KeyValue completion{make_recovery_key(RecoveryRowKind::completed_term),
+                                encode_version(recovering.term())};
+      const KeyValue status{make_recovery_key(RecoveryRowKind::status), ""};
+      step.add_operation(recovering.site(), make_put_operation({completion, status}));
+      step.add_report_entry(
+          {.kind = ReportKind::serving,
+           .site = recovering.site(),
+           .detail = fmt::format("site {} serves again. See interlock_recovery_report",
+                                 recovering.site())});
+    }
+    co_await start_missing_index_builds(step);
+    start_foreign_key_check(step);
+    co_await step.commit_as_last_step();
+  }
+
+  // Every node of the site shows it in its health, and in the errors of its clients.
+  Task<> record_status(std::string status) {
+    if (status == status_) co_return;
+    const KeyValue row{make_recovery_key(RecoveryRowKind::status), status};
+    SiteOperations write;
+    write.push_back({context_.get_home_site(), make_put_operation({row})});
+    co_await context_.run_transaction(std::move(write));
+    context_.log_event("recovery: " + status);
+    status_ = std::move(status);
+  }
+
+  LeaderJobContext& context_;
+  const std::uint64_t term_;
+  Progress::Phase phase_ = Progress::START;
+  std::string status_;
+  PageSize page_size_;
+  std::optional<Error> key_failure_;  // Why the current global key cannot be rebuilt.
+};
+
+JobDefinition define_recovery_job(SiteId site, std::string description) {
+  return {.id = JobId{first_recovery_job_id + site},
+          .kind = JobKind::forced_recovery,
+          .site = site,
+          .description = std::move(description),
+          .is_cancelable = false};
+}
+
+Task<std::vector<JobDefinition>> list_recovery_jobs(LeaderJobContext& context, std::uint64_t term,
+                                                    std::uint32_t step_row_count) {
+  std::vector<JobDefinition> jobs;
+  if (term == 0) co_return jobs;
+  const SiteRecoveryRows rows = co_await read_home_recovery_rows(context);
+  if (rows.completed_term == encode_version(term)) co_return jobs;
+  const SiteId site = context.get_home_site();
+  jobs.push_back(
+      define_recovery_job(site, fmt::format("recover site {} from the loss of its log", site)));
+  jobs.back().step_row_count = step_row_count;
+  co_return jobs;
+}
+
+// A site that is recovering refuses the comparison until its job has made the catalogs equal.
+Task<std::vector<JobDefinition>> list_catalog_recovery_jobs(LeaderJobContext& context) {
+  std::vector<JobDefinition> jobs;
+  if (context.get_home_site() == 1 && co_await have_different_catalogs(context))
+    jobs.push_back(define_recovery_job(1, "recover the sites that have lost a schema change"));
+  co_return jobs;
+}
+
+}  // namespace
+
+JobType make_recovery_job_type(LeaderJobContext& context, std::uint64_t recovery_term,
+                               std::uint32_t step_row_count) {
+  return {.kind = JobKind::forced_recovery,
+          .create_job = [&context, recovery_term]() -> std::unique_ptr<Job> {
+            return std::make_unique<RecoveryJob>(context, recovery_term);
+          },
+          .list_required_jobs =
+              [&context, recovery_term, step_row_count] {
+                return list_recovery_jobs(context, recovery_term, step_row_count);
+              },
+          .blocks_other_jobs = true};
+}
+
+JobType make_catalog_comparison_type(LeaderJobContext& context) {
+  JobType type = make_recovery_job_type(context, /*recovery_term=*/0, max_step_row_count);
+  type.list_required_jobs = [&context] { return list_catalog_recovery_jobs(context); };
+  type.blocks_other_jobs = false;
+  return type;
+}
+
+}  // namespace interlock::sql
