@@ -9,6 +9,7 @@
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
 #include "sql/catalog/keys.h"
+#include "sql/types/zone_database.h"
 
 namespace interlock::sql {
 namespace {
@@ -209,7 +210,7 @@ void update_defaults(SchemaContext& context, CatalogChange& change) {
 
 void record_environment(SchemaContext& context, NameBindings& bindings) {
   const Environment& environment = context.get_session().get_environment();
-  bindings.time_zone = environment.time_zone.name();
+  bindings.time_zone = get_zone_name(environment.time_zone);
   bindings.timestamp = environment.transaction_timestamp;
   bindings.is_complete = true;
 }

@@ -8,13 +8,14 @@
 #include "kv/transaction_service.h"
 #include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
+#include "sql/types/zone_database.h"
 
 namespace interlock::sql {
 namespace {
 
 void append_environment(std::string& output, Environment& environment) {
   const bool is_utc = environment.time_zone == TimeZone();
-  append_bytes(output, is_utc ? "" : environment.time_zone.name());
+  append_bytes(output, is_utc ? "" : get_zone_name(environment.time_zone));
   append_varint(output, environment.transaction_timestamp);
   append_varint(output, environment.statement_timestamp);
   append_varint(output, environment.draw_random_bits());

@@ -289,6 +289,7 @@ void Session::begin_statement() {
   begin_transaction();
   transaction_.count_statement();
   statement_memo_ = {};
+  settings_.reload_time_zone();
   if (transaction_.get_statement_count() == 1) {
     environment_.statement_timestamp = environment_.transaction_timestamp;
   } else if (!scheduler_.has_pending_statements()) {

@@ -19,6 +19,7 @@
 #include "sql/types/environment.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
+#include "sql/types/zone_database.h"
 
 namespace interlock::sql {
 namespace {
@@ -123,7 +124,8 @@ Normalized normalize_time_zone(std::string_view value) {
     return fmt::format("<{}>{}{}", offset, offset.front() == '-' ? '+' : '-', offset.substr(1));
   }
   // Clients look the reported name up in their own database, so it needs its exact spelling.
-  return to_lower_case(zone->name()) == to_lower_case(value) ? zone->name() : std::string(value);
+  const std::string name = get_zone_name(*zone);
+  return to_lower_case(name) == to_lower_case(value) ? name : std::string(value);
 }
 
 Normalized normalize_interval_style(std::string_view value) {

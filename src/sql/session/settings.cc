@@ -9,6 +9,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/session/setting_definitions.h"
 #include "sql/types/utf8.h"
+#include "sql/types/zone_database.h"
 
 namespace interlock::sql {
 namespace {
@@ -255,7 +256,7 @@ void Settings::update_derived_values() {
   }
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
   is_speculation_enabled_ = get_value("interlock.speculation") == "on";
-  time_zone_ = *find_time_zone(get_value("TimeZone"));
+  time_zone_ = find_time_zone(get_value("TimeZone")).value_or(time_zone_);
   search_path_ =
       current_.contains("search_path") ? get_stored_value("search_path") : default_search_path;
   output_style_ = {get_value("IntervalStyle") == "iso_8601",
@@ -265,5 +266,7 @@ void Settings::update_derived_values() {
   snapshot_.reset();
   has_unreported_change_ = true;
 }
+
+void Settings::reload_time_zone() { time_zone_ = reload_zone(time_zone_); }
 
 }  // namespace interlock::sql

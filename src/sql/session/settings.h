@@ -100,6 +100,8 @@ class Settings {
   bool has_iso_intervals() const { return output_style_.has_iso_intervals; }
   const OutputStyle& get_output_style() const { return output_style_; }
   const TimeZone& get_time_zone() const { return time_zone_; }
+  // Follows an update of the zone's rules, as the sites do. Call it before each statement.
+  void reload_time_zone();
   bool is_read_only() const { return modes_.is_read_only; }
   bool should_send_notice(NoticeLevel level) const;
 

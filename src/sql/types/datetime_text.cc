@@ -186,7 +186,8 @@ std::optional<std::int64_t> parse_datetime(std::string_view text, TypeId type,
                                            const Environment& environment) {
   if (const auto value = find_special_value(text, type, environment)) return value;
   const std::optional<absl::CivilDay> day = consume_day(text, environment);
-  if (!day) return std::nullopt;
+  // What follows a hyphen here could be a time of day or a UTC offset.
+  if (!day || text.starts_with('-')) return std::nullopt;
   text = trim_whitespace(text);
   const std::int64_t time_of_day = consume_time_of_day(text);
 
@@ -289,14 +290,21 @@ std::optional<int> parse_utc_offset(std::string_view text) {
   return is_negative ? -seconds : seconds;
 }
 
+std::optional<int> parse_posix_offset(std::string_view text) {
+  constexpr std::size_t max_size = std::string_view("+HH").size();
+  if (text.substr(0, text.find(':')).size() > max_size || text.ends_with(':')) return std::nullopt;
+  return parse_utc_offset(text);
+}
+
 TimeZone get_zone_by_name_or_abbreviation(std::string_view name, std::int64_t timestamp,
                                           bool is_local) {
   if (const std::optional<TimeZone> zone = find_abbreviated_zone(name, timestamp, is_local))
     return *zone;
   // Unlike in the TimeZone setting, a bare number is a POSIX offset here.
-  if (const std::optional<int> offset = parse_utc_offset(name))
+  if (const std::optional<int> offset = parse_posix_offset(name))
     return absl::FixedTimeZone(-*offset);
-  if (double hours = 0; !absl::SimpleAtod(to_absl(name), &hours)) {
+  // PostgreSQL would read Abseil's name of a fixed offset with the opposite sign.
+  if (double hours = 0; !absl::SimpleAtod(to_absl(name), &hours) && !name.starts_with("Fixed/")) {
     if (const std::optional<TimeZone> zone = find_time_zone(name)) return *zone;
   }
   throw_error(error_code::invalid_parameter_value, "time zone \"{}\" not recognized", name);

@@ -32,6 +32,8 @@ void append_clock_time(std::string& output, std::uint64_t microseconds);
 
 // Returns the seconds of "+HH", "+HHMM" or "+HH:MM[:SS]", or of their negative forms.
 std::optional<int> parse_utc_offset(std::string_view text);
+// The same without the form HHMM, whose writers count eastward, unlike POSIX.
+std::optional<int> parse_posix_offset(std::string_view text);
 // As find_time_zone(), but an abbreviation such as "CET" is a fixed offset. Throws Error.
 TimeZone get_zone_by_name_or_abbreviation(std::string_view name, std::int64_t timestamp,
                                           bool is_local);

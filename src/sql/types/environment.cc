@@ -14,6 +14,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/datetime_text.h"
 #include "sql/types/utf8.h"
+#include "sql/types/zone_database.h"
 
 namespace interlock::sql {
 namespace {
@@ -42,7 +43,7 @@ std::string_view consume_abbreviation(std::string_view& name) {
 
 std::optional<std::string> find_offset_abbreviation(std::string_view name) {
   const std::string_view abbreviation = consume_abbreviation(name);
-  return parse_utc_offset(name) ? std::optional<std::string>(abbreviation) : std::nullopt;
+  return parse_posix_offset(name) ? std::optional<std::string>(abbreviation) : std::nullopt;
 }
 
 std::optional<TimeZone> find_time_zone(std::string_view name) {
@@ -53,13 +54,13 @@ std::optional<TimeZone> find_time_zone(std::string_view name) {
   const bool is_eastward = skip_prefix(name, "Fixed/UTC");
   std::string_view offset_text = name;
   consume_abbreviation(offset_text);
-  if (const std::optional<int> offset = parse_utc_offset(offset_text)) {
+  if (const std::optional<int> offset = parse_posix_offset(offset_text)) {
     return absl::FixedTimeZone(is_eastward ? *offset : -*offset);
   }
   if (!is_zone_name(name)) return std::nullopt;
   for (const std::string& spelling :
        {std::string(name), to_upper_case(name), capitalize_words(name)}) {
-    if (TimeZone zone; absl::LoadTimeZone(spelling, &zone)) return zone;
+    if (const std::optional<TimeZone> zone = load_named_zone(spelling)) return zone;
   }
   return std::nullopt;
 }

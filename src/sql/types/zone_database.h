@@ -1,0 +1,22 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+// The named zones of the system's tzdata package. A node follows an update of those files while it
+// runs, so nodes with equal files compute equal results. The functions are thread-safe.
+namespace interlock::sql {
+
+// Returns the present rules of the zone with exactly this name.
+std::optional<absl::TimeZone> load_named_zone(const std::string& name);
+
+// Returns the name of `zone`, for find_time_zone(). TimeZone::name() also identifies its file.
+std::string get_zone_name(const absl::TimeZone& zone);
+
+// Returns `zone` with its present rules, or unchanged if it is a fixed offset or has been removed.
+absl::TimeZone reload_zone(const absl::TimeZone& zone);
+
+}  // namespace interlock::sql
