@@ -77,7 +77,7 @@ CsvLayout make_layout(const HeaderCandidate& header,
                       std::span<const std::string> skipped_names) {
   const std::vector<CsvField>& fields = header.record.fields;
   CsvLayout layout{.delimiter = header.delimiter,
-                   .is_every_field_quoted = true,
+                   .is_header_quoted = true,
                    .has_space_after_delimiter =
                        fields.size() > 1 && std::all_of(fields.begin() + 1, fields.end(),
                                                         [](const CsvField& field) {
@@ -103,7 +103,7 @@ CsvLayout make_layout(const HeaderCandidate& header,
       throw make_error("repeats the column " + matches.front().name);
     }
     column.target = matches.front();
-    layout.is_every_field_quoted &= field.is_quoted;
+    layout.is_header_quoted &= field.is_quoted;
   }
   if (std::ranges::none_of(layout.columns,
                            [](auto& column) { return column.target.has_value(); })) {

@@ -20,8 +20,7 @@ struct CsvColumn {
 struct CsvLayout {
   char delimiter = ',';
   std::vector<CsvColumn> columns;
-  // The writer quotes everything, so "" does not distinguish an empty string from NULL.
-  bool is_every_field_quoted = false;
+  bool is_header_quoted = false;
   bool has_space_after_delimiter = false;
   CsvPosition first_record;
 };

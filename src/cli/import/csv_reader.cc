@@ -110,7 +110,7 @@ std::string_view trim_cell_text(std::string_view text) {
 std::string unescape_field(const CsvField& field) {
   std::string value(field.text);
   if (!field.is_quoted) return value;
-  return absl::StrReplaceAll(value, {{"\"\"", "\""}, {"\r\n", "\n"}});
+  return absl::StrReplaceAll(value, {{"\"\"", "\""}});
 }
 
 }  // namespace interlock::cli

@@ -67,7 +67,7 @@ bool is_blank_record(const CsvRecord& record);
 // Returns `text` without leading and trailing ASCII whitespace and no-break spaces.
 std::string_view trim_cell_text(std::string_view text);
 
-// Returns the value of `field`, with single quotes and LF line endings.
+// Returns the value of `field`, with single quotes.
 std::string unescape_field(const CsvField& field);
 
 }  // namespace interlock::cli

@@ -111,15 +111,6 @@ std::string ImportLog::format_adoption(const ImportLog& orphan) const {
       sql::quote_literal(file_path_));
 }
 
-bool ImportLog::has_other_files(SqlConnection& connection) const {
-  return !connection
-              .execute(
-                  fmt::format("SELECT 1 FROM {} WHERE table_name = $1 AND file_path <> $2 LIMIT 1",
-                              quoted_log_name_),
-                  std::array{table_key_, file_path_})
-              .empty();
-}
-
 std::vector<Chunk> ImportLog::read_chunks(SqlConnection& connection) const {
   const SqlConnection::Rows rows = connection.execute(
       fmt::format("SELECT line, row_count, max(first_record_hash) FILTER (WHERE table_name = $1), "

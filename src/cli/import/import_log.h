@@ -36,8 +36,6 @@ class ImportLog {
   std::vector<ImportLog> list_orphaned_logs(SqlConnection& connection) const;
   // Returns the statement that copies the chunks of `orphan` to this log.
   std::string format_adoption(const ImportLog& orphan) const;
-  // True if another file has been imported into the table.
-  bool has_other_files(SqlConnection& connection) const;
 
  private:
   void set_table_key(std::string key);

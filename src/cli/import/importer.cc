@@ -14,7 +14,6 @@
 #include "cli/common/parallel.h"
 #include "cli/import/chunk_loader.h"
 #include "cli/import/input_file.h"
-#include "cli/import/orphaned_import.h"
 #include "cli/import/progress_bar.h"
 
 namespace interlock::cli {
@@ -72,9 +71,23 @@ std::vector<Chunk> read_imported_chunks(SqlConnection& connection, const ImportS
   source.log.clear_if_table_is_empty(connection, source.quoted_table_name);
   if (is_restarted) source.log.clear_file(connection);
   std::vector<Chunk> chunks = source.log.read_chunks(connection);
-  if (is_restarted || !chunks.empty()) return chunks;
-  adopt_orphaned_import(connection, source);
-  return source.log.read_chunks(connection);
+  if (!chunks.empty()) return chunks;
+  // Release 0.3.0 gave a rewritten table a new relfilenode, so only the operator knows whether its
+  // chunks of an unknown table are in the target, or were truncated or dropped.
+  for (const ImportLog& orphan : source.log.list_orphaned_logs(connection)) {
+    if (is_restarted) {
+      orphan.clear_file(connection);
+    } else if (!connection.execute("SELECT 1 FROM " + source.quoted_table_name + " LIMIT 1")
+                    .empty() &&
+               source.log.read_chunks(connection).empty()) {
+      throw std::runtime_error(
+          "an earlier release imported this file into a table that has since been rewritten, "
+          "truncated or dropped; pass --restart to import every row as new, or, if this table was "
+          "only rewritten, first run: " +
+          source.log.format_adoption(orphan));
+    }
+  }
+  return chunks;
 }
 
 // Returns the result of `run`, which must be repeatable. Concurrent imports can abort it.
@@ -90,8 +103,8 @@ auto retry_aborts(const Function& run) {
   }
 }
 
-void load_chunks(const ImportSource& source, const std::vector<Chunk>& chunks,
-                 const ImportOptions& options) {
+void load_chunks(const InputFile& file, const ImportSource& source,
+                 const std::vector<Chunk>& chunks, const ImportOptions& options) {
   ProgressBar progress(count_rows(chunks));
   std::atomic<std::size_t> next_index = 0;
   run_in_parallel(std::min<std::size_t>(options.job_count, chunks.size()), [&](std::size_t job) {
@@ -99,6 +112,7 @@ void load_chunks(const ImportSource& source, const std::vector<Chunk>& chunks,
     const absl::Cleanup stop_others = [&] { next_index = chunks.size(); };
     ChunkLoader loader(source, options.connection_strings, job);
     for (std::size_t index = next_index++; index < chunks.size(); index = next_index++) {
+      file.check_unchanged();
       loader.load_chunk(chunks[index]);
       progress.add_rows(chunks[index].row_count);
     }
@@ -173,7 +187,7 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   if (references_itself(connection, quoted_name)) load_options.job_count = 1;
   if (options.connection_strings.size() > 1)
     retry_aborts([&] { source.log.record_run(connection); });
-  load_chunks(source, chunks, load_options);
+  load_chunks(file, source, chunks, load_options);
   advance_sequences_with_retries(source, layout, options);
   return {count_rows(chunks), count_rows(imported_chunks)};
 }

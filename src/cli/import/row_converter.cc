@@ -65,11 +65,23 @@ std::optional<std::size_t> to_index(std::optional<Convention> convention) {
 }  // namespace
 
 RowConverter::RowConverter(std::string_view text, CsvLayout layout, SpellingOptions spelling)
-    : layout_(std::move(layout)) {
+    : layout_(std::move(layout)),
+      is_every_field_quoted_(layout_.is_header_quoted && !has_unquoted_field(text)) {
   for (const CsvColumn& column : layout_.columns) {
     if (column.target) columns_.push_back(*column.target);
   }
   detect_conventions(text, spelling);
+}
+
+bool RowConverter::has_unquoted_field(std::string_view text) const {
+  CsvReader reader(text, layout_.delimiter, layout_.first_record);
+  for (CsvRecord record; reader.read_record(record);) {
+    const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
+    for (std::size_t index = 0; index < field_count; ++index) {
+      if (layout_.columns[index].target && !record.fields[index].is_quoted) return true;
+    }
+  }
+  return false;
 }
 
 CsvReader RowConverter::make_reader(std::string_view text, CsvPosition position) const {
@@ -173,6 +185,7 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
   };
   bool uses_decimal_mark = false;
   bool uses_date_order = false;
+  bool uses_quoting = false;
   CsvReader reader = make_reader(text, position);
   for (CsvRecord record; row_count > 0 && reader.read_record(record); --row_count) {
     const std::size_t field_count = std::min(record.fields.size(), layout_.columns.size());
@@ -180,7 +193,9 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
       const std::optional<ColumnDescription>& target = layout_.columns[index].target;
       const ValueKind kind = target ? get_value_kind(target->type) : ValueKind::other;
       const std::string_view cell = trim_cell_text(record.fields[index].text);
-      if (kind == ValueKind::date) {
+      if (kind == ValueKind::text) {
+        uses_quoting |= record.fields[index].is_quoted && record.fields[index].text.empty();
+      } else if (kind == ValueKind::date) {
         uses_date_order = uses_date_order || is_ambiguous(read_date(cell));
       } else if ((kind == ValueKind::integer || kind == ValueKind::decimal) &&
                  cell.find_first_of(".,") != cell.npos) {
@@ -189,7 +204,8 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
     }
   }
   std::string description =
-      fmt::format("{} {} {} {} {}", layout_.delimiter, layout_.is_every_field_quoted,
+      fmt::format("{} {} {} {} {}", layout_.delimiter,
+                  uses_quoting ? is_every_field_quoted_ : layout_.is_header_quoted,
                   layout_.has_space_after_delimiter, uses_decimal_mark ? decimal_mark_index_ : 0,
                   uses_date_order ? date_order_index_ : 0);
   for (std::size_t index = 0; index < layout_.columns.size(); ++index) {
@@ -202,7 +218,7 @@ std::int64_t RowConverter::hash_conversion(std::string_view text, CsvPosition po
 RowConverter::Value RowConverter::convert_field(const CsvField& field, Oid type) const {
   const ValueKind kind = get_value_kind(type);
   if (kind == ValueKind::text) {
-    const bool is_explicit = field.is_quoted && !layout_.is_every_field_quoted;
+    const bool is_explicit = field.is_quoted && !is_every_field_quoted_;
     return field.text.empty() && !is_explicit ? Value() : unescape_field(field);
   }
   const std::string_view text = trim_cell_text(field.text);

@@ -39,12 +39,14 @@ class RowConverter {
                                std::size_t row_count) const;
 
  private:
+  bool has_unquoted_field(std::string_view text) const;
   void detect_conventions(std::string_view text, SpellingOptions spelling);
   // True if the blank `record` has all columns, and a quoted string that is a value and not NULL.
   bool has_quoted_string(const CsvRecord& record) const;
   Value convert_field(const CsvField& field, Oid type) const;
 
   CsvLayout layout_;
+  bool is_every_field_quoted_;  // The writer then has no other spelling of NULL than "".
   // Indexes into Readings.
   std::size_t decimal_mark_index_ = 0;
   std::size_t date_order_index_ = 0;

@@ -117,8 +117,9 @@ def test_import_resumes_after_a_rewrite_by_an_earlier_release(start_cluster, tmp
     path.write_text("amount\n1\n")
     with cluster.connect() as connection:
         connection.execute("UPDATE import_progress SET file_path = %s", [str(path)])
-        run_interlock("import", "--data-dir", cluster.directory, "--table", "counts", path,
-                      check=False).check_returncode()
+        command = ("import", "--data-dir", cluster.directory, "--table", "counts", path)
+        connection.execute(run_interlock(*command, check=False).stderr.split("first run: ")[1])
+        run_interlock(*command)
         assert read_rows(connection, "counts") == [(1,)]
 
 
@@ -129,97 +130,33 @@ def orphan_imports(connection):
         UPDATE import_progress SET table_name = 'relfilenode 1'""")
 
 
-def test_orphaned_import_is_recognized_by_its_rows(start_cluster):
-    cluster = start_cluster()
-    connection = cluster.connect()
-    connection.execute("""CREATE TYPE kind AS ENUM ('fixed'); CREATE DOMAIN code AS varchar(9);
-        CREATE TABLE fees (amount numeric(6, 2), content code, kind kind, details json,
-                           day timestamptz, flag bool, tags int[], mark char(3), id serial)""")
-    text = ("amount,content,kind,details,day,flag,tags,mark\n"
-            "1,it's a\\b,fixed,{},2027-01-02,t,{1},x\n" + "2,,,,,,,\n" * 2)
-    cluster.import_text("fees", text, "--chunk-rows", "2").check_returncode()
-    orphan_imports(connection)
-    for _ in range(2):
-        cluster.import_text("fees", text + "3,,,,,,,\n").check_returncode()
-        assert [row[0] for row in read_rows(connection, "fees")] == [1, 2, 2, 3]
-
-    orphan_imports(connection)
-    connection.execute("TRUNCATE fees; INSERT INTO fees VALUES (0)")
-    cluster.import_text("fees", text + "3,,,,,,,\n").check_returncode()
-    assert [row[0] for row in read_rows(connection, "fees")] == [0, 1, 2, 2, 3]
-
-
-@pytest.mark.parametrize("row_count, change", [
-    (3, "DELETE FROM fees WHERE code = 1"), (20_001, "SELECT"),
-    (3, "INSERT INTO import_progress SELECT 'relfilenode ' || relfilenode, 'other', 2, 0, 0, 1 "
-        "FROM pg_class WHERE relname = 'fees'")], ids=["some_rows", "large", "other_file"])
-def test_uncertain_orphaned_import_is_refused(start_cluster, row_count, change):
+@pytest.mark.parametrize("change", ["SELECT", "DELETE FROM fees WHERE code = 1",
+                                    "ALTER TABLE fees ALTER code TYPE bigint USING code * 100"])
+def test_orphaned_import_is_refused_until_the_operator_decides(start_cluster, change):
     cluster = start_cluster()
     connection = cluster.connect()
     connection.execute("CREATE TABLE fees (code int)")
-    text = "code\n" + "".join(f"{code}\n" for code in range(row_count))
+    text = "code\n1\n2\n3\n"
     cluster.import_text("fees", text).check_returncode()
-    orphan_imports(connection)
     connection.execute(change)
+    orphan_imports(connection)
     expected = read_rows(connection, "fees")
-    error = cluster.import_text("fees", text).stderr
-    assert "--restart" in error
-    connection.execute(error.split("first run: ")[1])
+    assert "--restart" in cluster.import_text("fees", "code\n4\n").stderr
+    connection.execute(cluster.import_text("fees", text).stderr.split("first run: ")[1])
     cluster.import_text("fees", text).check_returncode()
     assert read_rows(connection, "fees") == expected
 
 
-@pytest.mark.parametrize("chunk_row_count", ["2", "10"])
-def test_changed_file_of_an_orphaned_import_duplicates_no_row(start_cluster, chunk_row_count):
-    cluster = start_cluster()
-    connection = cluster.connect()
-    connection.execute("CREATE TABLE fees (code int)")
-    options = ("--chunk-rows", chunk_row_count)
-    cluster.import_text("fees", "code\n1\n2\n3\n", *options).check_returncode()
-    orphan_imports(connection)
-    for codes, message in [("124", "--restart"), ("423", "--restart"), ("56782", "--restart"),
-                           ("12x", '"x"')]:
-        assert message in cluster.import_text("fees", "\n".join(["code", *codes]), *options).stderr
-        assert read_rows(connection, "fees") == [(1,), (2,), (3,)]
-    cluster.import_text("fees", "code\n4\n", *options).check_returncode()
-    assert read_rows(connection, "fees") == [(1,), (2,), (3,), (4,)]
-
-
-def test_large_changed_file_of_an_orphaned_import_is_refused(start_cluster):
-    cluster = start_cluster()
-    connection = cluster.connect()
-    connection.execute("CREATE TABLE fees (code int)")
-    cluster.import_text("fees", "code\n1\n2\n").check_returncode()
-    orphan_imports(connection)
-    added_rows = "".join(f"{code}\n" for code in range(10, 21_000))
-    assert "--restart" in cluster.import_text("fees", f"code\n{added_rows}1\n3\n").stderr
-    assert read_rows(connection, "fees") == [(1,), (2,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-329: the log names the importer's release, and not the nodes'")
-def test_import_is_recognized_after_a_rewrite_by_earlier_nodes(start_cluster):
+def test_restart_forgets_an_orphaned_import(start_cluster):
     cluster = start_cluster()
     connection = cluster.connect()
     connection.execute("CREATE TABLE fees (code int)")
     cluster.import_text("fees", "code\n1\n").check_returncode()
-    connection.execute(  # A rewrite by 0.3.0 gives the table another relfilenode.
-        "UPDATE import_progress SET table_name = regexp_replace(table_name, '[0-9]+$', '1')")
-    cluster.import_text("fees", "code\n1\n")
-    assert read_rows(connection, "fees") == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-329: nothing tells such a rewrite from a TRUNCATE and an INSERT")
-def test_orphaned_import_is_recognized_after_its_values_changed(start_cluster):
-    cluster = start_cluster()
-    connection = cluster.connect()
-    connection.execute("CREATE TABLE fees (amount int)")
-    cluster.import_text("fees", "amount\n1\n").check_returncode()
-    connection.execute("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100")
     orphan_imports(connection)
-    cluster.import_text("fees", "amount\n1\n")
-    assert read_rows(connection, "fees") == [(100,)]
+    for options in (["--restart"], []):
+        connection.execute("TRUNCATE fees; INSERT INTO fees VALUES (0)")
+        cluster.import_text("fees", "code\n1\n", *options).check_returncode()
+        assert read_rows(connection, "fees") == [(0,), (1,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
