@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdlib>
 #include <thread>
 #include <utility>
@@ -176,6 +177,7 @@ void initialize_data_directory(const NodeOptions& options) {
 int run_node(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
   umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGHUP, SIG_IGN);  // Sent by log rotation, and when a terminal closes.
   configure_logging(options.address);
   if (config.topology.is_removed(options.address)) return report_removal(options.address);
   const kv::NodeEndpoints& self = config.get_node(options.address);

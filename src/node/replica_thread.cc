@@ -117,9 +117,9 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       serialization_workers_(serialization_thread_count) {
   site::ReplicaOptions replica_options =
       make_replica_options(options, settings, views_, mirror_thread_.get_service());
-  replica_options.copy_state = directory_.read_copy_state();
+  replica_options.copy_state = directory_.get_copy_mark().get_state();
   replica_options.on_copy_state_changed = [this](CopyState state) {
-    directory_.write_copy_state(state);
+    directory_.get_copy_mark().set_state(state);
   };
   replica_ = site::create_replica(replica_options, *log_store_, *row_store_, *executor_, *this);
 }
@@ -303,6 +303,7 @@ TimePoint ReplicaThread::finish_turn() {
   serialization_workers_.start_tasks();
   for (auto& channel : reply_channels_) channel.flush_messages();
   const TimePoint now = get_time();
+  directory_.get_copy_mark().refresh(now);
   const TimePoint network_deadline = network_.run_timers(now);
   const Duration turn_interval = pacer_.update_interval(now);
   loop_.set_turn_interval(turn_interval);

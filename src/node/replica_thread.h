@@ -108,7 +108,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   SessionHandler session_handler_;
   net::EventLoop loop_;
   TurnPacer pacer_;
-  const storage::DataDirectory directory_;
+  storage::DataDirectory directory_;
   const std::unique_ptr<raft::LogStore> log_store_;
   const std::unique_ptr<kv::RowStore> row_store_;
   DiskQueryResources query_resources_;

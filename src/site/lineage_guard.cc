@@ -123,6 +123,7 @@ std::string LineageGuard::describe_refusal() const {
 }
 
 void LineageGuard::set_copy_state(CopyState state) {
+  if (state.kind == CopyKind::original && is_copy() && refusing_sites_ == 0) problem_.clear();
   if (std::exchange(copy_state_, state) != state) options_.on_copy_state_changed(state);
 }
 
@@ -423,6 +424,7 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
 }
 
 std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
+  if (is_copy() && !is_awaiting_acceptance(now)) problem_ = describe_refusal();
   if (now < next_record_time_) return std::nullopt;
   next_record_time_ = options_.site_count > 1 ? now + record_interval : TimePoint::max();
   proto::SiteLineage lineage;

@@ -79,7 +79,7 @@ class LineageGuard {
   // True if another site refuses this site's data, or if that is a copy that not all other sites
   // have accepted. It must then not be served.
   bool is_site_refused() const { return refusing_sites_ != 0 || is_copy() || is_fenced(); }
-  // Requires is_site_refused(). A copy is no get_problem(), because it usually serves in a moment.
+  // Requires is_site_refused(). A copy becomes get_problem() once it has waited for acceptance.
   std::string describe_refusal() const;
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
   std::string get_problem() const { return is_fenced() ? describe_refusal() : problem_; }

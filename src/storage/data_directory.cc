@@ -27,8 +27,6 @@ constexpr std::string_view rows_name = "rows";
 constexpr std::string_view mirrors_name = "mirrors";
 constexpr std::string_view topology_name = "topology";
 constexpr std::string_view inode_name = "inode";
-constexpr std::string_view diverged_mark = "diverged\n";
-constexpr char branch_prefix[] = "branch_id=";
 constexpr std::string_view incomplete_marker_name = "incomplete";
 constexpr std::string_view removed_marker_name = "removed";
 constexpr std::string_view version_prefix = "format_version=";
@@ -197,23 +195,7 @@ DataDirectory::DataDirectory(fs::path path, const NodeIdentity& identity, bool a
     check_no_stores(path_);
     write_identity(path_, identity);
   }
-  if (!fs::exists(path_ / inode_name)) write_copy_state({});
-}
-
-CopyState DataDirectory::read_copy_state() const {
-  const std::string content = read_file(path_ / inode_name);
-  const std::pair<std::string, std::string> fields = absl::StrSplit(content, branch_prefix);
-  CopyState state;
-  if (!absl::SimpleAtoi(fields.second, &state.branch_id)) return {CopyKind::copy};
-  if (fields.first == describe_inode(path_ / identity_name)) return state;
-  return fields.first == diverged_mark ? CopyState{CopyKind::diverged, state.branch_id}
-                                       : CopyState{CopyKind::copy};
-}
-
-void DataDirectory::write_copy_state(CopyState state) const {
-  std::string mark(state.kind == CopyKind::diverged ? diverged_mark : "");
-  if (state.kind == CopyKind::original) mark = describe_inode(path_ / identity_name);
-  replace_file(path_ / inode_name, fmt::format("{}{}{}\n", mark, branch_prefix, state.branch_id));
+  copy_mark_.emplace(path_ / inode_name, path_ / identity_name);
 }
 
 std::unique_ptr<raft::LogStore> DataDirectory::open_log(bool allows_lost_end,

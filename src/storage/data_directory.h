@@ -7,10 +7,10 @@
 #include <string>
 #include <string_view>
 
-#include "base/copy_state.h"
 #include "base/ids.h"
 #include "kv/row_store.h"
 #include "raft/log_store.h"
+#include "storage/copy_mark.h"
 #include "storage/io/file.h"
 #include "storage/io/post_function.h"
 
@@ -63,9 +63,7 @@ class DataDirectory {
   // rows' checkpoint together hold every entry. See LogStoreOptions for `allows_lost_end`.
   std::unique_ptr<raft::LogStore> open_log(bool allows_lost_end, PostFunction post) const;
 
-  // The files are a copy if they are not those that a node last opened.
-  CopyState read_copy_state() const;
-  void write_copy_state(CopyState state) const;
+  CopyMark& get_copy_mark() { return *copy_mark_; }
 
   std::filesystem::path get_log_path() const;
   std::filesystem::path get_rows_path() const;
@@ -75,6 +73,7 @@ class DataDirectory {
   std::filesystem::path path_;
   NodeIdentity identity_;
   File lock_file_;
+  std::optional<CopyMark> copy_mark_;
 };
 
 }  // namespace interlock::storage

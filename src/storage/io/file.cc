@@ -85,16 +85,6 @@ std::string read_file(const std::filesystem::path& path) {
   return file.read_at(0, file.get_size());
 }
 
-std::string describe_inode(const std::filesystem::path& path) {
-  struct statx status = {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_CTIME, &status) != 0) {
-    throw make_io_error(fmt::format("statx of \"{}\" failed: {}", path.native(),
-                                    std::generic_category().message(errno)));
-  }
-  return fmt::format("inode={} change_time={}.{:09}\n", status.stx_ino, status.stx_ctime.tv_sec,
-                     status.stx_ctime.tv_nsec);
-}
-
 void sync_directory(const std::filesystem::path& path) {
   const File directory(path, O_RDONLY | O_DIRECTORY);
   if (::fsync(directory.descriptor_) != 0) directory.throw_system_error("fsync");
@@ -106,16 +96,22 @@ void create_durable_directory(const std::filesystem::path& path) {
   if (parent.has_relative_path() && !std::filesystem::exists(parent, code)) {
     create_durable_directory(parent);
   }
-  std::filesystem::create_directories(path, code);
+  const bool is_created = std::filesystem::create_directories(path, code);
   if (code) {
     throw make_io_error(fmt::format("mkdir of \"{}\" failed: {}", path.native(), code.message()));
   }
-  sync_directory(path / "..");
+  // A parent that may not be listed cannot be synced. Its owner has then created `path`.
+  if (is_created || ::access((path / "..").c_str(), R_OK) == 0) sync_directory(path / "..");
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view content) {
+  replace_file(path, [&](const std::filesystem::path&) { return std::string(content); });
+}
+
+void replace_file(const std::filesystem::path& path,
+                  absl::FunctionRef<std::string(const std::filesystem::path&)> make_content) {
   const File temporary(path.native() + ".tmp", O_WRONLY | O_CREAT | O_TRUNC);
-  temporary.write_at(0, content);
+  temporary.write_at(0, make_content(temporary.get_path()));
   temporary.sync_data();
   std::filesystem::rename(temporary.get_path(), path);
   sync_directory(absolute(path).parent_path());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -39,10 +41,6 @@ class File {
 
 std::string read_file(const std::filesystem::path& path);
 
-// Returns the inode number and change time of `path`, as text. A copy has another change time, even
-// if it overwrites the file.
-std::string describe_inode(const std::filesystem::path& path);
-
 // Makes the creation, renaming and removal of the entries of directory `path` durable.
 void sync_directory(const std::filesystem::path& path);
 
@@ -51,5 +49,8 @@ void create_durable_directory(const std::filesystem::path& path);
 
 // Creates or replaces `path`, atomically and durably. Only its owner can access it.
 void replace_file(const std::filesystem::path& path, std::string_view content);
+// The same with content that depends on the new file, whose temporary path is the argument.
+void replace_file(const std::filesystem::path& path,
+                  absl::FunctionRef<std::string(const std::filesystem::path&)> make_content);
 
 }  // namespace interlock::storage
