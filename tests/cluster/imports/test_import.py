@@ -57,7 +57,7 @@ def format_records(ids):
     CLEAN_TEXT.rstrip("\n"),
     CLEAN_TEXT.encode("utf-8-sig"),
     CLEAN_TEXT.encode("utf-16"),
-    CLEAN_TEXT.replace("\n", "\r\n").replace("\r\nc", "\nc"),  # As Excel writes a cell of two lines.
+    CLEAN_TEXT.replace("\n", "\r\n").replace("\r\nc", "\nc"),  # As Excel writes it.
     "Routes of 2026,,,,\n\n" + CLEAN_TEXT + ",,,,\n \n",
     'sep=;\n Price ;SITE;Route Name;Departs-On;Id;\n1.234,50;1;Köln, Süd;31.12.2026;1;\n;;;;;\n'
     '0,5; 2 ;"a ""b""\nc\\N";;2,0;\n',
