@@ -15,7 +15,9 @@
 #include "node/replica_thread.h"
 #include "node/sql_server.h"
 #include "node/thread_monitor.h"
+#include "node/zone_files.h"
 #include "pgwire/connection.h"
+#include "sql/types/zone_database.h"
 #include "storage/data_directory.h"
 
 // By default jemalloc returns a block of 8 MiB or more to the kernel at once. Each copy of a large
@@ -177,6 +179,7 @@ void initialize_data_directory(const NodeOptions& options) {
 int run_node(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
   umask(S_IRWXG | S_IRWXO);
+  sql::set_zone_version_reader(read_zone_version);
   std::signal(SIGHUP, SIG_IGN);  // Sent by log rotation, and when a terminal closes.
   configure_logging(options.address);
   if (config.topology.is_removed(options.address)) return report_removal(options.address);

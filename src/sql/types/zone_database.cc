@@ -1,13 +1,6 @@
 #include "sql/types/zone_database.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/time/clock.h>
 #include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
-#include <fmt/format.h>
-#include <sys/stat.h>
-
-#include <cstdint>
-#include <cstdlib>
 
 namespace interlock::sql {
 namespace {
@@ -16,35 +9,21 @@ namespace {
 // names that have a file, followed by this character and the file's version.
 constexpr char file_version_separator = '@';
 
-// A scan may look a zone up for each row.
-constexpr std::int64_t zone_check_interval_ns = 1'000'000;
-
-std::optional<absl::TimeZone> read_zone_file(const std::string& name) {
-  const char* variable = std::getenv("TZDIR");
-  const char* directory = variable && *variable ? variable : "/usr/share/zoneinfo";
-  struct stat file = {};
-  if (::stat(fmt::format("{}/{}", directory, name).c_str(), &file) != 0) return std::nullopt;
-  absl::TimeZone zone;
-  const std::string versioned_name =
-      fmt::format("{}{}{}:{}:{}.{}", name, file_version_separator, file.st_ino, file.st_size,
-                  file.st_ctim.tv_sec, file.st_ctim.tv_nsec);
-  return absl::LoadTimeZone(versioned_name, &zone) ? std::optional(zone) : std::nullopt;
-}
+ZoneVersionReader zone_version_reader = [](const std::string&) {
+  return std::optional<std::string>("");
+};
 
 }  // namespace
 
+void set_zone_version_reader(ZoneVersionReader reader) { zone_version_reader = reader; }
+
 std::optional<absl::TimeZone> load_named_zone(const std::string& name) {
-  if (name == "UTC") return absl::UTCTimeZone();
-  thread_local absl::flat_hash_map<std::string, std::optional<absl::TimeZone>> zones;
-  thread_local std::int64_t interval_number = 0;
-  if (const std::int64_t number = absl::GetCurrentTimeNanos() / zone_check_interval_ns;
-      number != interval_number) {
-    zones.clear();
-    interval_number = number;
-  }
-  const auto [entry, is_new] = zones.try_emplace(name);
-  if (is_new) entry->second = read_zone_file(name);
-  return entry->second;
+  absl::TimeZone zone;
+  if (name == "UTC") return zone;
+  const std::optional<std::string> version = zone_version_reader(name);
+  if (!version || !absl::LoadTimeZone(name + file_version_separator + *version, &zone))
+    return std::nullopt;
+  return zone;
 }
 
 std::string get_zone_name(const absl::TimeZone& zone) {

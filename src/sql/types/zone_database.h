@@ -10,6 +10,11 @@
 // runs, so nodes with equal files compute equal results. The functions are thread-safe.
 namespace interlock::sql {
 
+// Returns text that changes with the file of the zone `name`, or nullopt if it has none.
+using ZoneVersionReader = std::optional<std::string> (*)(const std::string& name);
+// Call it before other threads start. Without a reader, each zone is read once.
+void set_zone_version_reader(ZoneVersionReader reader);
+
 // Returns the present rules of the zone with exactly this name.
 std::optional<absl::TimeZone> load_named_zone(const std::string& name);
 
