@@ -228,13 +228,41 @@ bool PlanCompiler::benefits_from_read_ahead(std::span<const Expression> expressi
   return reads_for_each_row && !has_volatile_subquery;
 }
 
+OperatorPointer PlanCompiler::add_probes(OperatorPointer input, const LogicalNode& input_node,
+                                         const Demand& input_demand, std::vector<Expression> values,
+                                         ColumnIds columns) {
+  if (std::ranges::none_of(values, has_subquery)) return input;
+  if (!benefits_from_read_ahead(values)) {
+    // The others' reads can still precede the volatile values, if no write changes their results.
+    ColumnSet omitted_columns;
+    bool has_stable_read = false;
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      const TreeSummary summary = summarize(LogicalNode{logical::Filter{{values[index]}}});
+      if (summary.has_side_effects || is_volatile(values[index]) ||
+          uses_any(values[index], omitted_columns)) {
+        if (!columns.empty()) omitted_columns.insert(columns[index]);
+        values[index] = make_constant(Value(true), TypeId::boolean);
+        continue;
+      }
+      has_stable_read |= std::ranges::any_of(summary.scans, [&](const logical::Scan* scan) {
+        return is_for_cursor() || scan->statement_index;
+      });
+    }
+    if (!has_stable_read || !benefits_from_read_ahead(values) || has_side_effects(input_node))
+      return input;
+  }
+  const auto probe = [values = std::move(values), columns = std::move(columns)](Frame& frame) {
+    if (columns.empty()) frame.evaluate_all(values);
+    for (std::size_t index = 0; index < columns.size(); ++index)
+      frame.values[columns[index]] = frame.evaluate(values[index]);
+  };
+  return add_read_ahead(std::move(input), input_node, input_demand, probe);
+}
+
 OperatorPointer PlanCompiler::add_filter(OperatorPointer input, Conditions conditions,
                                          const LogicalNode& input_node,
                                          const Demand& input_demand) {
-  if (benefits_from_read_ahead(conditions)) {
-    input = add_read_ahead(std::move(input), input_node, input_demand,
-                           [conditions](Frame& frame) { frame.evaluate_all(conditions); });
-  }
+  input = add_probes(std::move(input), input_node, input_demand, conditions, {});
   return make_filter(std::move(input), std::move(conditions));
 }
 
@@ -242,20 +270,20 @@ OperatorPointer PlanCompiler::add_projection(const LogicalNode& input_node,
                                              const std::vector<ComputedColumn>& all_columns,
                                              Demand demand) {
   std::vector<ComputedColumn> columns;
-  std::vector<Expression> values;
   for (const ComputedColumn& column : all_columns | std::views::reverse) {
     if (!demand.columns.contains(column.id) && !is_declared_volatile(column.value)) continue;
     add_used_columns(column.value, demand.columns);
     columns.push_back(column);
-    if (contains_kind(column.value, ExpressionKind::subquery)) values.push_back(column.value);
   }
   std::ranges::reverse(columns);
-  OperatorPointer input = compile(input_node, demand);
-  if (benefits_from_read_ahead(values)) {
-    input = add_read_ahead(std::move(input), input_node, demand, [columns](Frame& frame) {
-      for (const auto& [id, value] : columns) frame.values[id] = frame.evaluate(value);
-    });
+  std::vector<Expression> values;
+  ColumnIds ids;
+  for (const auto& [id, value] : columns) {
+    ids.push_back(id);
+    values.push_back(value);
   }
+  OperatorPointer input = add_probes(compile(input_node, demand), input_node, demand,
+                                     std::move(values), std::move(ids));
   return make_projection(std::move(input), std::move(columns));
 }
 
@@ -351,6 +379,7 @@ OperatorPointer PlanCompiler::compile_join(const LogicalNode& node, const Demand
                                         .lookup = plan.lookup,
                                         .placed_scan_count = right_summary.scans.size()});
     configure_lookup(plan, demand.may_stop_early);
+    plan.is_bounded_by_fetch = must_wait_for_fetch(left);
     if (demand.may_stop_early && has_side_effects(left)) {
       plan.first_chunk_size = 1;
       if (summarize(left).has_side_effects) plan.max_chunk_size = 1;
@@ -382,7 +411,7 @@ OperatorPointer PlanCompiler::compile_append(const LogicalNode& node, const Dema
                 {{columns.begin(), columns.end()}, demand.row_bound, demand.may_stop_early}));
   }
   return make_append(std::move(inputs), std::move(append),
-                     summarize(node).has_side_effects || has_row_by_row_write());
+                     summarize(node).has_side_effects || has_row_by_row_write() || must_wait_for_fetch(node));
 }
 
 std::shared_ptr<CommonTablePlan> PlanCompiler::get_table(std::uint32_t index) {
@@ -409,6 +438,10 @@ bool PlanCompiler::has_side_effects(const LogicalNode& node) const {
          });
 }
 
+bool PlanCompiler::must_wait_for_fetch(const LogicalNode& node) const {
+  return is_for_cursor() && (summarize(node).has_routine_read || has_side_effects(node));
+}
+
 bool PlanCompiler::reads_streaming_write(const LogicalNode& node) const {
   return std::ranges::any_of(summarize(node).free_tables, [&](std::uint32_t index) {
     const auto table = tables_.find(index);
@@ -430,7 +463,7 @@ OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand
   });
   table->allows_partial_runs =
       is_recursive && !with.is_eager && is_repeatable(plan_, node.inputs[0]);
-  table->has_side_effects = !with.is_eager && has_side_effects(node.inputs[0]);
+  table->has_side_effects = !with.is_eager && (has_side_effects(node.inputs[0]) || must_wait_for_fetch(node.inputs[0]));
   table->is_streaming_write = with.is_eager && with.is_incremental;
   table->is_incremental =
       has_coroutines() &&

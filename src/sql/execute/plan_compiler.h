@@ -79,6 +79,10 @@ class PlanCompiler {
   // As in TreeSummary, or it reads a common table that has some and is not eager.
   bool has_side_effects(const LogicalNode& node) const;
 
+  // True if the plan is that of a cursor, and `node` has side effects or the reads of a VOLATILE
+  // routine. It should then compute no row before the client fetches it.
+  bool must_wait_for_fetch(const LogicalNode& node) const;
+
   // True if it reads a common table that writes each row as it is read (With::is_incremental).
   bool reads_streaming_write(const LogicalNode& node) const;
   bool benefits_from_read_ahead(std::span<const Expression> expressions) const;
@@ -90,6 +94,11 @@ class PlanCompiler {
   virtual bool has_row_by_row_write() const { return false; }
 
  private:
+  // Reads ahead for `values`, which the consumer of `input` evaluates in order. `columns` has the
+  // column that each sets, or is empty if they are conditions.
+  OperatorPointer add_probes(OperatorPointer input, const LogicalNode& input_node,
+                             const Demand& input_demand, std::vector<Expression> values,
+                             ColumnIds columns);
   OperatorPointer compile_sort(const LogicalNode& node, Demand demand);
   OperatorPointer compile_limit(const LogicalNode& input, logical::Limit limit, Demand demand);
   OperatorPointer compile_group(const LogicalNode& node, const Demand& group_demand);

@@ -73,6 +73,9 @@ struct Scan : TableColumns {
   LockWait lock_wait = LockWait::wait;
   bool is_for_share = false;
   double row_count = default_row_count;  // Of the table; estimated only where it orders a join.
+  // If set, it sees no write that follows the start of this statement. The client's is 0.
+  std::optional<std::uint32_t> statement_index;
+  bool needs_later_writes = false;  // It must see them, so it cannot share an operation with those.
 };
 
 // No input. SELECT without FROM has one row and no columns.
@@ -192,8 +195,7 @@ struct Window {
 
 // Two inputs: a common table expression, and the query whose rows and columns this node returns.
 // The first runs at most once, when a TableReference first needs it or, if `is_eager`, before the
-// second. One that writes must be eager, and follows the second's write if nothing reads it. Later
-// reads see its writes.
+// second. One that writes must be eager, and follows the second's write if nothing reads it.
 struct With {
   std::uint32_t table_index = 0;  // Unique in the statement.
   ColumnIds columns;              // Of the first input.
@@ -279,6 +281,7 @@ struct RoutineStatement {
   ColumnIds computed_outputs;  // They may fail, so they are computed even if nothing uses them.
   bool is_write = false;       // It writes or locks rows, other than through a routine.
   std::shared_ptr<ScopeAssumptions> assumptions;
+  std::optional<std::uint32_t> index;  // Set if it is the Scan::statement_index of a scan.
 };
 
 // A call of a SQL routine. The inputs are the statements of its body, which run in order, and see
@@ -362,6 +365,8 @@ struct LogicalPlan {
   std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const ScopeChanges> scope_changes;  // Null if no routine can run after one.
+  // A scan with statement_index 0 can follow a write of the plan, and not only one beside a cursor.
+  bool reads_after_write = false;
   bool is_nested = false;                             // See PrepareEnvironment.
 };
 

@@ -12,6 +12,12 @@ class Summarizer {
   void add_node(const LogicalNode& node) {
     visit_defined_columns(node, [&](ColumnId column) { defined_columns_.push_back(column); });
     visit_read_columns(node, [&](ColumnId column) { summary_.free_columns.insert(column); });
+    const auto* call = node.get_if<logical::Call>();
+    const bool was_in_routine = is_in_volatile_routine_;
+    is_in_volatile_routine_ |= call != nullptr && call->is_volatile;
+    summary_.has_routine_read |=
+        is_in_volatile_routine_ && (node.get_if<logical::Scan>() != nullptr ||
+                                    node.get_if<logical::ExternalScan>() != nullptr);
     visit_expressions(node, [&](const Expression& expression) { add_expression(expression); });
     if (const auto* scan = node.get_if<logical::Scan>()) summary_.scans.push_back(scan);
     if (const auto* reference = node.get_if<logical::TableReference>()) {
@@ -25,7 +31,6 @@ class Summarizer {
     const bool is_write =
         node.get_if<logical::Insert>() != nullptr || node.get_if<logical::Modify>() != nullptr;
     summary_.has_write |= is_write;
-    const auto* call = node.get_if<logical::Call>();
     summary_.has_side_effects |= is_write || (call != nullptr && call->procedure &&
                                               procedure::has_side_effects(*call->procedure));
     summary_.needs_gateway |= is_write || call != nullptr ||
@@ -37,6 +42,7 @@ class Summarizer {
       is_in_first_source_ = false;
     }
     is_in_first_source_ = was_in_first_source;
+    is_in_volatile_routine_ = was_in_routine;
   }
 
   TreeSummary take_summary() {
@@ -79,6 +85,7 @@ class Summarizer {
   const LogicalPlan& plan_;
   TreeSummary summary_;
   bool is_in_first_source_ = true;
+  bool is_in_volatile_routine_ = false;
   ColumnIds defined_columns_;
   std::vector<std::uint32_t> defined_tables_;
 };
@@ -89,6 +96,13 @@ TreeSummary summarize_tree(const LogicalPlan& plan, const LogicalNode& node) {
   Summarizer summarizer(plan);
   summarizer.add_node(node);
   return summarizer.take_summary();
+}
+
+std::optional<std::uint32_t> find_statement_index(const TreeSummary& summary) {
+  for (const logical::Scan* scan : summary.scans) {
+    if (scan->statement_index) return scan->statement_index;
+  }
+  return std::nullopt;
 }
 
 const LogicalNode& find_pipeline_source(const LogicalNode& node, bool enters_joins) {

@@ -16,6 +16,7 @@ struct TreeSummary {
   std::vector<const logical::Scan*> scans;
   bool has_write = false;
   bool has_side_effects = false;  // A write, or a volatile call of a routine or session function.
+  bool has_routine_read = false;  // A VOLATILE routine reads a table or a system table.
   bool needs_gateway = false;     // A site cannot run it.
   bool uses_environment = false;
   bool reads_clock = false;
@@ -25,6 +26,9 @@ struct TreeSummary {
 };
 
 TreeSummary summarize_tree(const LogicalPlan& plan, const LogicalNode& node);
+
+// Returns the logical::Scan::statement_index that a scan of `summary` has, if one has any.
+std::optional<std::uint32_t> find_statement_index(const TreeSummary& summary);
 
 // Returns the first node below `node` that is not a Filter, a Project or, if `enters_joins`, a Join
 // that streams its left input.

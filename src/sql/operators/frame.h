@@ -92,6 +92,9 @@ class Frame : public SubqueryEvaluator {
   void release_temporary(std::uint64_t offset, std::size_t byte_count);
   bool can_spill();
 
+  // Returns how many more rows of the result the client of a cursor waits for, and at least 1.
+  virtual std::uint64_t get_awaited_row_count() const { return no_row_limit; }
+
   // Precedes the use of more than a little memory. At a gateway, the first call waits until the
   // node has some. A site has few threads, which bound its executions.
   virtual void wait_for_admission() {}

@@ -272,7 +272,8 @@ class LookupJoin final : public Operator {
     const auto add_left_row = [&] {
       if (whole_table) return whole_table->probe(consumer);
       chunk.add_row(plan_.left_columns);
-      if (chunk.get_record_count() < chunk_size && chunk.get_byte_count() < max_chunk_bytes) {
+      if (chunk.get_record_count() < chunk_size && chunk.get_byte_count() < max_chunk_bytes &&
+ (!plan_.is_bounded_by_fetch || chunk.get_record_count() < frame.get_awaited_row_count())) {
         return true;
       }
       last_row.clear();

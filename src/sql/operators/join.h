@@ -45,6 +45,7 @@ struct JoinPlan {
   std::size_t max_chunk_size = 1;
   // A ChunkSizer chooses the sizes after the first, for this Demand::row_bound.
   bool uses_chunk_sizer = false;
+  bool is_bounded_by_fetch = false;  // A chunk has at most Frame::get_awaited_row_count() rows.
   std::optional<ColumnId> row_bound;
   // After this many left rows, it tries whether all of `right` is cheaper to read.
   std::size_t first_scan_attempt = 0;

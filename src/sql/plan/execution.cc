@@ -269,6 +269,11 @@ void Execution::begin_routine_statement(const logical::RoutineStatement& stateme
 
 void Execution::send_page() {
   record_effect();
+  if (has_cursor) {  // No read may wait in the queue while other statements write.
+    const auto scope = add_later_work(*this, Continuation::more_rounds);
+    wait_for_queue();
+  }
+  const std::uint64_t change_count = cursor_state.change_count;
   meter_.disown_bytes(result.rows.get_allocated_bytes());
   // Results that were not paged stay here during the wait, and may have met no checkpoint yet.
   constexpr std::size_t max_paged_bytes = std::size_t{24} << 20;
@@ -290,6 +295,15 @@ void Execution::send_page() {
     }
     return context.send_rows(std::exchange(result.rows, {}));
   });
+  if (cursor_state.change_count == change_count) return;
+  clear_read_memos();
+  clear_subquery_results(routine_subqueries);
+}
+
+std::uint64_t Execution::get_awaited_row_count() const {
+  if (!has_cursor) return no_row_limit;
+  const std::uint64_t row_count = result.rows.size();
+  return std::max(cursor_state.requested_row_count, row_count + 1) - row_count;
 }
 
 void Execution::wait_for_admission() {
@@ -323,7 +337,9 @@ RequestPointer Execution::submit_secondary(SiteOperations operations,
   }
 
   auto request = std::make_shared<Request>(Request{operations.size(), operations.empty()});
-  for (const SiteOperation& added : operations) {
+  const std::uint64_t statement_number = numbered_statements.get_write_number();
+  for (SiteOperation& added : operations) {
+    added.operation.set_statement_number(statement_number);
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
     is_clock_sample_queued_ |= added.operation.samples_clock();
   }
@@ -352,8 +368,9 @@ void Execution::wait_for_queue() {
 
 RequestPointer Execution::find_read(const std::string& key) const {
   for (const ReadMemo* memo : read_memos) {
-    if (const auto entry = memo->requests.find(key); entry != memo->requests.end())
-      return entry->second;
+    for (const auto* requests : {&memo->requests, &memo->numbered_requests}) {
+      if (const auto entry = requests->find(key); entry != requests->end()) return entry->second;
+    }
   }
   return nullptr;
 }

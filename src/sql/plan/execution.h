@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "base/task.h"
 #include "kv/query_meter.h"
 #include "sql/execute/plan_compiler.h"
+#include "sql/plan/numbered_statements.h"
 #include "sql/plan/plan_trace.h"
 #include "sql/plan/replication.h"
 #include "sql/plan/scope_tracker.h"
@@ -39,7 +41,9 @@ struct ReadMemo {
     clock_times.clear();
   }
 
-  absl::flat_hash_map<std::string, RequestPointer> requests;   // By operator and arguments.
+  absl::flat_hash_map<std::string, RequestPointer> requests;  // By operator and arguments.
+  // Those with a read_statement_number, which no write changes.
+  absl::flat_hash_map<std::string, RequestPointer> numbered_requests;
   absl::flat_hash_map<const void*, std::int64_t> clock_times;  // Of their spans, by operator.
 };
 // Ends a probe that needs a result which has not arrived.
@@ -132,6 +136,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
     if (scope_tracker) scope_tracker->forbid_repetition();
   }
 
+  std::uint64_t get_awaited_row_count() const override;
   void wait_for_admission() override;
   bool resume_coroutine(const void* owner, const std::function<void()>& body) override;
   void yield_coroutine() override;
@@ -150,6 +155,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
   CursorState cursor_state;
+  std::span<const std::uint32_t> routine_subqueries;  // A write beside the cursor outdates these.
+  NumberedStatements numbered_statements;
   std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.
   std::unique_ptr<PlanTrace> trace;             // Only for EXPLAIN.
   std::unique_ptr<ScopeTracker> scope_tracker;  // Only for a plan with scope changes.

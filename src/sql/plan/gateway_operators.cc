@@ -9,6 +9,13 @@
 namespace interlock::sql {
 namespace {
 
+using VirtualRows = std::optional<std::vector<Row>>;
+
+std::vector<Row> read_virtual_rows(Execution& execution, const VirtualTable& table) {
+  return execution.get_from_context<std::vector<Row>>(
+      [&](StatementContext& context) { return context.read_virtual_table(table); });
+}
+
 class ExternalScan final : public Operator {
  public:
   ExternalScan(logical::ExternalScan scan, const ColumnSet& needed_columns)
@@ -42,11 +49,9 @@ class ExternalScan final : public Operator {
     }
     if (frame.is_dry_run) return true;
     // A correlated subquery scans a table of the catalog for each outer row.
-    auto& rows = frame.get_state<std::optional<std::vector<Row>>>(this);
-    if (!rows || !is_catalog_table) {
-      rows = execution.get_from_context<std::vector<Row>>(
-          [&](StatementContext& context) { return context.read_virtual_table(*scan_.table); });
-    }
+    auto& preloaded_rows = frame.get_state<VirtualRows>(scan_.table);
+    auto& rows = preloaded_rows ? preloaded_rows : frame.get_state<VirtualRows>(this);
+    if (!rows || !is_catalog_table) rows = read_virtual_rows(execution, *scan_.table);
     return std::ranges::all_of(*rows, produce_row);
   }
 
@@ -188,10 +193,26 @@ class RoutineCall final : public Operator {
   CallPlan plan_;
 };
 
+void evaluate_guarded(Execution& execution, const ComputedColumn& value, ColumnId error) {
+  execution.values[value.id] = execution.values[error] = Value();
+  try {
+    const ScopedValue in_advance(execution.is_running_in_advance, true);
+    execution.values[value.id] = execution.evaluate(value.value);
+  } catch (const Error& failure) {
+    if (!execution.can_defer_error(failure)) throw;
+    execution.values[error] = Value(failure.code + failure.message);
+  }
+}
+
 }  // namespace
 
 OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& needed_columns) {
   return std::make_unique<ExternalScan>(std::move(scan), needed_columns);
+}
+
+void preload_catalog_table(Execution& execution, const VirtualTable& table) {
+  auto& rows = execution.get_state<VirtualRows>(&table);
+  if (!rows) rows = read_virtual_rows(execution, table);
 }
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments) {
@@ -235,17 +256,6 @@ OperatorPointer make_subquery_fallback(OperatorPointer eager, OperatorPointer la
 
 OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan plan) {
   return std::make_unique<Materialization>(std::move(input), std::move(plan));
-}
-
-void evaluate_guarded(Execution& execution, const ComputedColumn& value, ColumnId error) {
-  execution.values[value.id] = execution.values[error] = Value();
-  try {
-    const ScopedValue in_advance(execution.is_running_in_advance, true);
-    execution.values[value.id] = execution.evaluate(value.value);
-  } catch (const Error& failure) {
-    if (!execution.can_defer_error(failure)) throw;
-    execution.values[error] = Value(failure.code + failure.message);
-  }
 }
 
 Expression make_guarded_value(const Expression& value, const Expression& error) {

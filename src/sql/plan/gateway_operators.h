@@ -12,6 +12,8 @@ namespace interlock::sql {
 class Execution;
 
 OperatorPointer make_external_scan(logical::ExternalScan scan, const ColumnSet& needed_columns);
+// Reads the rows for the later scans of `table`, which then miss the transaction's schema changes.
+void preload_catalog_table(Execution& execution, const VirtualTable& table);
 
 Value call_session_function(const SessionFunction& function, Frame& frame, Row arguments);
 
@@ -38,8 +40,6 @@ OperatorPointer add_materialization(OperatorPointer input, MaterializationPlan p
 // Computes `value`, a subquery, before it starts `input`. If that fails, `error` gets the error as
 // the argument of raise_error_function_name, and otherwise NULL.
 OperatorPointer make_guarded_subquery(OperatorPointer input, ComputedColumn value, ColumnId error);
-// Evaluates `value` as that does.
-void evaluate_guarded(Execution& execution, const ComputedColumn& value, ColumnId error);
 // Returns an expression that raises `error` unless that is NULL, and otherwise is `value`.
 Expression make_guarded_value(const Expression& value, const Expression& error);
 

@@ -9,10 +9,12 @@
 #include "sql/parse/nodes.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
+#include "sql/plan/numbered_statements.h"
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/estimation.h"
+#include "sql/rewrite/invariant_sources.h"
 
 namespace interlock::sql {
 namespace {
@@ -101,6 +103,11 @@ bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& e
          summarize_tree(plan, LogicalNode{logical::Filter{{expression}}}).has_side_effects;
 }
 
+bool has_repeated_routine_read(const LogicalPlan& plan, const Subquery& subquery) {
+  return (subquery.is_call || is_correlated(subquery)) &&
+         summarize_tree(plan, subquery.query).has_routine_read;
+}
+
 bool must_run_to_end(const LogicalNode& statement) {
   if (statement.get_if<logical::With>() != nullptr ||
       statement.get_if<logical::Project>() != nullptr) {
@@ -117,9 +124,8 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       site_count_(site_count),
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
-      lazy_pipeline_(is_for_cursor ? find_lazy_pipeline(plan) : std::nullopt),
       clock_conditions_(plan, version),
-      statements_{&plan.root} {}
+      statements_{{&plan.root, plan.reads_after_write ? std::optional(0U) : std::nullopt}} {}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   check_stack_depth();
@@ -130,12 +136,13 @@ OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& 
 OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, const Demand& demand) {
   const ScopedValue scope(scope_, find_statement_scope(get_plan(), node));
   OperatorPointer statement = compile_query(node, demand);
-  if (!scope_) return statement;
-  return add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
+  if (scope_)
+    statement = add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
+  const std::optional<std::uint32_t> index = statements_.at(&node);
+  return index ? add_statement_number(std::move(statement), *index) : std::move(statement);
 }
 
 OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
-  if (lazy_pipeline_ && &node == lazy_pipeline_->top) return compile_lazy_pipeline(demand);
   const bool stays_at_gateway =
       is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0]);
   OperatorPointer placed =
@@ -210,6 +217,9 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
       summary.needs_gateway || summary.shares_volatile_value || summary.reads_clock) {
     return nullptr;
   }
+  const std::optional<std::uint32_t> statement_index = find_statement_index(summary);
+  if (statement_index && std::ranges::any_of(summary.scans, &logical::Scan::needs_later_writes))
+    return nullptr;
   // A site would hash the other tables again for each page, or search them for every row.
   if (!demand.row_bound && (group == nullptr || !group->keys.empty()) &&
       estimate_node(root).row_count > max_fragment_row_count) {
@@ -225,7 +235,8 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
   const bool knows_spans =
       std::erase_if(conditions, has_subquery) == 0 && (sort == nullptr || !demand.row_bound);
   SiteReadPlan plan{.path = choose_access_path(make_access_request(*scan, conditions, {})),
-                    .allows_paging = allows_paging_};
+                    .allows_paging = allows_paging_,
+ .statement_index = statement_index};
   ColumnIds partial_columns;
   if (group != nullptr) {
     partial_columns = allocate_partial_columns(*group);
@@ -265,6 +276,13 @@ bool GatewayCompiler::arrange_as_result(const LogicalNode& node, ColumnIds& colu
 
 bool GatewayCompiler::convert_expression(Expression& expression, const TableColumns& table,
                                          SubqueryExtractor& subqueries) const {
+  // The routine must see the writes between two fetches.
+  bool has_routine_read = false;
+  visit_nodes(expression, [&](const Expression& node) {
+    has_routine_read |= is_for_cursor_ && node.kind == ExpressionKind::subquery &&
+                        has_repeated_routine_read(get_plan(), get_plan().subqueries[node.index]);
+  });
+  if (has_routine_read) return false;
   // As in PostgreSQL, only an index condition runs its subquery before a row reaches it.
   const bool is_lazy = subquery_timing_ == SubqueryTiming::lazy
                            ? has_subquery(expression)
@@ -294,7 +312,8 @@ SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions co
           .row_bound = demand.row_bound,
           .may_stop_early = demand.may_stop_early,
           .allows_paging = allows_paging_,
-          .lookup = demand.lookup};
+          .lookup = demand.lookup,
+ .statement_index = scan.statement_index};
 }
 
 // Each site filters and computes the outputs. For a sort it reads an index in that order, or sorts
@@ -514,7 +533,8 @@ OperatorPointer GatewayCompiler::place_single_row(const LogicalNode& node, const
 
 OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Demand& demand) {
   const auto& call = *node.get_if<logical::Call>();
-  for (const LogicalNode& statement : node.inputs) statements_.insert(&statement);
+  for (std::size_t position = 0; position < node.inputs.size(); ++position)
+    statements_[&node.inputs[position]] = call.statements[position].index;
   if (call.procedure) return compile_procedure(node);
   CallPlan plan{.call = call};
   for (const LogicalNode& statement : node.inputs) {
@@ -532,7 +552,11 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
       plan.statements.push_back(compile(statement, outputs));
     } else if (call.returns_set || must_run_to_end(statement)) {
       plan.last_statement = compile(statement, outputs);
-      if (summary.has_side_effects && (call.returns_set || !summary.subqueries.empty())) {
+      // The statement of a VOLATILE routine ends before anything that follows its first row writes.
+      const bool may_overlap_write =
+          call.is_volatile && call.returns_set && (is_for_cursor_ || !allows_paging_);
+      if (may_overlap_write ||
+          (summary.has_side_effects && (call.returns_set || !summary.subqueries.empty()))) {
         plan.materialized_columns = select_output_columns(statement, demand.columns);
       }
     } else {
@@ -569,7 +593,7 @@ OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early,
-                          input_demand.may_stop_early && has_side_effects(input_node)});
+                          input_demand.may_stop_early && has_side_effects(input_node), must_wait_for_fetch(input_node)});
 }
 
 }  // namespace interlock::sql

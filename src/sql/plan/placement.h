@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
 #include "base/cluster_version.h"
 #include "sql/execute/plan_compiler.h"
 #include "sql/plan/clock_conditions.h"
-#include "sql/plan/lazy_pipeline.h"
 #include "sql/plan/program_builder.h"
 #include "sql/plan/site_read.h"
 #include "sql/plan/statement_scope.h"
@@ -42,7 +41,6 @@ class GatewayCompiler final : public PlanCompiler {
 
   OperatorPointer compile_statement(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_query(const LogicalNode& node, const Demand& demand);
-  OperatorPointer compile_lazy_pipeline(Demand demand);  // In cursor_placement.cc.
   // Each place_ method returns null if `node` does not have its form.
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
@@ -95,14 +93,14 @@ class GatewayCompiler final : public PlanCompiler {
   SiteId site_count_;
   bool allows_paging_;
   bool is_for_cursor_;
-  std::optional<LazyPipeline> lazy_pipeline_;
   ClockConditions clock_conditions_;
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;
   std::deque<LogicalNode> derived_nodes_;  // Compiled in place of nodes of the plan.
   std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
-  absl::flat_hash_set<const LogicalNode*> statements_;  // The root, and the inputs of calls.
+  // The root and the inputs of calls, each with its index if it needs a number.
+  absl::flat_hash_map<const LogicalNode*, std::optional<std::uint32_t>> statements_;
   std::optional<StatementScope> scope_;                 // Of the statement that is being compiled.
 };
 
@@ -111,6 +109,9 @@ bool is_fallible_projection(const LogicalNode& node);
 
 // Such a subquery must not run before its statement, which may have no row that evaluates it.
 bool has_subquery_with_side_effects(const LogicalPlan& plan, const Expression& expression);
+
+// True if `subquery` can run for each row, and a VOLATILE routine in it reads a table.
+bool has_repeated_routine_read(const LogicalPlan& plan, const Subquery& subquery);
 
 // True for an INSERT, UPDATE or DELETE. A routine evaluates any other statement only for the rows
 // that it needs.

@@ -5,9 +5,11 @@
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/gateway_operators.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/result_sender.h"
 #include "sql/plan/work_limit.h"
+#include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
 namespace {
@@ -19,6 +21,9 @@ struct ExecutablePlan : CompiledPlan {
   // They fail with stale_catalog if a routine or view has changed since planning.
   std::vector<proto::Operation> definition_checks;
   std::vector<Program> table_checks;  // For `pauses_before_rows`: one for each scanned table.
+  // For `pauses_before_rows`: the tables of pg_catalog that it reads.
+  std::vector<const VirtualTable*> catalog_tables;
+  std::vector<std::uint32_t> routine_subqueries;  // See Execution.
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
@@ -30,6 +35,25 @@ struct ExecutablePlan : CompiledPlan {
   std::shared_ptr<const ScopeChanges> scope_changes;
   const CountedWrite* counted_write = nullptr;  // The root, if it is one.
 };
+
+// Sets the members of `plan` for `pauses_before_rows`.
+void prepare_pauses(const LogicalPlan& logical, const TreeSummary& summary, ExecutablePlan& plan) {
+  absl::btree_set<std::uint64_t> checked_table_ids;
+  for (const logical::Scan* scan : summary.scans) {
+    if (checked_table_ids.insert(scan->table->id).second)
+      plan.table_checks.emplace_back(scan->table, ProgramDefinition{});
+  }
+  const auto add_catalog_table = [&](const LogicalNode& node) {
+    const auto* scan = node.get_if<logical::ExternalScan>();
+    if (scan != nullptr && scan->table->oid != 0) plan.catalog_tables.push_back(scan->table);
+  };
+  visit_statement_nodes(logical.root, add_catalog_table);
+  for (const std::uint32_t index : summary.subqueries) {
+    const Subquery& subquery = logical.subqueries[index];
+    visit_statement_nodes(subquery.query, add_catalog_table);
+    if (has_repeated_routine_read(logical, subquery)) plan.routine_subqueries.push_back(index);
+  }
+}
 
 // A stale plan can be replaced only while its cursor opens, so this checks its versions first. An
 // operation without keys still checks that of its table.
@@ -56,6 +80,11 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
+  if (execution.has_cursor && !plan.has_write) {
+    execution.routine_subqueries = plan.routine_subqueries;
+    execution.numbered_statements.begin_statement(execution, 0, true);
+    for (const VirtualTable* table : plan.catalog_tables) preload_catalog_table(execution, *table);
+  }
   if (plan.pauses_before_rows && execution.cursor_state.requested_row_count == 0)
     wait_for_first_fetch(plan, execution);
   const auto add_row = [&] {
@@ -229,11 +258,7 @@ class PlannedStatement final : public Statement {
     const TreeSummary summary = summarize_tree(logical, logical.root);
     plan->has_write = summary.has_write;
     plan->pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
-    absl::btree_set<std::uint64_t> checked_table_ids;
-    for (const logical::Scan* scan : summary.scans) {
-      if (plan->pauses_before_rows && checked_table_ids.insert(scan->table->id).second)
-        plan->table_checks.emplace_back(scan->table, ProgramDefinition{});
-    }
+    if (plan->pauses_before_rows) prepare_pauses(logical, summary, *plan);
     plan->reads_clock = summary.reads_clock;
     if (!plan->returns_rows && plan->definition_checks.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());

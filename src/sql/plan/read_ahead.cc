@@ -41,6 +41,30 @@ bool probe_rows(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
   return are_all_complete;
 }
 
+std::uint64_t get_first_chunk_size(const Frame& frame, const ReadAheadPlan& plan) {
+  if (plan.uses_chunk_sizer) return 1;
+  if (plan.row_bound) return std::min(get_row_bound(frame, plan.row_bound), max_chunk_size);
+  return plan.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
+}
+
+std::uint64_t grow_chunk_size(std::uint64_t chunk_size) {
+  return std::min(4 * chunk_size, max_chunk_size);
+}
+
+// Fills `memo`, the last of Execution::read_memos. `replay` loads the `row_count` rows.
+void probe_chunk(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
+                 std::size_t row_count, absl::FunctionRef<void(RowConsumer)> replay) {
+  if (!execution.is_probing) execution.probed_owners.clear();
+  std::vector<bool> is_complete(row_count);
+  // A single row gains nothing.
+  while (is_complete.size() > 1 && !probe_rows(execution, plan, memo, replay, is_complete)) {
+    // A probe also ends at a step that it must leave to the consumer, such as a routine's error.
+    if (!execution.has_queued_operations()) break;
+    // Inside another probe, this interrupts that one too.
+    execution.wait_for_queue();
+  }
+}
+
 class ReadAhead final : public UnaryOperator {
  public:
   ReadAhead(OperatorPointer input, ReadAheadPlan plan)
@@ -60,7 +84,10 @@ class ReadAhead final : public UnaryOperator {
     Spool chunk(frame);
     const bool should_continue = input_->run(frame, [&] {
       chunk.add_row(plan_.columns);
-      if (chunk.get_record_count() < chunk_size) return true;
+      if (chunk.get_record_count() < chunk_size &&
+          (!plan_.is_bounded_by_fetch || chunk.get_record_count() < frame.get_awaited_row_count())) {
+        return true;
+      }
       row_count += chunk.get_record_count();
       const bool needs_rows = produce_chunk(Execution::from(frame), chunk, test_row);
       chunk_size =
@@ -77,40 +104,42 @@ class ReadAhead final : public UnaryOperator {
     ReadMemo memo;
     execution.read_memos.push_back(&memo);
     const absl::Cleanup remove_memo = [&] { execution.read_memos.pop_back(); };
-    probe_chunk(execution, plan_, memo, chunk.get_record_count(),
-                [&](RowConsumer visitor) { chunk.replay_rows(plan_.columns, visitor); });
-    const bool should_continue = chunk.replay_rows(plan_.columns, consumer);
+    const std::size_t row_count = chunk.get_record_count();
+    bool needs_rows = true;
+    for (std::size_t begin = 0, probed_count = row_count; begin < row_count && needs_rows;) {
+      const std::size_t end = std::min(row_count, begin + probed_count);
+      probe_chunk(execution, plan_, memo, end - begin,
+                  [&](RowConsumer visitor) { visit_rows(execution, chunk, begin, end, visitor); });
+      const std::uint64_t change_count = execution.cursor_state.change_count;
+      const auto is_memo_current = [&] {
+        return execution.cursor_state.change_count == change_count;
+      };
+      visit_rows(execution, chunk, begin, end, [&] {
+        ++begin;
+        needs_rows = consumer();
+        return needs_rows && is_memo_current();
+      });
+      // A client that writes after each fetch would waste large probes, so they start small again.
+      probed_count = is_memo_current() ? grow_chunk_size(probed_count) : 1;
+    }
     chunk.clear();
-    return should_continue;
+    return needs_rows;
+  }
+
+  void visit_rows(Frame& frame, const Spool& chunk, std::size_t begin, std::size_t end,
+                  RowConsumer visitor) const {
+    Spool::Reader reader(chunk);
+    reader.seek_record(begin);
+    for (std::string_view record; begin++ < end && reader.read_record(record);) {
+      frame.load_columns(plan_.columns, record);
+      if (!visitor()) return;
+    }
   }
 
   ReadAheadPlan plan_;
 };
 
 }  // namespace
-
-std::uint64_t get_first_chunk_size(const Frame& frame, const ReadAheadPlan& plan) {
-  if (plan.uses_chunk_sizer) return 1;
-  if (plan.row_bound) return std::min(get_row_bound(frame, plan.row_bound), max_chunk_size);
-  return plan.may_stop_early ? first_chunk_size_below_limit : max_chunk_size;
-}
-
-std::uint64_t grow_chunk_size(std::uint64_t chunk_size) {
-  return std::min(4 * chunk_size, max_chunk_size);
-}
-
-void probe_chunk(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
-                 std::size_t row_count, absl::FunctionRef<void(RowConsumer)> replay) {
-  if (!execution.is_probing) execution.probed_owners.clear();
-  std::vector<bool> is_complete(row_count);
-  // A single row gains nothing.
-  while (is_complete.size() > 1 && !probe_rows(execution, plan, memo, replay, is_complete)) {
-    // A probe also ends at a step that it must leave to the consumer, such as a routine's error.
-    if (!execution.has_queued_operations()) break;
-    // Inside another probe, this interrupts that one too.
-    execution.wait_for_queue();
-  }
-}
 
 OperatorPointer make_read_ahead(OperatorPointer input, ReadAheadPlan plan) {
   return std::make_unique<ReadAhead>(std::move(input), std::move(plan));

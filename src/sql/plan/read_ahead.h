@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "sql/operators/operator.h"
-#include "sql/plan/execution.h"
 
 namespace interlock::sql {
 
@@ -18,6 +17,7 @@ struct ReadAheadPlan {
   std::optional<ColumnId> row_bound;
   bool may_stop_early = false;
   bool uses_chunk_sizer = false;
+  bool is_bounded_by_fetch = false;  // A chunk has at most Frame::get_awaited_row_count() rows.
   std::vector<Expression>
       conditions;  // It returns, and counts for `row_bound`, the rows that pass.
 };
@@ -29,12 +29,5 @@ struct ReadAheadPlan {
 // and interrupts the probe. After one round, the interrupted probes run again, and get further. A
 // probe makes only the reads that the consumer would make, so an untaken branch reads nothing.
 OperatorPointer make_read_ahead(OperatorPointer input, ReadAheadPlan plan);
-
-// The steps of such an operator.
-std::uint64_t get_first_chunk_size(const Frame& frame, const ReadAheadPlan& plan);
-std::uint64_t grow_chunk_size(std::uint64_t chunk_size);
-// Fills `memo`, the last of Execution::read_memos. `replay` loads the chunk's `row_count` rows.
-void probe_chunk(Execution& execution, const ReadAheadPlan& plan, ReadMemo& memo,
-                 std::size_t row_count, absl::FunctionRef<void(RowConsumer)> replay);
 
 }  // namespace interlock::sql

@@ -33,6 +33,7 @@ class RemoteClaim final : public UnaryOperator {
       : UnaryOperator(std::move(input), Continuation::more_rounds),
         program_(make_claim_program(scan)),
         first_column_(scan.first_column),
+        statement_index_(scan.statement_index),
         columns_(std::move(columns)),
         row_bound_(row_bound),
         is_limited_(is_limited) {}
@@ -86,6 +87,8 @@ class RemoteClaim final : public UnaryOperator {
     }
     program_.build_operation({.spans = {&span, 1}}, execution.get_context().environment,
                              operations.front().operation);
+    operations.front().operation.set_read_statement_number(
+        execution.numbered_statements.get_read_number(execution, statement_index_));
     std::optional<PlanTrace::Step> step;
     if (execution.trace) {
       step = describe_program(program_);
@@ -100,6 +103,7 @@ class RemoteClaim final : public UnaryOperator {
 
   Program program_;
   ColumnId first_column_;
+  std::optional<std::uint32_t> statement_index_;
   ColumnIds columns_;
   std::optional<ColumnId> row_bound_;
   bool is_limited_;

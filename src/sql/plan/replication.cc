@@ -15,7 +15,7 @@ void ReplicationRound::add_operations(const SiteOperations& operations, std::siz
     if (!added.operation.has_replicated_writes()) continue;
     CHECK(writes_.empty() || added.site == source_site_);
     source_site_ = added.site;
-    writes_.push_back({first_index + index, added.operation.version_checks()});
+    writes_.push_back({first_index + index, added.operation.version_checks(), added.operation.statement_number()});
   }
 }
 
@@ -42,6 +42,7 @@ SiteOperations ReplicationRound::build_operations(const OperationResults& result
     proto::Operation operation = make_replication_operation(batch);
     // They keep a concurrent schema change out, and tell the router which tables have changed.
     *operation.mutable_version_checks() = write.version_checks;
+    operation.set_statement_number(write.statement_number);
     for (SiteId site = 1; site <= site_count; ++site) {
       if (site != source_site_) operations.push_back({site, operation});
     }

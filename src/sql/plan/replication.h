@@ -30,6 +30,7 @@ class ReplicationRound {
   struct Write {
     std::size_t operation_index;
     google::protobuf::RepeatedPtrField<proto::VersionCheck> version_checks;
+    std::uint64_t statement_number;
   };
 
   struct LockingRead {

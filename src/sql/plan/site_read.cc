@@ -208,6 +208,8 @@ class SiteRead : public Operator {
     const std::string memo_key = uses_memo ? make_memo_key(execution, streams) : "";
     RequestPointer request = uses_memo ? execution.find_read(memo_key) : nullptr;
     if (!request) {
+      const std::uint64_t read_number =
+          execution.numbered_statements.get_read_number(execution, plan_.statement_index);
       SiteOperations operations(streams.size());
       for (std::size_t index = 0; index < streams.size(); ++index) {
         auto& [site, operation, is_secondary] = operations[index];
@@ -215,6 +217,7 @@ class SiteRead : public Operator {
         build_operation(execution, streams[index], operation);
         operation.set_returns_value_error(may_defer_error(execution));
         operation.set_max_clock_time(max_clock_time);
+        operation.set_read_statement_number(read_number);
         if (operation.is_bulk() || is_fragment()) {
           operation.set_page_bytes(state.page_bytes);
         }
@@ -223,7 +226,8 @@ class SiteRead : public Operator {
       std::optional<PlanTrace::Step> step;
       if (execution.trace) step = describe_operations(streams, operations);
       request = execution.submit(std::move(operations), std::move(step));
-      if (execution.is_probing) execution.probe_memo->requests.emplace(memo_key, request);
+      if (ReadMemo* memo = execution.is_probing ? execution.probe_memo : nullptr)
+        (read_number != 0 ? memo->numbered_requests : memo->requests).emplace(memo_key, request);
     }
     for (std::size_t index = 0; index < streams.size(); ++index) {
       streams[index].request = request;

@@ -33,6 +33,7 @@ struct SiteReadPlan {
   // If not empty, each site returns its rows in this order, and so does the operator.
   std::vector<SortKey> merge_keys;
   std::shared_ptr<const KeyLookup> lookup;
+  std::optional<std::uint32_t> statement_index;  // As in logical::Scan.
   // Its rows are exactly the statement's result, so they need not be decoded.
   bool is_result = false;
 };

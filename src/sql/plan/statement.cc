@@ -11,7 +11,6 @@
 #include "sql/bind/statement_binder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
-#include "sql/plan/lazy_pipeline.h"
 #include "sql/plan/lock_statement.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
@@ -88,19 +87,10 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
     for (const logical::Scan* scan : summary.scans)
       description.read_table_ids.push_back(scan->table->id);
     description.changes_rows = summary.has_write;
-    const ReadKinds reads = classify_reads(context.get_plan(), query.node);
+    description.has_routine_reads = summary.has_routine_read && !summary.has_write;
     // A change of scope may have to repeat the statement, which a pause prevents.
-    description.has_routine_reads =
-        reads.has_routine_read && !summary.has_write && !has_scope_changes(context);
-    description.reads_only_in_routines = description.has_routine_reads && !reads.has_query_read;
-    description.pauses_before_rows =
-        (summary.has_side_effects && !summary.has_write) || description.has_routine_reads;
-    const auto record_system_read = [&](const LogicalNode& member) {
-      description.reads_system_tables |= member.get_if<logical::ExternalScan>() != nullptr;
-    };
-    visit_tree(std::as_const(query.node), record_system_read);
-    for (const Subquery& subquery : context.get_plan().subqueries)
-      visit_tree(subquery.query, record_system_read);
+    description.pauses_before_rows = (summary.has_side_effects && !summary.has_write) ||
+                                     (description.has_routine_reads && !has_scope_changes(context));
     visit_tree(std::as_const(query.node), [&](const LogicalNode& member) {
       description.has_fallible_outputs |= !summary.has_write && is_fallible_projection(member);
     });

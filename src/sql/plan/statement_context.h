@@ -59,9 +59,6 @@ class RoundRunner {
 
 // What the statement of a cursor learns each time it continues.
 struct CursorState {
-  // It must make all its remaining reads now. It then either runs to its end, or calls
-  // mark_reads_finished() and sends a page (sql/plan/cursor_buffer.h).
-  bool must_finish_reads = false;
   std::uint64_t requested_row_count = 0;  // The client waits for this many.
   std::uint64_t change_count = 0;         // It grows when the transaction writes, or undoes writes.
 };
@@ -95,7 +92,7 @@ class StatementContext : public RoundRunner {
   virtual bool can_recover_from(const Error& error) const = 0;
 
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
-  // the client can take more. For a cursor, other statements may run meanwhile, but no write.
+  // the client can take more. For a cursor, other statements may run meanwhile.
   virtual Task<> send_rows(RowPage page) = 0;
   // Tells the cursor how much memory the statement keeps during the next send_rows().
   virtual void set_suspended_bytes(std::size_t /*byte_count*/) {}
@@ -109,7 +106,10 @@ class StatementContext : public RoundRunner {
   virtual bool is_speculation_enabled() const { return false; }
   virtual bool has_cursor() const { return false; }
   virtual CursorState get_cursor_state() const { return {}; }  // Requires has_cursor().
-  virtual void mark_reads_finished() {}
+  // See sql/plan/numbered_statements.h.
+  virtual std::uint64_t allocate_statement_number(bool /*is_cursor*/) {
+    throw Error(error_code::internal_error, "the transaction has no statement numbers");
+  }
   // Returns how many rows the client fetches, or 0 for all. Only for a statement that has
   // StatementDescription::writes_for_each_row.
   virtual std::size_t take_row_limit() { return 0; }

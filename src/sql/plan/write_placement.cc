@@ -1,5 +1,6 @@
 // The part of GatewayCompiler that places INSERT, UPDATE and DELETE.
 
+#include "base/check.h"
 #include "sql/execute/update_plan.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
@@ -379,7 +380,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
   std::optional<std::vector<Expression>> sites =
       site_count_ == 1 ? std::vector{make_constant(Value(1), TypeId::integer)}
                        : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
-  if (summary.needs_gateway || summary.reads_clock || !sites || sites->empty()) return alternative;
+  if (summary.needs_gateway || summary.reads_clock || find_statement_index(summary) || !sites || sites->empty()) return alternative;
 
   const ColumnSet outputs = get_output_set(root);
   ColumnIds input_columns;
@@ -401,6 +402,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
 OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Returning& returning) {
   const auto* scan = find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>();
   if (scan == nullptr || !returning.input_columns.empty()) return nullptr;
+  CHECK(!scan->statement_index);
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
   Conditions conditions = pipeline.get_conditions();

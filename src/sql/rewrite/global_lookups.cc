@@ -43,7 +43,9 @@ std::optional<Subquery> make_site_lookup(LogicalPlan& plan, const logical::Scan&
   values.front() = make_call(key_site_function_name, values);
 
   const std::shared_ptr<const Table> table = get_entry_table(*plan.catalog, index);
-  const logical::Scan entries{{table, plan.allocate_columns(table->columns.size())}};
+  logical::Scan entries{{table, plan.allocate_columns(table->columns.size())}};
+  entries.statement_index = scan.statement_index;
+  entries.needs_later_writes = scan.needs_later_writes;
   Conditions equalities;
   for (Expression& value : values) {
     const std::size_t position = equalities.size();

@@ -52,7 +52,7 @@ void rewrite_plan(LogicalPlan& plan, const RowCountEstimator& estimate_row_count
   if (estimate_row_count) add_row_counts(plan, estimate_row_count);
   push_conditions_and_limits(plan);
   limit_extreme_aggregates(plan);
-  hoist_reads_before_writes(plan);
+  assign_statement_indexes(plan);
   route_by_global_keys(plan);
 }
 

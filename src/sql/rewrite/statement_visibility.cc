@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/rewrite/effects.h"
 
@@ -71,141 +72,119 @@ bool precedes_first_row(const TableColumns& target, const LogicalNode& node) {
   return precedes_first_row(target, node.inputs.front());
 }
 
-// Replaces reads with references to With nodes, which it puts above the statement. A reference has
-// the ids of the tree that it replaces, so the nodes above it stay as they are.
-class ReadHoister {
- public:
-  explicit ReadHoister(LogicalPlan& plan) : plan_(plan) {}
+// Returns the rows of `rows`, the Scan `scan` or a Filter above it, that existed unchanged at the
+// start of the statement `statement_index`.
+LogicalNode select_unchanged_rows(LogicalPlan& plan, LogicalNode rows, const logical::Scan& scan,
+                                  std::uint32_t statement_index) {
+  const Table& table = *scan.table;
+  logical::Scan earlier = scan;
+  earlier.first_column = plan.allocate_columns(table.columns.size());
+  earlier.statement_index = statement_index;
+  earlier.needs_later_writes = false;
+  Conditions is_unchanged;
+  for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
+    const Type type = table.columns[position].type;
+    const bool is_key = table.columns[position].is_not_null &&
+                        std::ranges::count(table.get_primary_key().columns, position) != 0;
+    is_unchanged.push_back({.kind = is_key ? ExpressionKind::equal : ExpressionKind::is_distinct,
+                            .type = TypeId::boolean,
+                            .arguments = {make_column(scan.first_column + position, type),
+                                          make_column(earlier.first_column + position, type)}});
+    if (!is_key) is_unchanged.back() = make_not(std::move(is_unchanged.back()));
+  }
+  return make_join(logical::JoinKind::semi, std::move(rows), make_logical_node(earlier),
+                   std::move(is_unchanged));
+}
 
-  void hoist_reads(LogicalNode& statement) {
+// Sets the statement_index of the scans of one statement, without those of its VOLATILE routines.
+class ScanMarker {
+ public:
+  ScanMarker(LogicalPlan& plan, std::uint32_t statement_index)
+      : plan_(plan), statement_index_(statement_index) {}
+
+  // Returns true if a scan might follow a write of the statement.
+  bool mark_scans(LogicalNode& statement) {
     const WriteCounts writes = find_effects(plan_, statement).write_counts;
-    if (writes.empty()) return;
+    may_have_cursor_ = writes.empty() && &statement == &plan_.root;
+    if (writes.empty() && !may_have_cursor_) return false;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
     });
     visit_node(statement, writes);
-    for (; !hoisted_.empty(); hoisted_.pop_back()) {
-      hoisted_.back().inputs.push_back(std::move(statement));
-      statement = std::move(hoisted_.back());
-    }
+    return reads_after_write_;
   }
 
  private:
+  // The Scan of a Modify.
+  struct Target {
+    logical::WriteMode mode{};
+    bool verifies_rows = false;
+    bool precedes_write = false;  // The write is row by row, but follows all of the Scan.
+  };
+
   void visit_node(LogicalNode& node, const WriteCounts& outer_writes) {
+    check_stack_depth();
     const WriteCounts writes = exclude_own_write(node, outer_writes);
-    if (!reads_written_table(find_effects(plan_, node), writes)) return;
-    if (can_run_first(node)) return hoist_tree(node);
-    if (node.get_if<logical::Modify>() != nullptr) add_target(node);
-    const auto* call = node.get_if<logical::Call>();
-    for (std::size_t index = 0; call != nullptr && index < call->arguments.size(); ++index) {
-      inner_parameters_.insert(call->arguments[index].id);
+    if (const auto* modify = node.get_if<logical::Modify>()) {
+      targets_[modify->first_column] = {
+          modify->mode, modify->verifies_rows,
+          modify->mode != logical::WriteMode::batch && precedes_first_row(*modify, node)};
     }
-    if (call != nullptr && call->procedure) {
-      inner_parameters_.insert(call->procedure->variables.begin(),
-                               call->procedure->variables.end());
+    if (is_volatile_call(node)) {
+      LogicalNode arguments{logical::Project{node.get_if<logical::Call>()->arguments}};
+      return visit_subqueries(arguments, writes);
     }
-    visit_subquery_expressions(node, [&](const Expression& expression) {
-      if (!visited_subqueries_.insert(expression.index).second) return;
-      Subquery& subquery = plan_.subqueries[expression.index];
-      inner_parameters_.insert(subquery.inputs.begin(), subquery.inputs.end());
-      visit_node(subquery.query, writes);
-      visit_result(subquery, [&](LogicalNode& result) { visit_node(result, writes); });
-    });
-    if (is_volatile_call(node)) return;
+    visit_subqueries(node, writes);
     const bool is_filter = node.get_if<logical::Filter>() != nullptr && !node.inputs.empty();
-    if (const auto* scan = (is_filter ? node.inputs.front() : node).get_if<logical::Scan>()) {
-      const auto entry = writes.find(scan->table->id);
-      const int later_write_count = leading_targets_.contains(scan->first_column) ? 1 : 0;
-      if (entry != writes.end() && entry->second > later_write_count) hoist_scan(node, *scan);
-      return;
-    }
+    if (auto* scan = (is_filter ? node.inputs.front() : node).get_if<logical::Scan>())
+      return mark_scan(node, *scan, writes);
     for (LogicalNode& input : node.inputs) visit_node(input, writes);
   }
 
-  void add_target(const LogicalNode& write) {
-    const auto& modify = *write.get_if<logical::Modify>();
-    if (modify.mode == logical::WriteMode::batch || own_writes_[modify.table->id] > 1)
-      targets_.insert(modify.first_column);
-    if (modify.verifies_rows) verified_targets_.insert(modify.first_column);
-    if (modify.mode != logical::WriteMode::batch && precedes_first_row(modify, write))
-      leading_targets_.insert(modify.first_column);
-  }
-
-  bool can_run_first(LogicalNode& node) {
-    if (node.inputs.empty() && node.get_if<logical::Scan>() == nullptr) return false;
-    bool is_pinned = false;
-    visit_tree_and_subqueries(plan_, node, [&](const LogicalNode& member) {
-      const auto* scan = member.get_if<logical::Scan>();
-      is_pinned |=
-          is_volatile_call(member) || (scan != nullptr && targets_.contains(scan->first_column));
+  void visit_subqueries(LogicalNode& node, const WriteCounts& writes) {
+    visit_subquery_expressions(node, [&](const Expression& expression) {
+      // Several expressions may refer to it, which follow different writes.
+      std::vector<WriteCounts>& visits = subquery_visits_[expression.index];
+      if (std::ranges::count(visits, writes) != 0) return;
+      visits.push_back(writes);
+      Subquery& subquery = plan_.subqueries[expression.index];
+      visit_node(subquery.query, writes);
+      visit_result(subquery, [&](LogicalNode& result) { visit_node(result, writes); });
     });
-    const Effects effects = find_effects(plan_, node);
-    return !is_pinned && !effects.is_volatile() && effects.referenced_common_tables.empty() &&
-           std::ranges::none_of(effects.parameters,
-                                [&](ColumnId id) { return inner_parameters_.contains(id); }) &&
-           find_free_columns(node).empty();
-  }
-
-  void hoist_tree(LogicalNode& node) {
-    const logical::With with{plan_.allocate_columns(), get_output_columns(node), true};
-    LogicalNode reference =
-        make_logical_node(logical::TableReference{with.table_index, with.columns});
-    hoisted_.push_back(make_logical_node(with, std::exchange(node, std::move(reference))));
   }
 
   // `node` is `scan`, or a Filter above it.
-  void hoist_scan(LogicalNode& node, logical::Scan scan) {
+  void mark_scan(LogicalNode& node, logical::Scan& scan, const WriteCounts& writes) {
+    if (may_have_cursor_) scan.statement_index = statement_index_;
+    const auto write_count = writes.find(scan.table->id);
+    const auto entry = targets_.find(scan.first_column);
+    const Target* target = entry != targets_.end() ? &entry->second : nullptr;
+    const int later_write_count = target != nullptr && target->precedes_write ? 1 : 0;
+    if (write_count == writes.end() || write_count->second <= later_write_count) return;
+
+    // An UPDATE or DELETE skips the rows that another write of the statement has stored or deleted.
+    // One that verifies its rows needs them as they were, to tell whether a routine changed them.
+    const bool skips_rows = target != nullptr && own_writes_[scan.table->id] > 1;
+    const bool is_batch = target != nullptr && target->mode == logical::WriteMode::batch;
+    scan.needs_later_writes = skips_rows && !target->verifies_rows;
+    if (!scan.needs_later_writes && !is_batch) scan.statement_index = statement_index_;
+    reads_after_write_ |= !is_batch;
+    if (!skips_rows) return;
     const logical::Scan original = scan;
-    const bool is_target = targets_.contains(scan.first_column);
-    const bool keeps_scan = is_target && !verified_targets_.contains(scan.first_column);
-    if (keeps_scan) scan.first_column = plan_.allocate_columns(scan.table->columns.size());
-    Conditions is_unchanged;
-    for (std::uint32_t position = 0; position < scan.table->columns.size(); ++position) {
-      const Type type = scan.table->columns[position].type;
-      const Expression column = make_column(original.first_column + position, type);
-      const Expression copy = make_column(scan.first_column + position, type);
-      const bool is_key = scan.table->columns[position].is_not_null &&
-                          std::ranges::count(scan.table->get_primary_key().columns, position) != 0;
-      is_unchanged.push_back({.kind = is_key ? ExpressionKind::equal : ExpressionKind::is_distinct,
-                              .type = TypeId::boolean,
-                              .arguments = {column, copy}});
-      if (!is_key) is_unchanged.back() = make_not(std::move(is_unchanged.back()));
-    }
-    Conditions independent;
-    Conditions dependent;
-    if (const auto* filter = node.get_if<logical::Filter>()) {
-      for (const Expression& condition : filter->conditions) {
-        Expression copy = condition;
-        move_columns(copy, original, scan.first_column);
-        LogicalNode candidate = make_filter(make_logical_node(scan), {copy});
-        if (can_run_first(candidate)) {
-          independent.push_back(std::move(copy));
-        } else {
-          dependent.push_back(condition);
-        }
-      }
-    }
-    LogicalNode rows = make_filter(make_logical_node(scan), std::move(independent));
-    hoist_tree(rows);
-    // An UPDATE or DELETE needs its own Scan. It skips the rows that the statement has written.
-    node = keeps_scan ? make_join(logical::JoinKind::semi, std::move(node), std::move(rows),
-                                  std::move(is_unchanged))
-                      : make_filter(std::move(rows), std::move(dependent));
-    if (is_target && own_writes_[scan.table->id] > 1)
-      node = make_logical_node(logical::UnwrittenRows{{original.table, original.first_column}},
-                               std::move(node));
+    // The keys of a row-by-row write are recorded too late for its own Scan.
+    if (original.needs_later_writes && !is_batch)
+      node = select_unchanged_rows(plan_, std::move(node), original, statement_index_);
+    node = make_logical_node(logical::UnwrittenRows{{original.table, original.first_column}},
+                             std::move(node));
   }
 
   LogicalPlan& plan_;
-  std::vector<LogicalNode> hoisted_;  // They lack their second input.
-  ColumnSet inner_parameters_;        // Those that have no value at the start of the statement.
-  // The first column of each Modify that keeps its Scan. Any other takes its rows as they were at
-  // the start of the statement, so that it can tell whether a routine has changed them.
-  ColumnSet targets_;
-  ColumnSet leading_targets_;   // Of the row-by-row writes that follow all of their own Scan.
-  ColumnSet verified_targets_;  // These keep no Scan even if they are in `targets_`.
-  WriteCounts own_writes_;      // Without those of routines.
-  absl::flat_hash_set<std::uint32_t> visited_subqueries_;
+  std::uint32_t statement_index_;
+  bool may_have_cursor_ = false;
+  bool reads_after_write_ = false;
+  absl::flat_hash_map<ColumnId, Target> targets_;  // By first column.
+  WriteCounts own_writes_;                         // Without those of routines.
+  absl::flat_hash_map<std::uint32_t, std::vector<WriteCounts>> subquery_visits_;
 };
 
 }  // namespace
@@ -218,8 +197,19 @@ void infer_volatility(LogicalPlan& plan) {
   }
 }
 
-void hoist_reads_before_writes(LogicalPlan& plan) {
-  for (LogicalNode* statement : list_statements(plan)) ReadHoister(plan).hoist_reads(*statement);
+void assign_statement_indexes(LogicalPlan& plan) {
+  std::vector<LogicalNode*> calls;
+  visit_tree_and_subqueries(plan, plan.root, [&](LogicalNode& node) {
+    if (is_volatile_call(node)) calls.push_back(&node);
+  });
+  std::uint32_t next_index = 1;
+  for (LogicalNode* call : calls) {
+    for (std::size_t position = 0; position < call->inputs.size(); ++position) {
+      if (ScanMarker(plan, next_index).mark_scans(call->inputs[position]))
+        call->get_if<logical::Call>()->statements[position].index = next_index++;
+    }
+  }
+  plan.reads_after_write = ScanMarker(plan, 0).mark_scans(plan.root);
 }
 
 }  // namespace interlock::sql

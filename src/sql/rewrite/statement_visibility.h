@@ -2,16 +2,16 @@
 
 #include "sql/logical/logical_plan.h"
 
-// Which of a statement's own writes its reads see. In PostgreSQL they see none, except inside a
-// VOLATILE routine, each of whose statements sees all earlier writes. The executor shows every read
-// all earlier writes, so these rewrites close the gap.
+// Which of a statement's own writes its reads see. As in PostgreSQL they see none, except inside a
+// VOLATILE routine, each of whose statements sees all earlier writes.
 namespace interlock::sql {
 
 // VOLATILE is the default for a routine. Clears the flag of each subquery that has no effect and
 // reads no table that its statement writes meanwhile, so that it can run once and select keys.
 void infer_volatility(LogicalPlan& plan);
 
-// Moves each read that might follow a write of its table to the start of its statement.
-void hoist_reads_before_writes(LogicalPlan& plan);
+// Sets the statement_index of each scan that might follow a write of its table: one of its own
+// statement or, if the client's statement has none, one beside its cursor.
+void assign_statement_indexes(LogicalPlan& plan);
 
 }  // namespace interlock::sql

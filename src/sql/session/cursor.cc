@@ -63,7 +63,7 @@ void Cursor::reserve_memory(std::size_t row_bytes, bool must_succeed) {
                             session_bytes >> 20, budget.get_limit() >> 20));
     error.hint =
         "Close cursors, or raise node.query_memory_mib. A cursor holds all its rows if it is "
-        "SCROLL or WITH HOLD, or once its transaction writes.";
+        "SCROLL or WITH HOLD, or once its transaction changes the schema.";
     throw error;
   }
   memory_.resize(size);
@@ -101,16 +101,14 @@ Task<> Cursor::run_to_end() {
   while (!is_complete_) co_await fetch_page();
 }
 
-Task<> Cursor::finish_reads() {
-  state_.must_finish_reads = true;
-  state_.requested_row_count = UINT64_MAX;
-  while (!is_complete_ && !options_.ignores_writes) co_await fetch_page();
-}
-
-void Cursor::include_routine_reads() {
-  if (!options_.has_routine_reads) return;
-  must_run_to_end_ = true;
-  options_.ignores_writes = options_.reads_only_in_routines = false;
+// Only the calls of a cursor with `pauses_before_rows` show when its rows are computed.
+bool Cursor::needs_completion_before(CursorEvent event) const {
+  if (event == CursorEvent::commit) return options_.is_holdable && (statement_ || next_row_error_);
+  if (!statement_) return false;
+  // The plans of its routines would be stale. Any other change of their tables is refused.
+  if (options_.pauses_before_rows) return event == CursorEvent::rename && options_.has_routine_reads;
+  return event != CursorEvent::write || options_.has_routine_reads ||
+         !options_.has_statement_number;
 }
 
 void Cursor::report_row_error() {

@@ -20,19 +20,21 @@ class Session;
 struct CursorOptions {
   bool is_scrollable = false;   // It keeps the rows that it has passed, and so can move backward.
   bool is_holdable = false;     // It outlives its transaction's commit.
-  bool ignores_writes = false;  // It reads no more tables, so a later write cannot change its rows.
-  // It reads only in VOLATILE routines, which see the writes before its first fetch.
-  bool reads_only_in_routines = false;
+  bool pauses_before_rows = false;  // These two are as in StatementDescription.
   bool has_routine_reads = false;
+  bool has_statement_number = false;  // It was opened at cluster version 5.
   std::uint64_t first_fetch_count = 0;  // If not 0, the client fetches these rows at once.
   // With which it was planned. Null unless another session's REVOKE can precede one of its calls.
   std::shared_ptr<const Catalog> catalog;
   std::string role;  // That opened it, if it has `catalog`.
 };
 
+// What the transaction is about to do. A cursor may have to read all its rows first.
+enum class CursorEvent : std::uint8_t { write, schema_change, rename, commit };
+
 // A result that the client reads at its own pace, between other statements. Its statement stays
-// suspended after each page, so a cursor usually holds one page. It reads the rest at once before
-// its transaction writes, which it must not see, and before a commit that it outlives.
+// suspended after each page, so a cursor usually holds one page. A statement number hides the
+// transaction's later writes from it (sql/plan/numbered_statements.h).
 //
 // The tasks require that no statement is pending. They throw Error, after which the cursor cannot
 // be read.
@@ -49,23 +51,11 @@ class Cursor {
   void set_statement_bytes(std::size_t byte_count) { statement_bytes_ = byte_count; }
   void mark_complete() { is_complete_ = true; }
 
-  bool needs_completion_before_write() const {
-    return statement_ && !options_.ignores_writes &&
-           (!options_.reads_only_in_routines || state_.requested_row_count != 0);
-  }
-  bool needs_completion_before_commit() const {
-    return options_.is_holdable && (statement_ || next_row_error_);
-  }
+  bool needs_completion_before(CursorEvent event) const;
   Task<> run_to_end();
-  // Runs the statement until needs_completion_before_write() is false.
-  Task<> finish_reads();
-  // For the statement. See StatementContext.
-  CursorState get_state() const { return state_; }
-  void mark_reads_finished() { options_.ignores_writes = !must_run_to_end_; }
+  CursorState get_state() const { return state_; }  // For the statement.
   // The transaction writes, or undoes writes.
   void record_change() { ++state_.change_count; }
-  // Makes the next finish_reads() include the reads of its routines, whose plans become stale.
-  void include_routine_reads();
   // Throws the error that follows the rows that it holds, if there is one.
   void report_row_error();
 
@@ -102,7 +92,6 @@ class Cursor {
   std::shared_ptr<const Error> next_row_error_;
   TimerQueue::Timer deadline_timer_;
   bool is_complete_ = false;
-  bool must_run_to_end_ = false;
   bool is_expired_ = false;
   bool is_closed_ = false;
 };

@@ -124,6 +124,8 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
       may_have_large_padding(get_description().columns))
     continuation = Continuation::may_fail;
   can_request_round_ = is_paged || continuation == Continuation::more_rounds;
+  if (get_description().effect != StatementEffect::read)
+    session_.get_scheduler().get_statement_numbers().annotate_writes(operations, first_number_.get());
   operation_range_ = next_round_.add_operations(std::move(operations));
   continuation_ = continuation;
   state_ = State::awaiting_round;
@@ -375,7 +377,11 @@ Task<> PendingStatement::drain_notices() {
 
 CursorState PendingStatement::get_cursor_state() const { return cursor_->get_state(); }
 
-void PendingStatement::mark_reads_finished() { cursor_->mark_reads_finished(); }
+std::uint64_t PendingStatement::allocate_statement_number(bool is_cursor) {
+  const auto number = session_.get_scheduler().get_statement_numbers().allocate_number(is_cursor);
+  if (!first_number_) first_number_ = number;
+  return *number;
+}
 
 void PendingStatement::set_suspended_bytes(std::size_t byte_count) {
   cursor_->set_statement_bytes(byte_count);

@@ -92,7 +92,7 @@ class PendingStatement final : public StatementContext {
   Task<> send_rows(RowPage page) override;
   bool has_cursor() const override { return cursor_ != nullptr; }
   CursorState get_cursor_state() const override;
-  void mark_reads_finished() override;
+  std::uint64_t allocate_statement_number(bool is_cursor) override;
   std::size_t take_row_limit() override;
   kv::RoundTripCounts get_round_trips() const override;
   bool is_speculation_enabled() const override;
@@ -147,6 +147,7 @@ class PendingStatement final : public StatementContext {
   std::shared_ptr<const Statement> statement_;
   bool is_whole_transaction_;
   Cursor* cursor_;
+  std::shared_ptr<const std::uint64_t> first_number_;  // Of allocate_statement_number().
   std::size_t round_count_ = 0;
   std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.
   bool can_request_round_ = true;

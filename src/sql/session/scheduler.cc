@@ -434,6 +434,7 @@ void Scheduler::abort() {
   has_committed_ = false;
   is_outcome_unknown_ = false;
   rollback_tracker_.reset_sites();
+  statement_numbers_.reset_sites();
 }
 
 void Scheduler::restart() {

@@ -14,6 +14,7 @@
 #include "sql/session/merged_round.h"
 #include "sql/session/pending_statement.h"
 #include "sql/session/rollback_tracker.h"
+#include "sql/session/statement_numbers.h"
 #include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
@@ -110,6 +111,8 @@ class Scheduler {
   bool has_attempt_ended() const { return has_attempt_ended_; }
   bool has_savepoints() const { return rollback_tracker_.has_savepoints(); }
   std::uint64_t get_last_savepoint() const { return rollback_tracker_.get_last_savepoint(); }
+
+  StatementNumbers& get_statement_numbers() { return statement_numbers_; }
 
   // These require that no statement has operations in the next round.
   std::uint64_t add_savepoint() { return rollback_tracker_.add_savepoint(); }
@@ -216,6 +219,7 @@ class Scheduler {
   std::optional<Error> lost_attempt_error_;
 
   RollbackTracker rollback_tracker_;
+  StatementNumbers statement_numbers_;
   kv::RoundTripCounts round_trips_;
 
   MergedRound next_round_;

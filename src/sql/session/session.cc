@@ -339,7 +339,7 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
     co_await guard.acquire_lock(*this);
   if (plan->get_description().effect != StatementEffect::read &&
       (transaction_.has_cursors() || client_.has_unstarted_queries())) {
-    co_await complete_cursors(false);
+    co_await prepare_cursors(CursorEvent::write);
   }
   scheduler_.start_statement(std::move(plan), std::move(parameters), false, cursor);
   if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
@@ -350,49 +350,44 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
                                                    std::optional<std::uint64_t> statement_number) {
   const bool is_write = plan->get_description().effect != StatementEffect::read;
   const StatementDescription& description = plan->get_description();
-  options.ignores_writes = description.pauses_before_rows && description.read_table_ids.empty() &&
-                           !description.reads_system_tables;
+  options.pauses_before_rows = description.pauses_before_rows;
+  options.has_statement_number = engine_.transactions.get_cluster_version() >= ClusterVersion::v5;
   options.has_routine_reads = description.has_routine_reads;
   if (description.pauses_before_rows && description.privileges && !transaction_.get_catalog()) {
     options.catalog = get_planning_catalog();
     options.role = authorization_.get_current_role();
   }
-  options.reads_only_in_routines = description.reads_only_in_routines;
   const auto cursor = std::make_shared<Cursor>(*this, std::move(options));
-  if (is_write) co_await complete_cursors(false);  // It may open other cursors.
+  if (is_write) co_await prepare_cursors(CursorEvent::write);  // It may open other cursors.
   opening_cursor_ = cursor;
   begin_statement();
   Task<> execution = execute_part(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
-  if (is_write) co_await cursor->finish_reads();
+  if (is_write && !description.pauses_before_rows) co_await cursor->run_to_end();
   transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
                           plan->get_description().read_table_ids);
   co_return std::exchange(opening_cursor_, nullptr);
 }
 
-Task<> Session::complete_cursors(bool only_holdable) {
-  if (!only_holdable) co_await client_.start_queries();
-  while (const std::shared_ptr<Cursor> cursor = transaction_.find_suspended_cursor(only_holdable)) {
+Task<> Session::prepare_cursors(CursorEvent event) {
+  if (event != CursorEvent::commit) co_await client_.start_queries();
+  while (const std::shared_ptr<Cursor> cursor = transaction_.find_incomplete_cursor(event)) {
     co_await flush_results();
     // Its rows are not computed again if the running statement is.
     SessionChanges changes = std::exchange(changes_, {});
-    Task<> completion = only_holdable ? cursor->run_to_end() : cursor->finish_reads();
-    co_await completion;
+    co_await cursor->run_to_end();
     changes_ = std::move(changes);
-    if (only_holdable) cursor->report_row_error();
+    if (event == CursorEvent::commit) cursor->report_row_error();
   }
-  if (!only_holdable) transaction_.visit_cursors(&Cursor::record_change);
+  transaction_.record_change();
 }
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
   co_await scheduler_.finish_statements();
-  // Only this may change a table of an open cursor. start_queries() may open further ones.
-  if (parsed.node->node_case == PG_QUERY__NODE__NODE_RENAME_STMT) {
-    co_await client_.start_queries();
-    transaction_.visit_cursors(&Cursor::include_routine_reads);
-  }
-  co_await complete_cursors(false);
+  // Only this may change a table of an open cursor.
+  const bool is_rename = parsed.node->node_case == PG_QUERY__NODE__NODE_RENAME_STMT;
+  co_await prepare_cursors(is_rename ? CursorEvent::rename : CursorEvent::schema_change);
   co_await check_catalog_for_change();
   std::shared_ptr<const Statement> plan =
       prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
@@ -403,7 +398,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   scheduler_.start_statement(
       std::move(plan), {},
       is_whole_transaction_ && parsed.node->node_case != PG_QUERY__NODE__NODE_DO_STMT);
-  if (transaction_.has_cursors() && parsed.node->node_case != PG_QUERY__NODE__NODE_RENAME_STMT) {
+  if (transaction_.has_cursors() && !is_rename) {
     co_await scheduler_.finish_statements(true);
     transaction_.check_cursor_tables(*earlier_catalog);
     scheduler_.release_last_result();

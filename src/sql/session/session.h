@@ -227,7 +227,7 @@ class Session {
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
   void check_role_schema();
-  Task<> complete_cursors(bool only_holdable);
+  Task<> prepare_cursors(CursorEvent event);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }

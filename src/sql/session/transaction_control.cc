@@ -94,11 +94,11 @@ Task<> Session::run_deferred_checks(bool is_commit) {
 Task<> Session::commit_transaction(bool is_implicit) {
   bool has_written = false;
   try {
-    if (transaction_.find_suspended_cursor(true) ||
+    if (transaction_.find_incomplete_cursor(CursorEvent::commit) ||
         !transaction_.get_deferred_checks().is_empty()) {
       co_await scheduler_.finish_statements(is_implicit);
       transaction_.close_block();
-      co_await complete_cursors(true);
+      co_await prepare_cursors(CursorEvent::commit);
       co_await run_deferred_checks(true);
     }
     if (AdvisoryLocks& locks = transaction_.get_advisory_locks(); !locks.is_empty()) {

@@ -143,7 +143,7 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
   scheduler_.roll_back_to_savepoint(savepoint->number);
   close_cursors(savepoint->statement_count, false);
-  visit_cursors(&Cursor::record_change);
+  record_change();
   deferred_checks_.restore_modes(savepoint->statement_count);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_schema_lock()) discard_catalogs();
@@ -177,20 +177,18 @@ void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
       {cursor, statement_number, std::move(table_ids)});
 }
 
-std::shared_ptr<Cursor> TransactionState::find_suspended_cursor(bool must_be_holdable) {
+std::shared_ptr<Cursor> TransactionState::find_incomplete_cursor(CursorEvent event) {
   for (const OpenCursor& open : cursors_) {
     std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (cursor && !is_cursor_closed_(*cursor) &&
-        (must_be_holdable ? cursor->needs_completion_before_commit()
-                          : cursor->needs_completion_before_write()))
+    if (cursor && !is_cursor_closed_(*cursor) && cursor->needs_completion_before(event))
       return cursor;
   }
   return nullptr;
 }
 
-void TransactionState::visit_cursors(void (Cursor::*method)()) {
+void TransactionState::record_change() {
   for (const OpenCursor& open : cursors_) {
-    if (const std::shared_ptr<Cursor> cursor = open.cursor.lock()) (*cursor.*method)();
+    if (const std::shared_ptr<Cursor> cursor = open.cursor.lock()) cursor->record_change();
   }
 }
 

@@ -91,10 +91,10 @@ class TransactionState {
   void set_closed_cursor_test(std::function<bool(const Cursor&)> test) {
     is_cursor_closed_ = std::move(test);
   }
-  void visit_cursors(void (Cursor::*method)());
+  void record_change();  // Calls Cursor::record_change() for each.
   bool has_cursors() const { return !cursors_.empty(); }
-  // Returns null if there is none.
-  std::shared_ptr<Cursor> find_suspended_cursor(bool must_be_holdable);
+  // Returns a cursor that needs completion before `event`, or null.
+  std::shared_ptr<Cursor> find_incomplete_cursor(CursorEvent event);
 
   // Returns null unless the transaction has begun to change the schema. Its own copy is current
   // for as long as it holds the lock on the catalog.

@@ -1,0 +1,80 @@
+#include "sql/plan/numbered_statements.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "sql/parse/nodes.h"
+#include "sql/plan/execution.h"
+
+namespace interlock::sql {
+namespace {
+
+Task<std::uint64_t> allocate_number(StatementContext& context, bool is_cursor) {
+  co_return context.allocate_statement_number(is_cursor);
+}
+
+// After an error the statement does not end, which only makes the sites keep more states.
+class NumberedStatement final : public UnaryOperator {
+ public:
+  NumberedStatement(OperatorPointer statement, std::uint32_t index)
+      : UnaryOperator(std::move(statement), Continuation::cannot_fail), index_(index) {}
+
+  void discard_rows(Frame& frame) const override {
+    input_->discard_rows(frame);
+    Execution::from(frame).numbered_statements.end_statement(index_);
+  }
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    Execution& execution = Execution::from(frame);
+    execution.numbered_statements.begin_statement(execution, index_);
+    return input_->start(frame);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    const bool needs_rows = input_->run(frame, consumer);
+    Execution::from(frame).numbered_statements.end_statement(index_);
+    return needs_rows;
+  }
+
+  std::uint32_t index_;
+};
+
+}  // namespace
+
+void NumberedStatements::begin_statement(Execution& execution, std::uint32_t index,
+                                         bool is_cursor) {
+  const auto number = execution.get_from_context<std::uint64_t>(
+      [&](StatementContext& context) { return allocate_number(context, is_cursor); });
+  statements_.resize(std::max<std::size_t>(statements_.size(), index + 1));
+  statements_[index] = {number, execution.get_write_count(), !is_cursor};
+}
+
+std::uint64_t NumberedStatements::get_write_number() const {
+  std::uint64_t number = 0;
+  for (const Entry& statement : statements_) {
+    if (statement.may_read) number = std::max(number, statement.number);
+  }
+  return number;
+}
+
+std::uint64_t NumberedStatements::get_read_number(const Execution& execution,
+                                                  std::optional<std::uint32_t> index) const {
+  if (!index || *index >= statements_.size()) return 0;
+  const Entry& statement = statements_[*index];
+  if (execution.cluster_version >= ClusterVersion::v5 || statement.number == 0 ||
+      execution.is_dry_run) {
+    return statement.number;
+  }
+  refuse_if(statement.initial_write_count != execution.get_write_count(),
+            "until every node is upgraded, a read after a write of the same statement, or of a "
+            "cursor's transaction,");
+  return 0;
+}
+
+OperatorPointer add_statement_number(OperatorPointer statement, std::uint32_t index) {
+  return std::make_unique<NumberedStatement>(std::move(statement), index);
+}
+
+}  // namespace interlock::sql

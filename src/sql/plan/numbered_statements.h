@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "sql/operators/operator.h"
+
+// A statement sees the writes of its transaction that precede its start. If one of its reads can
+// follow a later write (sql/rewrite/statement_visibility.h), it takes a number when it starts. The
+// read has that as its proto::Operation::read_statement_number. Each write has the number of the
+// newest such statement that may still read, and its site then keeps the earlier state of the row.
+namespace interlock::sql {
+
+class Execution;
+
+// Those of one Execution, by logical::Scan::statement_index.
+class NumberedStatements {
+ public:
+  // The number of a cursor also applies to the writes of the session's later statements.
+  void begin_statement(Execution& execution, std::uint32_t index, bool is_cursor = false);
+  void end_statement(std::uint32_t index) { statements_[index].may_read = false; }
+
+  // These return 0 if the operation needs no number. The second throws Error.
+  std::uint64_t get_write_number() const;
+  std::uint64_t get_read_number(const Execution& execution,
+                                std::optional<std::uint32_t> index) const;
+
+ private:
+  struct Entry {
+    std::uint64_t number = 0;
+    std::uint64_t initial_write_count = 0;
+    bool may_read = false;
+  };
+
+  std::vector<Entry> statements_;
+};
+
+// Gives `statement` a new number each time that it starts.
+OperatorPointer add_statement_number(OperatorPointer statement, std::uint32_t index);
+
+}  // namespace interlock::sql

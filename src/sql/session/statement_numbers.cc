@@ -1,0 +1,34 @@
+#include "sql/session/statement_numbers.h"
+
+#include <algorithm>
+
+namespace interlock::sql {
+
+std::shared_ptr<const std::uint64_t> StatementNumbers::allocate_number(bool is_cursor) {
+  auto number = std::make_shared<const std::uint64_t>(++last_number_);
+  if (!is_cursor) return number;
+  std::erase_if(cursor_numbers_, [](const auto& cursor) { return cursor.expired(); });
+  cursor_numbers_.push_back(number);
+  return number;
+}
+
+void StatementNumbers::annotate_writes(SiteOperations& operations,
+                                       const std::uint64_t* first_number) {
+  std::erase_if(cursor_numbers_, [](const auto& cursor) { return cursor.expired(); });
+  has_numbered_writes_ |= first_number != nullptr || !cursor_numbers_.empty();
+  if (!has_numbered_writes_) return;
+  std::uint64_t min_number = first_number != nullptr ? *first_number : last_number_ + 1;
+  std::uint64_t cursor_number = 0;
+  if (!cursor_numbers_.empty()) {
+    min_number = *cursor_numbers_.front().lock();
+    cursor_number = *cursor_numbers_.back().lock();
+  }
+  for (SiteOperation& added : operations) {
+    proto::Operation& operation = added.operation;
+    operation.set_statement_number(
+        std::max<std::uint64_t>(operation.statement_number(), cursor_number));
+    operation.set_min_read_statement_number(min_number);
+  }
+}
+
+}  // namespace interlock::sql
