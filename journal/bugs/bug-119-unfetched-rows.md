@@ -24,3 +24,5 @@ Undoing it also dropped two cases from `unfetched.sql`, which the buffer has res
 `test_cursor_*` in `tests/cluster/sql/test_conditional_evaluation.py` show the attempt's regressions.
 `write_during_cursor` and `locking_cursor` in `test_evaluation_order.py` and `test_cursor_evaluation.py` cover the buffer. `side_effect_in_subquery` in the latter
 shows the remainder, and is expected to fail.
+
+**Closed since** by [statement numbers](../statement_numbers.md), which removed the buffer.

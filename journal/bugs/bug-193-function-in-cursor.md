@@ -18,3 +18,5 @@ condition: testing it for each row would make `WHERE id = f()` read the whole ta
 **Cost.** A write makes a cursor with such a condition keep all the rows that it has yet to test, also below `LIMIT`. A row limit on such a query ends the batch's round.
 
 **Tests.** `tests/cluster/sql/test_cursor_evaluation.py`. Its `OPEN_CASES` show the remainder, and are expected to fail.
+
+**Closed since** by [statement numbers](../statement_numbers.md), which removed the buffer.

@@ -17,6 +17,12 @@ add_test(NAME simulation
                  --require "rollbacks to a savepoint=5000" --require "snapshots installed=100"
                  --require "pg_xact_status: committed=5000" --require "schema changes committed=400")
 add_test(NAME simulation_with_limit_clients COMMAND simulate --limit-clients --seeds 1:500)
+add_test(NAME simulation_with_statement_clients
+         COMMAND simulate --statement-clients --seeds 1:60
+                 --require "reads by statement number checked=3000" --require "tokens swapped=1000")
+add_test(NAME simulation_with_mirrors_and_statement_clients
+         COMMAND simulate --mirrors --statement-clients --seeds 1:60
+                 --require "reads by statement number checked=3000")
 add_test(NAME simulation_with_mirrors
          COMMAND simulate --mirrors --seeds 1:300 --require "mirror snapshots compared=100000"
                  --require "mirrors rebuilt=50" --require "mirrors switched=100")

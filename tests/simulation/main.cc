@@ -141,6 +141,9 @@ int main(int argument_count, char** arguments) {
                        "Run scripted races with changes of nodes instead of random faults");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
+  application.add_flag(
+      "--statement-clients", options.has_statement_clients,
+      "Add clients that check which of their own writes cursors and statements see");
   application.add_flag("--column-clients", options.has_column_clients,
                        "Add clients that check locks by column");
   application.add_flag("--progress-clients", options.has_progress_clients,

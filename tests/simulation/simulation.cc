@@ -18,6 +18,7 @@
 #include "simulation/node_operator.h"
 #include "simulation/progress_clients.h"
 #include "simulation/schema_client.h"
+#include "simulation/statement_clients.h"
 #include "simulation/transaction_client.h"
 
 namespace interlock::simulation {
@@ -57,6 +58,7 @@ class Simulation {
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
     if (options.has_node_changes) node_operator_.emplace(context, scenario_, cluster_);
+    if (options.has_statement_clients) statement_clients_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
@@ -95,6 +97,9 @@ class Simulation {
     start_task(generation_client_.replace_rows(end_time));
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       start_task(generation_client_.read_rows(site, end_time));
+    }
+    if (statement_clients_) {
+      for (Task<>& task : statement_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
     for (LimitClient& client : limit_clients_) start_task(client.run_transactions(end_time));
     if (column_clients_) {
@@ -197,6 +202,8 @@ class Simulation {
     if (job_clients_) {
       std::ranges::move(job_clients_->get_setup_statements(), std::back_inserter(statements));
     }
+    if (statement_clients_)
+      std::ranges::move(statement_clients_->get_setup_statements(), std::back_inserter(statements));
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -249,6 +256,7 @@ class Simulation {
   std::deque<TransactionClient> clients_;
   std::deque<LimitClient> limit_clients_;
   std::optional<ColumnClients> column_clients_;
+  std::optional<StatementClients> statement_clients_;
   std::optional<ProgressClients> progress_clients_;
   std::optional<JobClients> job_clients_;
   std::optional<NodeOperator> node_operator_;

@@ -11,11 +11,12 @@ namespace interlock::simulation {
 
 struct SimulationOptions {
   TraceLevel trace_level = TraceLevel::none;
-  bool has_limit_clients = false;     // Adds LimitClients, which makes it a different run.
-  bool has_progress_clients = false;  // Likewise for ProgressClients.
-  bool has_column_clients = false;    // Likewise for ColumnClients.
-  bool has_job_clients = false;       // Likewise for JobClients.
-  bool has_mirrors = false;           // So does mirroring the tables.
+  bool has_limit_clients = false;      // Adds LimitClients, which makes it a different run.
+  bool has_progress_clients = false;   // Likewise for ProgressClients.
+  bool has_column_clients = false;     // Likewise for ColumnClients.
+  bool has_statement_clients = false;  // Likewise for StatementClients.
+  bool has_job_clients = false;        // Likewise for JobClients.
+  bool has_mirrors = false;            // So does mirroring the tables.
   bool has_upgrade = false;
   bool has_node_changes = false;
   bool skips_invariants = false;  // Lets a defect reach the checks of the clients' history.

@@ -410,8 +410,9 @@ OperatorPointer PlanCompiler::compile_append(const LogicalNode& node, const Dema
         compile(node.inputs[inputs.size()],
                 {{columns.begin(), columns.end()}, demand.row_bound, demand.may_stop_early}));
   }
-  return make_append(std::move(inputs), std::move(append),
-                     summarize(node).has_side_effects || has_row_by_row_write() || must_wait_for_fetch(node));
+  return make_append(
+      std::move(inputs), std::move(append),
+      summarize(node).has_side_effects || has_row_by_row_write() || must_wait_for_fetch(node));
 }
 
 std::shared_ptr<CommonTablePlan> PlanCompiler::get_table(std::uint32_t index) {
@@ -463,7 +464,8 @@ OperatorPointer PlanCompiler::compile_with(const LogicalNode& node, const Demand
   });
   table->allows_partial_runs =
       is_recursive && !with.is_eager && is_repeatable(plan_, node.inputs[0]);
-  table->has_side_effects = !with.is_eager && (has_side_effects(node.inputs[0]) || must_wait_for_fetch(node.inputs[0]));
+  table->has_side_effects =
+      !with.is_eager && (has_side_effects(node.inputs[0]) || must_wait_for_fetch(node.inputs[0]));
   table->is_streaming_write = with.is_eager && with.is_incremental;
   table->is_incremental =
       has_coroutines() &&

@@ -367,7 +367,7 @@ struct LogicalPlan {
   std::shared_ptr<const ScopeChanges> scope_changes;  // Null if no routine can run after one.
   // A scan with statement_index 0 can follow a write of the plan, and not only one beside a cursor.
   bool reads_after_write = false;
-  bool is_nested = false;                             // See PrepareEnvironment.
+  bool is_nested = false;  // See PrepareEnvironment.
 };
 
 // Visits the roots of the node's own expressions.

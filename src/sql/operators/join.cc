@@ -273,7 +273,8 @@ class LookupJoin final : public Operator {
       if (whole_table) return whole_table->probe(consumer);
       chunk.add_row(plan_.left_columns);
       if (chunk.get_record_count() < chunk_size && chunk.get_byte_count() < max_chunk_bytes &&
- (!plan_.is_bounded_by_fetch || chunk.get_record_count() < frame.get_awaited_row_count())) {
+          (!plan_.is_bounded_by_fetch ||
+           chunk.get_record_count() < frame.get_awaited_row_count())) {
         return true;
       }
       last_row.clear();

@@ -137,7 +137,8 @@ OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, cons
   const ScopedValue scope(scope_, find_statement_scope(get_plan(), node));
   OperatorPointer statement = compile_query(node, demand);
   if (scope_)
-    statement = add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
+    statement =
+        add_statement_completion(std::move(statement), completion_, scope_->has_routine_write);
   const std::optional<std::uint32_t> index = statements_.at(&node);
   return index ? add_statement_number(std::move(statement), *index) : std::move(statement);
 }
@@ -236,7 +237,7 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
       std::erase_if(conditions, has_subquery) == 0 && (sort == nullptr || !demand.row_bound);
   SiteReadPlan plan{.path = choose_access_path(make_access_request(*scan, conditions, {})),
                     .allows_paging = allows_paging_,
- .statement_index = statement_index};
+                    .statement_index = statement_index};
   ColumnIds partial_columns;
   if (group != nullptr) {
     partial_columns = allocate_partial_columns(*group);
@@ -313,7 +314,7 @@ SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions co
           .may_stop_early = demand.may_stop_early,
           .allows_paging = allows_paging_,
           .lookup = demand.lookup,
- .statement_index = scan.statement_index};
+          .statement_index = scan.statement_index};
 }
 
 // Each site filters and computes the outputs. For a sort it reads an index in that order, or sorts
@@ -593,7 +594,8 @@ OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early,
-                          input_demand.may_stop_early && has_side_effects(input_node), must_wait_for_fetch(input_node)});
+                          input_demand.may_stop_early && has_side_effects(input_node),
+                          must_wait_for_fetch(input_node)});
 }
 
 }  // namespace interlock::sql

@@ -101,7 +101,7 @@ class GatewayCompiler final : public PlanCompiler {
   std::shared_ptr<WriteCompletion> completion_ = std::make_shared<WriteCompletion>();
   // The root and the inputs of calls, each with its index if it needs a number.
   absl::flat_hash_map<const LogicalNode*, std::optional<std::uint32_t>> statements_;
-  std::optional<StatementScope> scope_;                 // Of the statement that is being compiled.
+  std::optional<StatementScope> scope_;  // Of the statement that is being compiled.
 };
 
 // True for a Project with an expression that may fail.

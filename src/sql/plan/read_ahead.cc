@@ -85,7 +85,8 @@ class ReadAhead final : public UnaryOperator {
     const bool should_continue = input_->run(frame, [&] {
       chunk.add_row(plan_.columns);
       if (chunk.get_record_count() < chunk_size &&
-          (!plan_.is_bounded_by_fetch || chunk.get_record_count() < frame.get_awaited_row_count())) {
+          (!plan_.is_bounded_by_fetch ||
+           chunk.get_record_count() < frame.get_awaited_row_count())) {
         return true;
       }
       row_count += chunk.get_record_count();

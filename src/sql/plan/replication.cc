@@ -15,7 +15,8 @@ void ReplicationRound::add_operations(const SiteOperations& operations, std::siz
     if (!added.operation.has_replicated_writes()) continue;
     CHECK(writes_.empty() || added.site == source_site_);
     source_site_ = added.site;
-    writes_.push_back({first_index + index, added.operation.version_checks(), added.operation.statement_number()});
+    writes_.push_back({first_index + index, added.operation.version_checks(),
+                       added.operation.statement_number()});
   }
 }
 

@@ -47,7 +47,7 @@ struct StatementDescription {
   // A query without a write that has side effects or `has_routine_reads`. Its cursor computes no
   // row before the client fetches it.
   bool pauses_before_rows = false;
-  bool has_routine_reads = false;  // See TreeSummary.
+  bool has_routine_reads = false;     // See TreeSummary.
   bool has_fallible_outputs = false;  // Of a query without a write.
   bool is_internal = false;           // The client did not send it, and gets no result.
 };

@@ -380,7 +380,9 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
   std::optional<std::vector<Expression>> sites =
       site_count_ == 1 ? std::vector{make_constant(Value(1), TypeId::integer)}
                        : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
-  if (summary.needs_gateway || summary.reads_clock || find_statement_index(summary) || !sites || sites->empty()) return alternative;
+  if (summary.needs_gateway || summary.reads_clock || find_statement_index(summary) || !sites ||
+      sites->empty())
+    return alternative;
 
   const ColumnSet outputs = get_output_set(root);
   ColumnIds input_columns;

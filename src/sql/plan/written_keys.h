@@ -38,8 +38,8 @@ class KeyLog {
 };
 
 // A statement writes no row twice: an UPDATE or DELETE skips a row that another of its writes has
-// stored, and DO UPDATE fails on it. Rows have no command ids, so a statement with several writes
-// of one table keeps their encoded index keys. Methods throw Error.
+// stored, and DO UPDATE fails on it. A read does not tell who wrote a row, so a statement with
+// several writes of one table keeps their encoded index keys. Methods throw Error.
 class WrittenKeys {
  public:
   explicit WrittenKeys(Frame& frame) : log_(KeyLog::get_instance(frame)), grant_(frame) {}

@@ -106,7 +106,8 @@ bool Cursor::needs_completion_before(CursorEvent event) const {
   if (event == CursorEvent::commit) return options_.is_holdable && (statement_ || next_row_error_);
   if (!statement_) return false;
   // The plans of its routines would be stale. Any other change of their tables is refused.
-  if (options_.pauses_before_rows) return event == CursorEvent::rename && options_.has_routine_reads;
+  if (options_.pauses_before_rows)
+    return event == CursorEvent::rename && options_.has_routine_reads;
   return event != CursorEvent::write || options_.has_routine_reads ||
          !options_.has_statement_number;
 }

@@ -18,11 +18,11 @@ namespace interlock::sql {
 class Session;
 
 struct CursorOptions {
-  bool is_scrollable = false;   // It keeps the rows that it has passed, and so can move backward.
-  bool is_holdable = false;     // It outlives its transaction's commit.
+  bool is_scrollable = false;  // It keeps the rows that it has passed, and so can move backward.
+  bool is_holdable = false;    // It outlives its transaction's commit.
   bool pauses_before_rows = false;  // These two are as in StatementDescription.
   bool has_routine_reads = false;
-  bool has_statement_number = false;  // It was opened at cluster version 5.
+  bool has_statement_number = false;    // It was opened at cluster version 5.
   std::uint64_t first_fetch_count = 0;  // If not 0, the client fetches these rows at once.
   // With which it was planned. Null unless another session's REVOKE can precede one of its calls.
   std::shared_ptr<const Catalog> catalog;

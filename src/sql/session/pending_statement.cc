@@ -125,7 +125,8 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
     continuation = Continuation::may_fail;
   can_request_round_ = is_paged || continuation == Continuation::more_rounds;
   if (get_description().effect != StatementEffect::read)
-    session_.get_scheduler().get_statement_numbers().annotate_writes(operations, first_number_.get());
+    session_.get_scheduler().get_statement_numbers().annotate_writes(operations,
+                                                                     first_number_.get());
   operation_range_ = next_round_.add_operations(std::move(operations));
   continuation_ = continuation;
   state_ = State::awaiting_round;

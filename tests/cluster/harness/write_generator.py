@@ -24,6 +24,7 @@ SETUP = [
     "CREATE SCHEMA generated",
     "SET search_path = generated",
     "CREATE TABLE audit_log (entry text)",
+    "CREATE SEQUENCE fetched_rows",
     """CREATE FUNCTION parse_integer(input text) RETURNS integer LANGUAGE plpgsql AS $$ BEGIN
        RETURN input::integer; EXCEPTION WHEN invalid_text_representation THEN RETURN 0; END $$""",
 ]
@@ -240,7 +241,8 @@ class WriteGenerator:
             "amount": ["t.amount + 1", "t.amount - 4", "t.id"]}
         if not is_upsert:
             values["amount"] += ["parse_integer(t.label)",
-                                 f"(SELECT count(*) FROM {self.random.choice(TABLE_NAMES)})"]
+                                 f"(SELECT count(*) FROM {self.random.choice(TABLE_NAMES)})",
+                                 f"coalesce({self.draw_earlier_rows('t.id')}, 0)::integer % 50"]
         else:
             values["site"] = []  # DO UPDATE can assign it only the proposed value.
         candidates = [column for column in [*values, *["site", "id", "code", "amount"] * 2]
@@ -293,7 +295,8 @@ class WriteGenerator:
     def draw_returning_write(self, table):
         write = self.draw_write(table)
         others = [other for other in self.tables if other is not table or write[0] == "I"]
-        value = self.choose("0", "parse_integer(t.label)", self.draw_read("t.id", others))
+        value = self.choose("0", "parse_integer(t.label)", self.draw_read("t.id", others),
+                            self.draw_earlier_rows("t.id"))
         return f"{write} RETURNING t.*, {value} AS observed"
 
     def draw_two_writes(self):
@@ -344,6 +347,7 @@ class WriteGenerator:
             f"{self.choose('', draw_block())} RETURN 100 * error_count + sum_{table.name}(); "
             "END $$")
         return self.choose(
+            f"SELECT {name}(), {self.draw_earlier_rows('n')} FROM generate_series(2, 3) n",
             f"SELECT {name}()", f"SELECT {name}() FROM generate_series(1, 2)",
             f"WITH written AS ({self.draw_write(table)} RETURNING t.id) "
             f"SELECT count(*), {name}() FROM written")
@@ -362,7 +366,8 @@ class WriteGenerator:
                 return "/* unordered */ " + self.draw_returning_write(table)
             case 2 | 3:
                 return (f"WITH written AS ({self.draw_returning_write(table)}) "
-                        f"SELECT *, parse_integer(label), {self.draw_read('source.id')} "
+                        f"SELECT *, parse_integer(label), {self.draw_read('source.id')}, "
+                        f"{self.draw_earlier_rows('source.id')} "
                         "FROM (SELECT * FROM written ORDER BY id, site) source")
             case 4:
                 return f"WITH unread AS ({self.draw_write(table)}) SELECT {self.draw_read(1)}"
@@ -395,7 +400,44 @@ class WriteGenerator:
             changes.append(f"{alter} /*INTERLOCK {change}|RESET (fillfactor)*/")
         return self.random.choice(changes)
 
+    def draw_earlier_rows(self, key):
+        """Returns a subquery, which sees no write of its own statement or after its cursor."""
+        name = self.choose(*TABLE_NAMES)
+        column = self.choose("id", "code", "parent_id", "derived")
+        return self.choose(
+            f"(SELECT sum(e.site * e.amount) FROM {name} e WHERE e.{column} = {key})",
+            f"(SELECT count(*) FROM {name} e JOIN {self.choose(*TABLE_NAMES)} other "
+            f"ON other.site = e.site AND other.id = e.{column} WHERE e.id >= {key})")
+
+    def draw_cursor_query(self):
+        """The calls follow the sort, so that their order is defined."""
+        outputs = [self.choose("nextval('fetched_rows')", self.draw_read("t.id")),
+                   self.draw_earlier_rows("t.id"), self.draw_earlier_rows(self.draw_key()),
+                   self.draw_read(self.draw_earlier_rows("t.id") + "::bigint % 9")]
+        return (f"SELECT t.site, t.id, t.amount, {', '.join(outputs[:self.random.randint(1, 4)])} "
+                f"FROM (SELECT * FROM {self.choose(*TABLE_NAMES)} t WHERE "
+                f"{self.choose('true', 't.site = 2', 't.code > 2', 't.parent_id > 0')} "
+                "ORDER BY site, id OFFSET 0) t")
+
+    def draw_cursor_transaction(self):
+        """Each write has a savepoint, so that the cursors outlast its error."""
+        statements = ["BEGIN"]
+        names = []
+        for _ in range(self.random.randint(2, 4)):
+            if not names or self.draw_flag(0.4):
+                names.append(self.draw_name("cursor"))
+                statements.append(f"DECLARE {names[-1]} CURSOR FOR {self.draw_cursor_query()}")
+            statements += [f"FETCH {self.choose(1, 2)} FROM {name}" for name in names
+                           if self.draw_flag(0.4)]
+            statements += ["SAVEPOINT step", self.draw_statement(),
+                           *["SAVEPOINT step"] * self.draw_flag(0.8), "ROLLBACK TO step"]
+        definitions, self.definitions = self.definitions, []
+        return [*definitions, *statements, "SELECT nextval('fetched_rows')",
+                *(f"FETCH ALL FROM {name}" for name in names), "COMMIT"]
+
     def draw_transaction(self):
+        if self.draw_flag(0.15):
+            return self.draw_cursor_transaction()
         if self.draw_flag(0.07):
             return [self.draw_schema_change()]
         if self.has_moving_actions and self.draw_flag(0.2):

@@ -137,11 +137,8 @@ FETCH 2 FROM states
 FETCH states
 -- expected: ERROR 22012
 ROLLBACK
-"""}
-
-# Calls that a write still completes.
-OPEN_CASES = {
-    "side_effect_in_subquery": ("BUG-119: a write makes the cursor compute unfetched rows", """
+""",
+    "side_effect_in_subquery": """
 BEGIN
 DECLARE numbered CURSOR FOR SELECT (SELECT nextval('numbers') FROM jobs other
   WHERE other.id = jobs.id) FROM jobs
@@ -149,24 +146,24 @@ FETCH numbered
 DELETE FROM jobs
 SELECT currval('numbers')
 -- expected: 1
-"""),
-    "constant_call_in_condition": ("BUG-193: the function misses writes between fetches", """
+""",
+    "constant_call_in_condition": """
 BEGIN
 DECLARE pending CURSOR FOR SELECT id FROM jobs WHERE n = get_n(1)
 FETCH pending
 UPDATE jobs SET n = 1
 MOVE ALL IN pending
 -- expected: MOVE 0
-"""),
-    "subquery_of_computed_column": ("BUG-193: the function misses a write", """
+""",
+    "subquery_of_computed_column": """
 BEGIN
 DECLARE pending CURSOR FOR SELECT get_n(k), (SELECT n FROM jobs WHERE id = computed)
   FROM (SELECT k, k * 1 AS computed FROM generate_series(1, 1) k) keys
 UPDATE jobs SET n = 77
 FETCH pending
 -- expected: 77 | 0
-"""),
-    "argument_of_stable_function": ("BUG-193: the function misses a write", """
+""",
+    "argument_of_stable_function": """
 CREATE FUNCTION add_count(n integer) RETURNS bigint STABLE LANGUAGE sql
   AS 'SELECT $1 + count(*) FROM jobs'
 BEGIN
@@ -174,15 +171,69 @@ DECLARE pending CURSOR FOR SELECT add_count(get_n(k)) FROM generate_series(1, 1)
 UPDATE jobs SET n = 77
 FETCH pending
 -- expected: 83
-"""),
-    "subquery_in_argument": ("BUG-193: the function misses a write before the first fetch", """
+""",
+    "subquery_in_argument": """
 BEGIN
 DECLARE pending CURSOR FOR SELECT get_n((SELECT min(id) FROM jobs))
 UPDATE jobs SET n = 77
 FETCH pending
 -- expected: 77
-""")}
-SCRIPTS = CASES | {name: script for name, (_, script) in OPEN_CASES.items()}
+""",
+    "join_and_union": """
+BEGIN
+DECLARE joined CURSOR FOR SELECT nextval('numbers'), other.n FROM jobs
+  JOIN jobs other ON other.site = 2 AND other.id = jobs.id
+DECLARE united CURSOR FOR SELECT n FROM jobs WHERE id = 1
+  UNION ALL SELECT get_n(2) UNION ALL SELECT n FROM jobs WHERE id = 3
+FETCH joined
+FETCH united
+UPDATE jobs SET n = 7
+SELECT currval('numbers')
+-- expected: 1
+FETCH joined
+-- expected: 2 | 0
+FETCH ALL FROM united
+-- expected: 7 / 0
+COMMIT
+""",
+    "condition_of_locking_query": """
+BEGIN
+DECLARE locked CURSOR FOR SELECT id FROM jobs WHERE nextval('numbers') > 0 FOR UPDATE
+FETCH locked
+INSERT INTO jobs VALUES (2, 7, 0)
+SELECT currval('numbers')
+-- expected: 1
+MOVE ALL IN locked
+-- expected: MOVE 5
+COMMIT
+""",
+    "schema_change_between_fetches": """
+BEGIN
+DECLARE numbered CURSOR FOR SELECT nextval('numbers'), (SELECT n FROM jobs WHERE id = k),
+  (SELECT count(*) FROM pg_class WHERE relname = 'added' AND k > 0) FROM generate_series(1, 3) k
+CREATE TABLE added (id integer)
+UPDATE jobs SET n = 1
+ALTER TABLE jobs RENAME COLUMN n TO state
+SELECT nextval('numbers')
+-- expected: 1
+FETCH numbered
+-- expected: 2 | 0 | 0
+ROLLBACK
+""",
+    "later_pages": """
+INSERT INTO jobs SELECT 2, k, 0 FROM generate_series(7, 3000) k
+BEGIN
+UPDATE jobs SET n = 1 WHERE id = 2999
+DECLARE wide CURSOR FOR SELECT id, n, CASE WHEN id < 2990 THEN repeat('x', 4000) END FROM jobs
+  ORDER BY site, id
+DELETE FROM jobs WHERE id = 2998
+UPDATE jobs SET n = n + 1
+INSERT INTO jobs VALUES (2, 3001, 0)
+MOVE 2997 IN wide
+FETCH ALL FROM wide
+-- expected: 2998 | 0 | NULL / 2999 | 1 | NULL / 3000 | 0 | NULL
+COMMIT
+"""}
 
 
 def assert_case_results(server, name, placement):
@@ -191,20 +242,17 @@ def assert_case_results(server, name, placement):
         connection.execute(f"CREATE SCHEMA {schema}")
         try:
             connection.execute(f"SET search_path = {schema}")
-            assert_script_results(connection, SCHEMA.format(placement=placement) + SCRIPTS[name])
+            assert_script_results(connection, SCHEMA.format(placement=placement) + CASES[name])
         finally:
             connection.execute(f"ROLLBACK; DROP SCHEMA {schema} CASCADE")
 
 
-@pytest.mark.parametrize("name", [*CASES, *(
-    pytest.param(name, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                                               reason=reason))
-    for name, (reason, _) in OPEN_CASES.items())])
+@pytest.mark.parametrize("name", CASES)
 def test_interlock_has_expected_results(start_cluster, name):
     assert_case_results(start_cluster(2), name, BY_SITE)
 
 
-@pytest.mark.parametrize("name", SCRIPTS)
+@pytest.mark.parametrize("name", CASES)
 def test_postgresql_has_expected_results(postgresql, name):
     assert_case_results(postgresql, name, "")
 
