@@ -337,9 +337,9 @@ RequestPointer Execution::submit_secondary(SiteOperations operations,
   }
 
   auto request = std::make_shared<Request>(Request{operations.size(), operations.empty()});
-  const std::uint64_t statement_number = numbered_statements.get_write_number();
-  for (SiteOperation& added : operations) {
-    added.operation.set_statement_number(statement_number);
+  // Only for a write does the session then lower the minimum to that of its cursors.
+  if (is_write) numbered_statements.annotate_writes(operations);
+  for (const SiteOperation& added : operations) {
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
     is_clock_sample_queued_ |= added.operation.samples_clock();
   }

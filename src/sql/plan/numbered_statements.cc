@@ -51,12 +51,19 @@ void NumberedStatements::begin_statement(Execution& execution, std::uint32_t ind
   statements_[index] = {number, execution.get_write_count(), !is_cursor};
 }
 
-std::uint64_t NumberedStatements::get_write_number() const {
-  std::uint64_t number = 0;
+void NumberedStatements::annotate_writes(SiteOperations& operations) const {
+  if (statements_.empty()) return;
+  std::uint64_t min_number = std::ranges::max(statements_, {}, &Entry::number).number + 1;
+  std::uint64_t max_number = 0;
   for (const Entry& statement : statements_) {
-    if (statement.may_read) number = std::max(number, statement.number);
+    if (!statement.may_read) continue;
+    min_number = std::min(min_number, statement.number);
+    max_number = std::max(max_number, statement.number);
   }
-  return number;
+  for (SiteOperation& added : operations) {
+    added.operation.set_statement_number(max_number);
+    added.operation.set_min_read_statement_number(min_number);
+  }
 }
 
 std::uint64_t NumberedStatements::get_read_number(const Execution& execution,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/operators/operator.h"
+#include "sql/plan/statement_context.h"
 
 // A statement sees the writes of its transaction that precede its start. If one of its reads can
 // follow a later write (sql/rewrite/statement_visibility.h), it takes a number when it starts. The
@@ -21,8 +22,9 @@ class NumberedStatements {
   void begin_statement(Execution& execution, std::uint32_t index, bool is_cursor = false);
   void end_statement(std::uint32_t index) { statements_[index].may_read = false; }
 
-  // These return 0 if the operation needs no number. The second throws Error.
-  std::uint64_t get_write_number() const;
+  // Sets the statement_number and min_read_statement_number of `operations`, which may write.
+  void annotate_writes(SiteOperations& operations) const;
+  // Returns 0 if the read needs no number. Throws Error.
   std::uint64_t get_read_number(const Execution& execution,
                                 std::optional<std::uint32_t> index) const;
 

@@ -1,6 +1,5 @@
 // The part of GatewayCompiler that places INSERT, UPDATE and DELETE.
 
-#include "base/check.h"
 #include "sql/execute/update_plan.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
@@ -403,8 +402,7 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
 // For rows that their site can select and change by itself, in one round.
 OperatorPointer GatewayCompiler::place_modify(const LogicalNode& node, const Returning& returning) {
   const auto* scan = find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>();
-  if (scan == nullptr || !returning.input_columns.empty()) return nullptr;
-  CHECK(!scan->statement_index);
+  if (scan == nullptr || scan->statement_index || !returning.input_columns.empty()) return nullptr;
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
   Conditions conditions = pipeline.get_conditions();
