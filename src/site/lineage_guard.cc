@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::uint64_t bootstrap_origin = 1;
 constexpr Duration acceptance_timeout = 2500ms;
+// The first site to accept may run on old disks too, and be nearer than one that objects.
+constexpr Duration objection_timeout = 1s;
 // Before cluster version 4, only these records have the other sites' positions.
 constexpr Duration record_interval = 2s;
 // Older term starts are dropped only while every other site accepts this one. Otherwise the oldest
@@ -338,7 +340,9 @@ bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& 
   peer.heard_term = position.term();
   peer.heard_nonce = position.leader_nonce();
   peer.conflict = conflict;
+  const bool was_accepted = is_accepted_;
   receive_verdict(source, stamp, status);
+  if (is_accepted_ && !was_accepted) objection_deadline_ = now + objection_timeout;
   if (peer.conflict != proto::CONFLICT_NONE) {
     report_conflict(describe_site_conflict(source, options_.address.site, peer.conflict), now);
     return false;
@@ -477,8 +481,10 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
-  return (!is_accepted_ || is_copy()) && refusing_sites_ == 0 && !is_fenced() && leadership_ &&
-         now < leadership_->start_time + acceptance_timeout;
+  const bool may_get_objection = now < objection_deadline_ &&
+                                 std::cmp_less(std::popcount(accepting_sites_) + 1, peers_.size());
+  return (!is_accepted_ || may_get_objection || is_copy()) && refusing_sites_ == 0 &&
+         !is_fenced() && leadership_ && now < leadership_->start_time + acceptance_timeout;
 }
 
 void LineageGuard::report_conflict(const std::string& message, TimePoint now) {

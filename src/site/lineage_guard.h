@@ -73,8 +73,9 @@ class LineageGuard {
   // as a commit does on a prepare, so the evidence of that entry must become durable no later.
   void add_heard_positions(proto::EntryPayload& entry);
 
-  // True for a moment after a whole site has started, until another site has accepted its data.
-  // If none answers, it serves anyway, unless its files are copies.
+  // True for a moment after a whole site has started, until all other sites have accepted its data,
+  // or one has and no other objects. If none answers, it serves anyway, unless its files are
+  // copies.
   bool is_awaiting_acceptance(TimePoint now) const;
   // True if another site refuses this site's data, or if that is a copy that not all other sites
   // have accepted. It must then not be served.
@@ -135,6 +136,7 @@ class LineageGuard {
   LogIndex applied_index_;
   bool is_accepted_;
   bool is_fenced_ = false;
+  TimePoint objection_deadline_;
   CopyState copy_state_;
   bool has_log_entries_ = false;  // At the last message from this site.
   txn::SiteMask accepting_sites_ = 0;

@@ -164,6 +164,8 @@ Task<> NodeOperator::restart_removed_nodes(TimePoint end_time) {
     }
     co_await context_.sleep_for(context_.draw_exponential(scenario_.load_duration / 50));
   }
+  // One that has no current address never learns of its removal, and would keep its clients.
+  for (Node* node : list_removed_nodes()) cluster_.stop_node(*node);
 }
 
 Task<> NodeOperator::check_removed_nodes() {
