@@ -1,4 +1,5 @@
-"""A libpq connection that keeps the results before an error, and never waits without a timeout."""
+"""A libpq connection that keeps the results before an error, and never blocks without a timeout."""
+import asyncio
 import select
 from dataclasses import dataclass, field
 
@@ -11,6 +12,7 @@ ANSWER_TIMEOUT_SECONDS = 35
 # Keepalives end a connection to a machine that has lost power.
 CONNECTION_OPTIONS = "connect_timeout=3 keepalives_idle=2 keepalives_interval=1 keepalives_count=5"
 RETRYABLE_CODES = ("40001", "40P01")
+PreparedCall = tuple[str, tuple[int, ...]]  # A statement's name, and its arguments.
 
 
 @dataclass
@@ -30,6 +32,10 @@ def decode_value(value: bytes | None) -> str | None:
     return None if value is None else bytes(value).decode()
 
 
+def get_error_code(result: pq.abc.PGresult) -> str:
+    return decode_value(result.error_field(pq.DiagnosticField.SQLSTATE)) or "closed"
+
+
 class Connection:
     """Connects to the first of `endpoints` that accepts, or raises psycopg.OperationalError.
     Credentials come from the PG* variables."""
@@ -37,6 +43,7 @@ class Connection:
     def __init__(self, endpoints: list[str]) -> None:
         hosts, ports = zip(*(endpoint.rsplit(":", 1) for endpoint in endpoints))
         self.connect_time = get_time()
+        self._prepared_names: set[str] = set()
         self._libpq = pq.PGconn.connect(f"host={','.join(hosts)} port={','.join(ports)} "
                                         f"{CONNECTION_OPTIONS}".encode())
         if not self.is_open():
@@ -75,6 +82,29 @@ class Connection:
                 answer.error_message = str(error)
         return answer
 
+    async def execute_prepared(self, statements: dict[str, str], calls: list[PreparedCall]) -> str:
+        """Sends `calls` together, and returns the SQLSTATE of the first error, if any. Prepares
+        each of `statements` at its first use."""
+        try:
+            for name in {name for name, _ in calls} - self._prepared_names:
+                self._libpq.send_prepare(name.encode(), statements[name].encode())
+                if code := await self._receive_error_code():
+                    return code
+                self._prepared_names.add(name)
+            if len(calls) > 1:
+                self._libpq.enter_pipeline_mode()
+            for name, values in calls:
+                self._libpq.send_query_prepared(name.encode(), [b"%d" % value for value in values])
+            if len(calls) == 1:
+                return await self._receive_error_code()
+            self._libpq.pipeline_sync()
+            code = await self._receive_error_code(pq.ExecStatus.PIPELINE_SYNC)
+            self._libpq.exit_pipeline_mode()
+            return code
+        except psycopg.OperationalError:
+            self.close()
+            return "closed"
+
     def fetch_rows(self, *statements: str) -> list[list[str | None]]:
         """Runs `statements` as one transaction until it commits, and returns all their rows."""
         deadline = get_time() + ANSWER_TIMEOUT_SECONDS
@@ -82,6 +112,29 @@ class Connection:
             if answer.error_code not in RETRYABLE_CODES or get_time() > deadline:
                 raise RuntimeError(f"{statements[0]}: {answer.error_code} {answer.error_message}")
         return [row for result in answer.results for row in result.rows]
+
+    async def _receive_error_code(self, last_status: int | None = None) -> str:
+        loop, socket, code = asyncio.get_running_loop(), self._libpq.socket, ""
+        is_readable = asyncio.Event()
+        loop.add_reader(socket, is_readable.set)
+        try:
+            while True:
+                while self._libpq.is_busy():
+                    await is_readable.wait()
+                    is_readable.clear()
+                    self._libpq.consume_input()
+                result = self._libpq.get_result()
+                if result is None:
+                    if last_status is None:
+                        return code
+                    if not self.is_open():
+                        raise psycopg.OperationalError(self._libpq.error_message.decode())
+                elif result.status == last_status:
+                    return code
+                elif result.status == pq.ExecStatus.FATAL_ERROR:
+                    code = code or get_error_code(result)
+        finally:
+            loop.remove_reader(socket)
 
     def _receive_result(self, answer: Answer, deadline: float) -> int | None:
         """Adds libpq's next result to `answer` and returns its status; None ends a query."""
@@ -101,7 +154,6 @@ class Connection:
                      for column in range(result.nfields)] for row in range(result.ntuples)]
             answer.results.append(Result(rows, result.command_tuples))
         elif result.status == pq.ExecStatus.FATAL_ERROR and not answer.error_code:
-            code = decode_value(result.error_field(pq.DiagnosticField.SQLSTATE))
-            answer.error_code = code or "closed"
+            answer.error_code = get_error_code(result)
             answer.error_message = result.error_message.decode()
         return result.status
