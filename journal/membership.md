@@ -73,3 +73,64 @@ Restore and the readers needed no change.
 
 50,000 seeds of random faults with membership changes pass. Of 24 defects planted in `src/raft`, the first scripted cases and 500 random seeds missed 8. In three, a second defence or
 another candidate hid the defect from the case that was written for it. `raft_test` catches all 24 now.
+
+## The port to release 0.4.0
+
+The sections above describe the first implementation, which was never released. Meanwhile the log had gained backfills, the data directory a copy mark,
+and the catalog a job runner. Each met membership somewhere.
+
+| Feature | What would have gone wrong | Now |
+|---|---|---|
+| Backfill | A backfilled configuration entry precedes the checkpoint, and would have replaced the checkpoint's newer one | The log ignores configurations while it backfills. A learner counts as caught up only after its backfill, so no leaving node has to stay for a log reader |
+| The copy mark | Any peer with original files cleared it. A learner is in no unanimous election, so old copies of all voters would have served after 2.5 s without another site | Only a voter clears it |
+| The second sync of an only node | It followed the cluster file's count, so a site that shrank to one node lacked it | Each write says whether the configuration has one voter |
+| Forced recovery | It can lose a promotion that the topology knows of. Every later restart would then have been blocked as outdated | Its leader records those nodes as former voters, and they join again |
+| Process ids | They have one digit for the node. Two digits for all would change the ids of a running older release | Nodes from 10 on use a second range |
+
+**Permanent learners** cost one field: the target has voters and learners, and only the learners that are to vote delay a promotion.
+
+### Where the topology lives
+
+| Option | Verdict |
+|---|---|
+| A row of each site's own log | A site could change its nodes while another is down. But other sites must learn the new addresses before the old nodes leave, which needs a second protocol, and adding a site would need the catalog row anyway |
+| A row at every site, outside the catalog | No session would reload its catalog. But the repair after a forced recovery would need a case for it |
+| A catalog row, with a new catalog version | Chosen. Its steps lock no table, and the repair copies it like any other row |
+
+A restored cluster has other nodes than its backup's source. The first implementation rewrote the row in `restore`. That misses a step that is in doubt in the
+backup, or replayed from an archive, unless each path handles it. Now the row names the lineage origin under which it was written, and is void under any other.
+`restore` only puts the file's voters into the first checkpoint.
+
+A site follows its row only while that is the newest topology that it knows. After a forced recovery the row can be old, and would name nodes that are long gone.
+
+### Old disks with old files
+
+The first implementation stated a limit: all voters of an earlier configuration, with old disks and old files, elect a leader, and "other sites refuse it by its lineage".
+That was wrong if they were still members. The real leader's messages reset the other sites' test for an old term, so no verdict came, and the old group served after 2.5 s.
+A scripted race shows it: `node_race_old_epoch_not_answered`.
+
+Now each message carries its sender's epoch, and any node answers an older one with the topology. Raft takes its known voters from that while it runs, and a leader that lacks one resigns.
+This also replaced the probes by which a removed node asked for its fate: the node monitor's probes and a leader's heartbeats already reach every node.
+
+The simulation then found the next case, in 3 of 1,150 seeds. Two sites with old disks accepted each other, and served for some tens of milliseconds until the answer of a more
+distant site arrived. A flag for "I am not accepted myself" would have needed a rule for sites that were never accepted. Instead a site waits for all others, or for 1 s after the first.
+
+### Moving the clients
+
+The first implementation removed a leaving node 4 s after it was replaced. Now the node reports when its last connection has closed, with 6 s as the limit,
+so a shrink takes about 2 s, and an open transaction gets the same 5 s as in a graceful stop.
+
+### Evidence
+
+- 12,000 seeds of Raft's random faults with membership changes, permanent learners and backfills together.
+- The cluster simulation with `--node-changes`, also with mirrors, jobs and upgrades. Seven planted defects are caught, each within 5 seeds.
+- `tools/measure_topology`, on 32 cores that other work kept at a load average of 70 to 90, so the rates are low. One run each:
+
+| Change | Duration, s | Longest pause, ms: 8 sites, 2,000 batches/s | 4 sites, 600 mirrored statement-by-statement bookings/s |
+|---|---|---|---|
+| None | | 60 | 78 |
+| 3 to 5 nodes | 1.3 | 124 | 145 |
+| 5 to 3 nodes | 2.3 | 136 | 165 |
+| 3 nodes to 1 | 2.3 | 166 | |
+| 1 to 3 nodes | 1.6 | 145 | |
+| Move a site | 3.6 | 139 | 590 |

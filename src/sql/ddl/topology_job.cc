@@ -23,13 +23,20 @@ JobDefinition define_topology_job(const kv::Topology& topology, std::string user
   return {.id = topology_job_id,
           .kind = JobKind::topology_change,
           .site = other_sites.empty() ? changing_site : other_sites.get_min(),
-          .description = fmt::format("change the nodes of site {}", changing_site),
+          .description = changing_site == 0
+                             ? "store the cluster file's topology"
+                             : fmt::format("change the nodes of site {}", changing_site),
           .user_name = std::move(user_name),
           .is_cancelable = false};
 }
 
 SiteCaller make_site_caller(LeaderJobContext& context) {
   return [&context](proto::SiteCall call) { return context.call_site(std::move(call)); };
+}
+
+// A site acts only on its row.
+bool needs_storing(const CurrentTopology& current) {
+  return !current.is_stored && current.topology.epoch != 0;
 }
 
 class TopologyJob final : public Job {
@@ -42,16 +49,16 @@ class TopologyJob final : public Job {
       const CurrentTopology current =
           co_await read_topology(context_, call_site, TopologyRead::locked);
       const SiteId site = current.topology.find_changing_site();
-      if (site == 0) {
-        Task<> step = steps.commit_last_step(SiteOperations());
-        co_await step;
-        co_return;
-      }
-      if (!current.is_stored) {  // A site acts only on its row.
+      if (needs_storing(current)) {
         Task<OperationResults> step =
             steps.commit_step(make_topology_step(context_, current, current.topology), {});
         co_await step;
         continue;
+      }
+      if (site == 0) {
+        Task<> step = steps.commit_last_step(SiteOperations());
+        co_await step;
+        co_return;
       }
       const MemberStatus status = co_await read_member_status(call_site, site);
       if (status.epoch == current.topology.epoch && status.waiting_for.empty()) {
@@ -69,13 +76,13 @@ class TopologyJob final : public Job {
   LeaderJobContext& context_;
 };
 
-// A forced recovery may have lost the job, and a restored cluster's file may have a running change.
+// A forced recovery may have lost the job or the row, and a restored cluster has neither.
 Task<std::vector<JobDefinition>> list_topology_jobs(LeaderJobContext& context) {
   const SiteCaller call_site = make_site_caller(context);
   const CurrentTopology current =
       co_await read_topology(context, call_site, TopologyRead::unlocked);
   std::vector<JobDefinition> jobs;
-  if (current.topology.find_changing_site() == 0) co_return jobs;
+  if (current.topology.find_changing_site() == 0 && !needs_storing(current)) co_return jobs;
   JobDefinition job = define_topology_job(current.topology, "");
   if (job.site == context.get_home_site()) jobs.push_back(std::move(job));
   co_return jobs;

@@ -224,3 +224,21 @@ def test_readers_leave_a_paused_node(start_cluster, tmp_path):
         execute_with_retries(cluster, "CREATE TABLE items (id int)")
         assert feed.read_changes()[0]["table"] == "items"
         wait_for_archive(cluster)
+
+
+def test_archive_and_stopped_feed_continue_after_their_site_moves(start_cluster, tmp_path):
+    cluster = create_pair_cluster(start_cluster, settings=SHORT_LOG)
+    with follow_changes(cluster) as feed:
+        insert_pairs(cluster, [0])
+        feed.read_changes()
+    with run_archive(cluster, tmp_path):
+        create_backup(cluster, tmp_path)
+        insert_rows(cluster, 2, range(1, 301))
+        cluster.add_nodes(2, replaced_nodes=[1])
+        insert_rows(cluster, 1, range(1, 301))
+        wait_for_archive(cluster)
+    with follow_changes(cluster, "--cursor", feed.cursor) as resumed_feed:
+        changes = [resumed_feed.read_changes() for _ in range(600)]
+    assert len({str(change) for change in changes}) == 600
+    restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
+    assert read_pair_ids(restored) == list(range(301))

@@ -325,3 +325,22 @@ def test_forced_recovery_counts_the_current_voters(start_cluster):
     assert count_items(cluster, site=2) == 2 * ROW_COUNT
     cluster.add_nodes(2, replaced_nodes=[2])
     assert read_members(cluster, 2) == [3, 4, 5]
+
+
+def test_nodes_rejoin_after_a_forced_recovery_from_before_their_addition(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    create_items(cluster)
+    cluster.run_command("kill", site=1)
+    shutil.copytree(cluster.get_data_directory(1, 1), tmp_path / "copy")
+    cluster.start()
+    cluster.add_nodes(1, 2)
+    cluster.run_command("kill", site=1)
+    for node in (1, 2, 3):
+        shutil.rmtree(cluster.get_data_directory(1, node))
+    shutil.move(tmp_path / "copy", cluster.get_data_directory(1, 1))
+    cluster.run_command("restart", site=1)
+    wait_until(lambda: "predates a change of the site's nodes" in cluster.read_log(1, 1))
+    cluster.run_command("restart", "--force-recovery", site=1, node=1)
+    cluster.wait_until_serving()
+    assert read_members(cluster, 1) == [1, 2, 3]
+    assert count_items(cluster) == ROW_COUNT
