@@ -47,6 +47,8 @@ void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
     node.machine.disk.has_removal_marker = true;
     context_.loop.schedule_task(1ms, [this, &node] { stop_node(node); });
   }
+  // In a cluster of one site, a group of old disks can commit epochs of its own.
+  if (ignored_nodes_.contains(address) && scenario_.get_site_count() == 1) return;
   const bool is_newest = topology.epoch > get_topology().epoch;
   if (topologies_.emplace(topology.epoch, topology).first->second != topology) {
     throw Violation("diverged topology: {} has another content for epoch={}", address,
