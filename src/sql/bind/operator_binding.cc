@@ -28,8 +28,7 @@ bool has_one_comparison_type(const Expression& operand, const std::vector<Expres
     const Type type = value.type.id == TypeId::unknown ? operand.type : value.type;
     return type.is_integer() ? TypeId::bigint : type.id;
   };
-  return operand.type.id == TypeId::unknown ||
-         std::ranges::count(values, get_type(values.front()), get_type) == std::ssize(values);
+  return std::ranges::count(values, get_type(values.front()), get_type) == std::ssize(values);
 }
 
 // Compares fields of nested rows, in which NULL equals NULL and is greater than any other value.

@@ -54,6 +54,12 @@ Expression make_row_call(std::string_view name, Type type, std::vector<Expressio
           .arguments = std::move(arguments)};
 }
 
+struct AssignedValue {
+  std::optional<Expression> value;  // nullopt for DEFAULT.
+  // For a column of (SELECT ...): its domain, which `value` does not show.
+  std::string field_domain;
+};
+
 // Binds the values of one SET clause, in order.
 class AssignedValueBinder {
  public:
@@ -61,12 +67,11 @@ class AssignedValueBinder {
   AssignedValueBinder(BindContext& context, ExpressionBinder& binder, LogicalNode* input)
       : context_(context), binder_(binder), input_(input) {}
 
-  // `node` may be a part of (a, b) = (1, 2) or (a, b) = (SELECT ...). Returns nullopt for DEFAULT.
-  std::optional<Expression> bind_value(const Node& node) {
-    field_domain_.clear();
-    if (is_default(node)) return std::nullopt;
+  // `node` may be a part of (a, b) = (1, 2) or (a, b) = (SELECT ...).
+  AssignedValue bind_value(const Node& node) {
+    if (is_default(node)) return {};
     if (node.node_case != PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF)
-      return binder_.bind_expression(node);
+      return {binder_.bind_expression(node)};
     const PgQuery__MultiAssignRef& reference = *node.multi_assign_ref;
     const Node& source = *reference.source;
     if (source.node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
@@ -78,14 +83,10 @@ class AssignedValueBinder {
               "assigning this expression to several columns");
     if (reference.colno == 1) bind_row(reference);
     context_.budget.count_copy(row_);
-    field_domain_ = field_origins_.at(reference.colno - 1).domain_name;
-    return make_row_call(array_subscript_name, field_types_.at(reference.colno - 1),
-                         {row_, make_constant(Value(reference.colno + 1), TypeId::integer)});
+    return {make_row_call(array_subscript_name, field_types_.at(reference.colno - 1),
+                          {row_, make_constant(Value(reference.colno + 1), TypeId::integer)}),
+            field_origins_.at(reference.colno - 1).domain_name};
   }
-
-  // If the latest value is a column of (SELECT ...), returns its domain, which `row_` does not
-  // show.
-  const std::string& get_field_domain() const { return field_domain_; }
 
  private:
   static void check_value_count(const PgQuery__MultiAssignRef& reference, std::size_t count) {
@@ -116,7 +117,6 @@ class AssignedValueBinder {
   Expression row_;  // Of the latest subquery.
   std::vector<Type> field_types_;
   std::vector<ColumnOrigin> field_origins_;
-  std::string field_domain_;
 };
 
 std::shared_ptr<const Table> get_written_table(const BindContext& context,
@@ -243,8 +243,19 @@ class WriteBinder {
       conflict_rows = make_join(logical::JoinKind::inner, std::move(conflict_rows),
                                 make_logical_node(logical::Scan{excluded_}));
     }
-    std::vector<Assignment> assignments;
+    // As in PostgreSQL, no value is converted before all are bound. A parameter would otherwise get
+    // the type of its first column, and be narrowed to that on its way to the others.
+    std::vector<AssignedValue> sources;
     for (const Node* node : targets) {
+      const PgQuery__ResTarget& target = *node->res_target;
+      sources.push_back(target.n_indirection != 0
+                            ? AssignedValue{binder.bind_expression(*target.val)}
+                            : values.bind_value(*target.val));
+    }
+    std::vector<Assignment> assignments;
+    for (std::size_t index = 0; index < targets.size(); ++index) {
+      const Node* node = targets[index];
+      std::optional<Expression>& source = sources[index].value;
       const std::uint32_t position = resolve_name(node->res_target->name);
       context_.require_columns(*table_, privilege::update, {&position, 1});
       const Column& column = table_->columns[position];
@@ -259,16 +270,13 @@ class WriteBinder {
                                     make_column(target_.first_column + position, column.type))
                       .value;
         array = binder.cast_for_column(
-            binder.bind_element_assignment(array, subscripts,
-                                           binder.bind_expression(*node->res_target->val)),
-            column);
+            binder.bind_element_assignment(array, subscripts, std::move(source.value())), column);
         continue;
       }
       if (earlier != assignments.end()) {
         throw_error(error_code::syntax_error, "multiple assignments to same column \"{}\"",
                     column.name);
       }
-      std::optional<Expression> source = values.bind_value(*node->res_target->val);
       if (column.generated_value) {
         if (source) throw_generated_always(column);
         source = make_column(target_.first_column + position, column.type);
@@ -277,7 +285,7 @@ class WriteBinder {
                 "updating an identity column to DEFAULT");
       if (column.identity == Identity::always) throw_generated_always(column);
       const bool is_copy =
-          source && (values.get_field_domain() == column.domain_name ||
+          source && (sources[index].field_domain == column.domain_name ||
                      is_copied_domain(input != nullptr ? *input : conflict_rows, *source, column));
       Expression value = source ? binder.cast_for_column(std::move(*source), column)
                                 : bind_default(context_, column);
@@ -351,12 +359,16 @@ class WriteBinder {
       check_value_count(items.size());
       std::vector<std::optional<Expression>> values(items.size());
       ColumnSet copied_positions;
+      // As in bind_assignments(), no value is converted before all are bound.
       for (std::size_t index = 0; index < items.size(); ++index) {
-        if (is_default(*items[index])) continue;
-        Expression value = binder.bind_expression(*items[index]);
-        if (is_copied_domain(no_input, value, table_->columns[targets_[index]]))
+        if (!is_default(*items[index])) values[index] = binder.bind_expression(*items[index]);
+      }
+      for (std::size_t index = 0; index < items.size(); ++index) {
+        std::optional<Expression>& value = values[index];
+        if (!value) continue;
+        if (is_copied_domain(no_input, *value, table_->columns[targets_[index]]))
           copied_positions.insert(targets_[index]);
-        values[index] = cast_inserted_value(binder, std::move(value), index);
+        value = cast_inserted_value(binder, std::move(*value), index);
       }
       insert.templates.push_back(make_row_template(context_, *table_, targets_, std::move(values),
                                                    &defaults, copied_positions));
