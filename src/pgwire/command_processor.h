@@ -104,6 +104,8 @@ class CommandProcessor final : private sql::SessionClient {
     std::vector<sql::NormalizedStatement> normalized;
     // One for each of `normalized`, or none if the query cannot be normalized.
     std::vector<std::shared_ptr<sql::CachedStatement>> cached;
+    // Those that run in place of some of `cached`, with the literals that an index needs.
+    std::vector<std::shared_ptr<sql::CachedStatement>> specialized;
     std::vector<sql::CachedStatement> original;  // Parsed only when needed.
   };
 
@@ -224,6 +226,8 @@ class CommandProcessor final : private sql::SessionClient {
   void split_query();
   void parse_original_query();
   std::size_t get_statement_bytes(std::size_t index) const;
+  // Returns nullptr if the original text must run.
+  sql::CachedStatement* bind_normalized_statement(std::size_t index, sql::Row& parameters);
   sql::CachedStatement& bind_query_statement(std::size_t index, sql::Row& parameters);
 
   // Defined in copy_protocol.cc. `unread` are the messages after COPY in the current batch.

@@ -10,6 +10,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/check.h"
 #include "sql/parse/lexer.h"
 
 namespace interlock::sql {
@@ -54,8 +55,13 @@ std::string unquote_string(std::string_view literal) {
 
 class StatementNormalizer {
  public:
-  StatementNormalizer(const Token& command, NormalizedStatement& statement)
-      : statement_(statement), first_(command), previous_(command), copied_(command.text.begin()) {}
+  StatementNormalizer(const Token& command, std::span<const std::uint32_t> kept_indexes,
+                      NormalizedStatement& statement)
+      : statement_(statement),
+        kept_indexes_(kept_indexes),
+        first_(command),
+        previous_(command),
+        copied_(command.text.begin()) {}
 
   // Returns false if the statement cannot be normalized.
   bool add_token(const Token& token) {
@@ -132,15 +138,13 @@ class StatementNormalizer {
   }
 
   void replace_literal(const Token& token) {
-    if (token.kind == TokenKind::string) {
-      statement_.literals.push_back({LiteralKind::string, unquote_string(token.text)});
-    } else if (token.kind == TokenKind::number) {
-      const std::optional<LiteralKind> kind = classify_number(token.text);
-      if (!kind) return;
-      statement_.literals.push_back({*kind, std::string(token.text)});
-    } else {
-      return;
-    }
+    const bool is_string = token.kind == TokenKind::string;
+    if (!is_string && token.kind != TokenKind::number) return;
+    const std::optional<LiteralKind> kind =
+        is_string ? LiteralKind::string : classify_number(token.text);
+    if (!kind || std::ranges::binary_search(kept_indexes_, literal_count_++)) return;
+    statement_.literals.push_back(
+        {*kind, is_string ? unquote_string(token.text) : std::string(token.text)});
     statement_.text.append(copied_, token.text.begin());
     statement_.text += '$';
     const fmt::format_int number(statement_.literals.size());
@@ -149,6 +153,8 @@ class StatementNormalizer {
   }
 
   NormalizedStatement& statement_;
+  std::span<const std::uint32_t> kept_indexes_;
+  std::uint32_t literal_count_ = 0;  // With those that are kept.
   Token first_;
   Token previous_;
   const char* copied_;  // The end of the text that statement_.text covers.
@@ -162,6 +168,33 @@ class StatementNormalizer {
   bool is_in_type_modifier_ = false;
 };
 
+// `lexer` is after the keyword EXPLAIN. Returns the first word of the explained statement.
+Token read_explained_command(Lexer lexer) {
+  Token token = lexer.read_token();
+  while (token.is_keyword("analyze") || token.is_symbol('(') || token.is_symbol(')'))
+    token = lexer.read_token();
+  return token;
+}
+
+// Reads the statement that begins with `command`, which `lexer` has just returned.
+bool normalize_statement(const Token& command, Lexer& lexer,
+                         std::span<const std::uint32_t> kept_indexes,
+                         NormalizedStatement& statement) {
+  const bool is_supported =
+      command.is_keyword("explain")
+          ? is_any_keyword(read_explained_command(lexer), data_commands)
+          : is_any_keyword(command, data_commands) || is_any_keyword(command, control_commands);
+  if (!is_supported) return false;
+  StatementNormalizer normalizer(command, kept_indexes, statement);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end && !token.is_symbol(';');
+       token = lexer.read_token()) {
+    if (!normalizer.add_token(token)) return false;
+  }
+  if (normalizer.may_separate_sort_key()) return false;
+  normalizer.finish();
+  return true;
+}
+
 }  // namespace
 
 bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& statements) {
@@ -169,18 +202,18 @@ bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& s
   Lexer lexer(query);
   for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
     if (token.is_symbol(';')) continue;
-    if (!is_any_keyword(token, data_commands) && !is_any_keyword(token, control_commands)) {
-      return false;
-    }
-    StatementNormalizer normalizer(token, statements.emplace_back());
-    for (token = lexer.read_token(); token.kind != TokenKind::end && !token.is_symbol(';');
-         token = lexer.read_token()) {
-      if (!normalizer.add_token(token)) return false;
-    }
-    if (normalizer.may_separate_sort_key()) return false;
-    normalizer.finish();
+    if (!normalize_statement(token, lexer, {}, statements.emplace_back())) return false;
   }
   return !statements.empty();
+}
+
+NormalizedStatement restore_literals(const NormalizedStatement& statement,
+                                     std::span<const std::uint32_t> kept_indexes) {
+  Lexer lexer(statement.original_text);
+  NormalizedStatement result;
+  const bool is_normalized = normalize_statement(lexer.read_token(), lexer, kept_indexes, result);
+  CHECK(is_normalized);
+  return result;
 }
 
 }  // namespace interlock::sql

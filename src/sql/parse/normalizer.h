@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,7 +26,7 @@ struct NormalizedStatement {
 
 // Splits `query` into statements and replaces their literals by parameters, in one pass. Returns
 // false unless every statement is plain SELECT, INSERT, UPDATE, DELETE, CALL or transaction
-// control.
+// control, or the EXPLAIN of one, which thereby shows the plan that its statement runs.
 //
 // If a normalized statement parses and prepares, and its literals convert to the inferred types,
 // it gives the same result as the original. After any error in those steps, the caller must use the
@@ -32,5 +34,10 @@ struct NormalizedStatement {
 // a literal's inferred type is interval: the target's fields give '2' its unit, as in
 // '2'::interval day, and a parameter's type has no fields.
 bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& statements);
+
+// Returns `statement`, a result of normalize_query(), with its original text in place of the
+// literals at `kept_indexes`, which ascend.
+NormalizedStatement restore_literals(const NormalizedStatement& statement,
+                                     std::span<const std::uint32_t> kept_indexes);
 
 }  // namespace interlock::sql

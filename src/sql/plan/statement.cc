@@ -115,6 +115,7 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
     plan.scope_changes =
         std::make_shared<ScopeChanges>(std::move(context.shared->scopes.get_changes()));
   rewrite_plan(plan, environment.estimate_row_count);
+  description.index_constants = find_index_constants(plan, context.parameter_types.size());
   return make_planned_statement(std::move(description), std::move(plan), mode, std::move(rebind));
 }
 

@@ -12,6 +12,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/parse/parser.h"
 #include "sql/plan/statement_context.h"
+#include "sql/rewrite/index_constants.h"
 #include "sql/rewrite/rewrite.h"
 #include "sql/types/value.h"
 
@@ -38,6 +39,7 @@ struct StatementDescription {
   std::vector<ColumnOrigin> column_origins;    // Empty, or one for each of `columns`.
   std::shared_ptr<PlanPrivileges> privileges;  // Null if it needs none.
   std::vector<std::uint64_t> read_table_ids;   // Of a SELECT.
+  std::vector<IndexConstant> index_constants;
 
   // These refine StatementEffect::write.
   bool changes_rows = false;  // A query that does more than lock rows.

@@ -41,6 +41,22 @@ std::string get_parse_outcome(const std::string& query) {
   }
 }
 
+TEST(NormalizerTest, RestoresOnlyTheChosenLiterals) {
+  std::vector<NormalizedStatement> statements;
+  ASSERT_TRUE(
+      normalize_query("BEGIN; SELECT 1 FROM t WHERE a = 'it''s' AND b = 2.5; END", statements));
+  const NormalizedStatement restored = restore_literals(statements.at(1), std::vector{1U});
+  EXPECT_EQ(restored.text, "SELECT $1 FROM t WHERE a = 'it''s' AND b = $2 --in");
+  ASSERT_EQ(restored.literals.size(), 2);
+  EXPECT_EQ(restored.literals[1].text, "2.5");
+}
+
+TEST(NormalizerTest, TreatsExplainAsItsStatement) {
+  EXPECT_THAT(normalize("EXPLAIN (ANALYZE) SELECT 1"),
+              ElementsAre("EXPLAIN (ANALYZE) SELECT $1 --i", "1"));
+  EXPECT_THAT(normalize("EXPLAIN WITH w AS (SELECT 1) TABLE w"), ElementsAre("refused"));
+}
+
 TEST(Normalizer, ReplacesLiteralsAndRecordsTheirKinds) {
   EXPECT_THAT(
       normalize("BEGIN; UPDATE t1 SET a = a-5, b = 'it''s;' /* 7 */ WHERE c IN "
