@@ -13,3 +13,5 @@
 **Open.** PostgreSQL runs the calls that get 42725, including another role's `path(column)` for an ordinary user's `path(text)`, which 0.3.0 ran too. A trusted owner's routine still takes a copy.
 
 **Tests.** `test_untrusted_routine_does_not_take_possible_name` in `tests/cluster/access/test_captured_calls.py`. `test_other_user_calls_routine_with_type_name` shows the remainder.
+
+**Later.** In 0.4.0 these functions return `name`, and only older definitions keep `text`: see [binder versions](../binder_versions.md). The tests of old definitions are in `test_upgraded_routines.py`.

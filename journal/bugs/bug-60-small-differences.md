@@ -22,6 +22,8 @@
 | `interval[]::text[]` ignored `IntervalStyle` | Only casts to a string followed it | The array is cast through its text |
 | `SELECT nextval()` ran although an earlier statement of its batch failed | The call did not wait for the batch's round | In a statement that does not write, it waits. That costs a round if earlier statements are pending |
 | `ARRAY[int2vector]` and `array_agg()` merged vectors into one | Vectors stacked as arrays do | They get 0A000 |
+| `pg_type` had two rows `_f` if the enums `_f` and `f` existed | An array's name had one underscore | It gets more until it is unique |
+| `int4($1)` was a cast although an earlier use had given `$1` its type | Every undeclared parameter counted as untyped, so that binding the call again gave the same result | The binder records the calls that had an untyped parameter |
 | A subquery or `STABLE` function did not run for a row that `OFFSET` skips, so its error was lost | It was left out to save rounds | It runs unless `may_fail_in_plan()` finds only plain reads without computations, with at most one row for a scalar |
 
 Running every subquery for skipped rows was tried first. A remote lookup by key at `OFFSET 90000` then took 2.9 s at a round trip of 10 ms, against 0.06 s with the test.
@@ -39,11 +41,9 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k18_increment_*` | Unspecified: PostgreSQL checks uniqueness row by row in physical order, and fails the same UPDATE if the rows were inserted in ascending order |
 | `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
 | `test_k12_skipped_write_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. Only a gap in the sequence differs, and `currval()` ignores the call. Waiting would cost a round for each `INSERT` with a serial column, so no such batch would take one round trip |
-| `test_k17_array_of_vectors`, `test_k17_xid_*`, `test_k19_void_*`, `test_k19_untyped_*` | Open: `int2vector[]`, `xid` and `void` would be new types, which the sites of earlier releases do not know. The manual promises `bigint` ids, and `text` for a `void` result and an undetermined parameter |
+| `test_k17_array_of_vectors`, `test_k19_untyped_*` | The manual lists both as differences: `int2vector[]` is refused, and an undetermined parameter is `text`. [`xid` and `void` are types now](../binder_versions.md) |
 | `test_domain_is_checked_before_trigger` | Open, not tried. A value that violates its domain is accepted if a `BEFORE` trigger replaces it. The stored value is checked. The earlier check would fail the programs of 0.3.0 whose trigger fills a `NOT NULL` domain |
 | `test_schema_block_rejects_invalid_step` | Open, not tried. A `DO` block that changes the schema discards the rows of `SELECT` and `RETURNING`, and casts a condition to `boolean` |
-| `test_array_type_name_is_unique` | Open, not tried. `pg_type` has two rows `_f` if the enums `_f` and `f` exist |
-| `test_inferred_parameter_is_exact_match` | Open, not tried. `int4($1)` is a cast although an earlier use has given `$1` its type |
 | `test_row_limit_skips_later_rows` | Open, not tried. With a row limit of 1, a later term of `UNION ALL` can fail. A set-returning SQL function likewise calls `nextval()` for all its rows |
 
 **Tests.** `tests/cluster/sql/test_statement_semantics.py`, `test_edge_cases.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.

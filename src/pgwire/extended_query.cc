@@ -61,7 +61,7 @@ bool is_user_type_oid(std::uint32_t oid) {
 
 sql::Type get_parameter_type(sql::Session& session, std::uint32_t oid) {
   if (oid == 0) return sql::TypeId::unknown;
-  if (sql::TypeId{oid} == sql::TypeId::void_parameter) return sql::TypeId::void_parameter;
+  if (sql::TypeId{oid} == sql::TypeId::void_type) return sql::TypeId::void_type;
   if (is_user_type_oid(oid)) return sql::find_user_type_by_oid(session, oid);
   if (const std::optional<sql::TypeId> id = sql::find_type_by_oid(oid)) return *id;
   throw_error(error_code::feature_not_supported,
@@ -99,7 +99,7 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
       continue;
     }
     const std::string_view bytes = reader.read_bytes(static_cast<std::size_t>(size));
-    if (types[index].id == sql::TypeId::void_parameter) {
+    if (types[index].id == sql::TypeId::void_type) {
       parameters.emplace_back();
       continue;
     }

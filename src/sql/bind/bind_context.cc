@@ -5,6 +5,7 @@
 
 #include "base/stack_guard.h"
 #include "kv/query_meter.h"
+#include "sql/bind/binder_versions.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/text_references.h"
 #include "sql/catalog/keys.h"
@@ -102,7 +103,7 @@ BindContext BindContext::make_nested(std::string_view description,
   context.enclosing_objects = enclosing_objects;
   context.enclosing_objects.emplace_back(description);
   context.stored_bindings = bindings;
-  context.first_system_relation = shared->system_relation_count;
+  context.binder_version = bindings != nullptr ? bindings->binder_version : binder_version;
   context.is_within_definition = is_definition_only();
   context.definer_role = context.relation_role = definer_role;
   context.has_sequence_access = has_sequence_access;
@@ -242,7 +243,7 @@ std::shared_ptr<const UserType> BindContext::find_user_type(
 
 Type BindContext::resolve_type(const PgQuery__TypeName& type_name) const {
   const std::shared_ptr<const UserType> type = find_user_type(type_name);
-  if (type == nullptr) return bind_type(type_name);
+  if (type == nullptr) return use_named_type(*this, bind_type(type_name), type_name.location);
   refuse_if(has_constraints(*type), "a domain with constraints outside a table's column");
   return type_name.n_array_bounds == 0 ? type->column.type : get_array_type(type->column.type.id);
 }

@@ -100,7 +100,6 @@ struct PlanUnderConstruction {
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
   bool has_routine = false;
-  std::size_t system_relation_count = 0;  // The uses of system tables and views that were bound.
   // For OriginTracer: the relation and number of each column of a view, the domains that casts
   // name, and the columns of views whose row type is used.
   absl::flat_hash_map<ColumnId, ColumnOrigin> view_columns;
@@ -161,10 +160,6 @@ struct BindContext {
   void require_columns(const Table& table, Privileges privileges,
                        std::span<const std::uint32_t> positions) const;
 
-  // True if the text, or a view or routine that it uses, has so far named a system table or view.
-  bool reads_system_relation() const {
-    return shared->system_relation_count > first_system_relation;
-  }
   // True if the text is bound to be stored or printed, so that its plan never runs.
   bool is_definition_only() const {
     return recorded_bindings != nullptr || text_references != nullptr || is_within_definition;
@@ -185,9 +180,10 @@ struct BindContext {
   std::shared_ptr<PlanUnderConstruction> shared = std::make_shared<PlanUnderConstruction>();
 
   std::vector<Type> parameter_types;  // An unknown type is inferred at its first use.
-  ColumnSet untyped_parameters;       // The indexes of those that the client did not declare.
+  // The locations of the calls, such as int4($1), whose one argument was a parameter without a
+  // type.
+  ColumnSet untyped_call_locations;
   ColumnId first_parameter = 0;
-  std::size_t first_system_relation = 0;  // `shared->system_relation_count` at the text's start.
   // In a routine's body.
   std::string routine_name;
   std::size_t first_privilege =
@@ -202,6 +198,7 @@ struct BindContext {
   // Set while a call is bound: the results of find_argument_types() within that call.
   absl::flat_hash_map<const Node*, TypeId>* argument_types = nullptr;
 
+  BinderVersion binder_version = latest_binder_version;
   // For a routine or view: the bindings to apply, or those to record while it is defined. With
   // both, it records what the stored ones lack.
   const NameBindings* stored_bindings = nullptr;

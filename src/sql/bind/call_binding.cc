@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/bind/binder_versions.h"
 #include "sql/bind/catalog_overloads.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/plpgsql_variables.h"
@@ -51,7 +52,7 @@ PgQuery__FuncCall omit_void_arguments(const BindContext& context, PgQuery__FuncC
     if (node->node_case != PG_QUERY__NODE__NODE_PARAM_REF) return false;
     const auto index = static_cast<std::size_t>(node->param_ref->number) - 1;
     return index < context.parameter_types.size() &&
-           context.parameter_types[index].id == TypeId::void_parameter;
+           context.parameter_types[index].id == TypeId::void_type;
   });
   call.args = arguments.data();
   call.n_args = arguments.size();
@@ -80,24 +81,9 @@ void require_trusted_owner(const BindContext& context, const Routine& routine) {
   context.shared->privileges.add_privilege(std::move(required));
 }
 
-// True if `value` calls a function that returns name in PostgreSQL and text here. With the type
-// name, a COALESCE, CASE or UNION that release 0.3.0 stored would cut other text to 63 bytes.
-bool is_name_in_postgresql(const BindContext& context, const Expression& value) {
-  if (value.kind != ExpressionKind::subquery) return false;
-  const auto text = context.shared->subquery_texts.find(value.index);
-  return text != context.shared->subquery_texts.end() &&
-         (text->second == "current_user" || text->second == "session_user" ||
-          text->second == "current_database");
-}
-
-// Makes takes_call() allow for a copy of such a value, as for one of a system table's column.
-Expression count_name_source(const BindContext& context, Expression value) {
-  if (is_name_in_postgresql(context, value)) ++context.shared->system_relation_count;
-  return value;
-}
-
-// Returns `types` with name for each text argument in `values` that is not an explicit cast. Any of
-// them may be a copy of such a value, as through %TYPE or a column of CREATE TABLE AS.
+// Returns `types` with name for each text argument in `values` that is not an explicit cast. Under
+// BinderVersion::v0, any of them may be a copy of current_user, as through %TYPE or a column of
+// CREATE TABLE AS.
 std::vector<TypeId> substitute_name_types(std::span<const Node* const> values,
                                           std::vector<TypeId> types) {
   for (std::size_t index = 0; index < types.size(); ++index) {
@@ -139,8 +125,9 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
   }
   check_plain_call(call);
   if (const SessionFunction* function = context_.system_objects.find_function(name, call.n_args)) {
-    return count_name_source(context_,
-                             add_session_call(*function, bind_session_arguments(*function, call)));
+    return use_call_result(context_,
+                           add_session_call(*function, bind_session_arguments(*function, call)),
+                           call.location);
   }
   if (std::optional<BoundQuery> source = bind_builtin_row_source(call))
     return use_only_column(std::move(*source));
@@ -148,7 +135,12 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
   if (is_internal_function(name) && context_.stored_bindings == nullptr)
     throw_error(error_code::undefined_function, "function {} does not exist", name);
   const bool is_row_conversion = name == "row_to_json" && arguments.size() == 1;
-  return make_call(is_row_conversion ? "to_json" : name, std::move(arguments));
+  if (is_row_conversion) return make_call("to_json", std::move(arguments));
+  if (name == "xid" && arguments.size() == 1) {
+    const Type type = use_named_type(context_, TypeId::xid, call.location);
+    return make_call(get_type_info(type.id).catalog_name, std::move(arguments));
+  }
+  return make_call(name, std::move(arguments));
 }
 
 bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
@@ -224,23 +216,18 @@ bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCal
   if (!is_candidate) parameter_types.clear();
   // A cast gives its type to an untyped parameter, which must not make the routine an exact match
   // when the call is bound again.
-  if (values.size() == 1 && values[0]->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
-      context_.untyped_parameters.contains(values[0]->param_ref->number - 1) &&
-      find_type_by_name(name) == argument_types->front()) {
-    argument_types->front() = TypeId::unknown;
-  }
-  // In system tables, text also stands for inet, pg_lsn and pg_node_tree, whose conversion to a
-  // string PostgreSQL takes for a cast. Any text there may derive from such a column. The same
-  // holds beside a call of current_user, session_user or current_database().
-  if (const std::optional<TypeId> type = find_type_by_name(name);
-      type && get_type_info(*type).category == TypeCategory::string &&
-      *argument_types == std::vector{TypeId::text} && context_.reads_system_relation()) {
-    argument_types->front() = TypeId::unknown;
+  if (values.size() == 1 && values[0]->node_case == PG_QUERY__NODE__NODE_PARAM_REF) {
+    if (argument_types->front() == TypeId::unknown)
+      context_.untyped_call_locations.insert(call.location);
+    if (context_.untyped_call_locations.contains(call.location) &&
+        find_type_by_name(name) == argument_types->front())
+      argument_types->front() = TypeId::unknown;
   }
   if (!is_catalog_call(name, call, *argument_types, parameter_types)) {
     // An untrusted routine never wins a call merely because its arguments are text and not name.
-    if (!is_recorded && is_catalog_call(name, call, substitute_name_types(values, *argument_types),
-                                        parameter_types)) {
+    if (context_.binder_version == BinderVersion::v0 && !is_recorded &&
+        is_catalog_call(name, call, substitute_name_types(values, *argument_types),
+                        parameter_types)) {
       require_trusted_owner(context_, routine);
     }
     return true;
@@ -273,7 +260,8 @@ std::optional<std::vector<TypeId>> ExpressionBinder::find_argument_types(
     }
     const Expression value = binder.bind_expression(*argument);
     context_.budget.count_copy(value);
-    types.push_back(is_name_in_postgresql(context_, value) ? TypeId::name : value.type.id);
+    // Like the other types that opaque_text stands for, name has a cast to every string type.
+    types.push_back(value.type.id == TypeId::opaque_text ? TypeId::name : value.type.id);
     if (known_types != nullptr) known_types->emplace(argument, types.back());
   }
   return types;
@@ -485,7 +473,10 @@ BoundQuery ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, bo
   for (std::size_t index = 0, value_index = 0; index < arguments.size(); ++index) {
     if (matched->inputs[index] != nullptr) arguments[index] = std::move(values[value_index++]);
   }
-  return bind_routine_body(context_, routine, std::move(arguments));
+  BoundQuery result = bind_routine_body(context_, routine, std::move(arguments));
+  if (result.outputs.size() == 1 && result.outputs[0].type.id == TypeId::void_type)
+    result.outputs[0] = use_call_result(context_, std::move(result.outputs[0]), call.location);
+  return result;
 }
 
 std::vector<Expression> ExpressionBinder::bind_arguments(const PgQuery__FuncCall& call,
@@ -556,7 +547,7 @@ Expression ExpressionBinder::bind_value_function(const PgQuery__SQLValueFunction
   }
   const SessionFunction* session_function = context_.system_objects.find_function(name, 0);
   refuse_if(session_function == nullptr, name);
-  return count_name_source(context_, add_session_call(*session_function, {}));
+  return use_call_result(context_, add_session_call(*session_function, {}), function.location);
 }
 
 }  // namespace interlock::sql

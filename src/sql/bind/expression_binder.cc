@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/stack_guard.h"
+#include "sql/bind/binder_versions.h"
 #include "sql/bind/column_origins.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/text_references.h"
@@ -40,6 +41,16 @@ Expression bind_constant(const PgQuery__AConst& constant) {
     default:
       throw_unsupported("a bit string");
   }
+}
+
+// As resolve_type(), and accepts void, which only a cast can name.
+Type resolve_cast_type(const BindContext& context, const PgQuery__TypeName& type_name) {
+  const auto [schema, name] = get_qualified_name({type_name.names, type_name.n_names});
+  const bool is_void = name == "void" && (schema.empty() || schema == "pg_catalog") &&
+                       type_name.n_array_bounds == 0 && type_name.n_typmods == 0 &&
+                       context.binder_version != BinderVersion::v0 &&
+                       context.find_user_type(type_name) == nullptr;
+  return is_void ? Type(TypeId::void_type) : context.resolve_type(type_name);
 }
 
 void record_literals(const Expression& expression, Environment& environment,
@@ -295,7 +306,7 @@ Expression ExpressionBinder::bind_node(const Node& node) {
 }
 
 Expression ExpressionBinder::bind_cast(const PgQuery__TypeCast& cast) {
-  const Type type = context_.resolve_type(*cast.type_name);
+  const Type type = resolve_cast_type(context_, *cast.type_name);
   Expression operand = cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR
                            ? bind_array_constructor(*cast.arg, type)
                            : bind_expression(*cast.arg);
@@ -409,10 +420,11 @@ Expression ExpressionBinder::bind_parameter(std::int64_t index) const {
     throw_error(error_code::undefined_parameter, "there is no parameter ${}", index + 1);
   }
   // This is an OUT argument of a procedure. A function's call has lost its void arguments.
-  if (context_.parameter_types[index].id == TypeId::void_parameter) {
+  if (context_.parameter_types[index].id == TypeId::void_type) {
     refuse_if(clause_.name != "CALL arguments", "a void parameter outside the arguments of a call");
     return make_constant({}, TypeId::unknown);
   }
+  context_.get_plan().uses_xid |= is_xid_type(context_.parameter_types[index]);
   return make_parameter(context_.first_parameter + index, context_.parameter_types[index]);
 }
 

@@ -200,10 +200,16 @@ class FromBinder {
       return add_query(std::move(*query), relation.relname, relation.alias);
     }
     if (const VirtualTable* table = context_.find_virtual_table(relation)) {
-      ++context_.shared->system_relation_count;
       if (!table->query.empty()) {
-        return add_query(bind_system_query(context_, table->name, table->query), relation.relname,
-                         relation.alias);
+        BoundQuery query = bind_system_query(context_, table->name, table->query);
+        // PostgreSQL's information_schema has domains over varchar.
+        for (Expression& output : query.outputs) {
+          if (output.type.id == TypeId::text &&
+              std::string_view(relation.schemaname) == "information_schema") {
+            output.type = TypeId::opaque_text;
+          }
+        }
+        return add_query(std::move(query), relation.relname, relation.alias);
       }
       ScopeRange range{relation.relname};
       range.system_table_oid = table->oid;

@@ -9,6 +9,7 @@
 #include "sql/bind/object_literals.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/routine_signature.h"
+#include "sql/bind/view_binder.h"
 
 namespace interlock::sql {
 namespace {
@@ -86,6 +87,47 @@ Routine infer_routine_bindings(BindContext context, Routine routine) {
   }
   routine.header = infer_header(context, routine);
   return routine;
+}
+
+std::optional<NameBindings> infer_view_bindings(BindContext context, const View& view) {
+  NameBindings bindings = view.bindings;
+  if (bindings.is_complete) return bindings;
+  context.set_search_path(std::string(public_schema));
+  try {
+    bind_view(context, view, &bindings);
+    record_object_literals(*parse_query(view.definition).front().node, context.catalog, bindings,
+                           false);
+  } catch (const Error&) {
+    return std::nullopt;  // It refers to a dropped object, so every use fails already.
+  }
+  bindings.is_complete = true;
+  return bindings;
+}
+
+std::vector<std::string> list_unresolved_definitions(const Catalog& catalog,
+                                                     const SystemObjects& system_objects) {
+  std::vector<std::string> descriptions;
+  for (const auto& [name, routine] : catalog.get_routines()) {
+    BindBudget budget;
+    if (!routine->header &&
+        !infer_routine_bindings({catalog, system_objects, budget}, *routine).header)
+      descriptions.push_back("routine " + catalog.format_qualified_name(name));
+  }
+  for (const auto& [name, view] : catalog.get_views()) {
+    BindBudget budget;
+    if (!infer_view_bindings({catalog, system_objects, budget}, *view))
+      descriptions.push_back("view " + catalog.format_qualified_name(name));
+  }
+  for (const auto& [name, table] : catalog.get_tables()) {
+    for (const Column& column : table->columns) {
+      if (!table->is_internal() && column.has_text_default() &&
+          !infer_default_bindings(catalog, column)) {
+        descriptions.push_back(fmt::format("the default of column {} of table {}", column.name,
+                                           catalog.format_qualified_name(name)));
+      }
+    }
+  }
+  return descriptions;
 }
 
 }  // namespace interlock::sql

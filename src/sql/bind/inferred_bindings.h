@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "sql/bind/bind_context.h"
 
@@ -16,5 +18,11 @@ std::optional<RoutineHeader> infer_header(const BindContext& context, const Rout
 // Returns `routine` with the header and the body's bindings that an earlier release did not store,
 // as far as its names still resolve. It has no header if its body is invalid.
 Routine infer_routine_bindings(BindContext context, Routine routine);
+// Returns the complete bindings of `view`, or nullopt if its query is invalid.
+std::optional<NameBindings> infer_view_bindings(BindContext context, const View& view);
+
+// Returns a description of each definition in `catalog` whose bindings cannot be inferred.
+std::vector<std::string> list_unresolved_definitions(const Catalog& catalog,
+                                                     const SystemObjects& system_objects);
 
 }  // namespace interlock::sql

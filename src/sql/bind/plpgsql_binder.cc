@@ -552,7 +552,7 @@ class ProcedureBinder {
 
   void check_result_types(const BoundQuery& query) const {
     const auto has_type = [](const Expression& output, const Variable& result) {
-      return output.type.id == result.value.type.id ||
+      return output.type.get_oid() == result.value.type.get_oid() ||
              (output.type.id == TypeId::unknown && result.value.type.id == TypeId::text);
     };
     if (!std::ranges::equal(query.outputs, results_, has_type)) {

@@ -171,6 +171,13 @@ std::vector<ResultColumn> describe_outputs(const BoundQuery& query) {
   return columns;
 }
 
+Type get_column_type(std::string_view name, Type output_type) {
+  if (output_type.id == TypeId::void_type) {
+    throw_error(error_code::invalid_table_definition, "column \"{}\" has pseudo-type void", name);
+  }
+  return {get_encoded_type(output_type.id), output_type.modifier};
+}
+
 void rename_outputs(BoundQuery& query, NodeList names, std::string_view description) {
   if (names.size() > query.names.size()) {
     throw_error(error_code::invalid_column_reference,

@@ -32,6 +32,10 @@ bool has_result_clauses(const PgQuery__SelectStmt& node);
 // type becomes text.
 ColumnIds compute_outputs(BindContext& context, BoundQuery& query);
 std::vector<ResultColumn> describe_outputs(const BoundQuery& query);
+
+// Returns the type of the column `name` of a new table or view, whose query returns `output_type`.
+// Throws Error for void.
+Type get_column_type(std::string_view name, Type output_type);
 // Renames the first outputs. `description` names the query in the error for too many names.
 void rename_outputs(BoundQuery& query, NodeList names, std::string_view description);
 

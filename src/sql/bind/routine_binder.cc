@@ -291,6 +291,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
   BindContext nested = context.make_nested("routine " + routine->name,
                                            routine->bindings ? &*routine->bindings : nullptr);
   nested.text_owner = header.text_owner;
+  nested.binder_version = header_bindings.binder_version;
   if (signature.is_security_definer) nested.definer_role = nested.relation_role = nested.text_owner;
   apply_search_path(nested, routine->name, signature);
   const ParsedStatement body =
@@ -309,9 +310,9 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     call.arguments[index].value = std::move(values[index]);
   }
   if (!routine->is_procedure && query.outputs.empty()) {
-    // There is no type void. Its value is NULL in SQL, and an empty string in PL/pgSQL.
+    // The value of void is NULL in SQL, and an empty string in PL/pgSQL.
     query.outputs.push_back(
-        make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::text));
+        make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::void_type));
     query.names.push_back(routine->name);
   }
   return query;
@@ -388,6 +389,7 @@ NameBindings complete_body_bindings(BindContext& context, const Routine& routine
   BindContext nested = context.make_nested("routine " + routine.name,
                                            routine.bindings ? &*routine.bindings : nullptr);
   nested.recorded_bindings = &bindings;
+  nested.binder_version = bindings.binder_version;
   nested.text_owner = get_access(context.catalog, identify_object(routine)).owner;
   apply_search_path(nested, routine.name, signature);
   bind_body(nested, node, signature);

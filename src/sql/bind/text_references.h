@@ -44,6 +44,10 @@ struct TextReferences {
   std::map<int, std::vector<std::string>> function_columns;  // Of each function in FROM.
   std::set<int> common_tables;
   std::set<int> builtin_calls;  // A routine that the text calls elsewhere may have their name.
+  // Under BinderVersion::v0: the calls that are text, and the type names that mean bigint, only
+  // under that version.
+  std::set<int> text_calls;
+  std::set<int> bigint_names;
   // The constraints that ON CONFLICT names, or that let a query use a column outside GROUP BY.
   std::set<KeySpace> required_keys;
 };

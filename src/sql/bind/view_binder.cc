@@ -95,14 +95,15 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
     if (std::ranges::count(view.columns, name, &ViewColumn::name) != 0) {
       throw_error(error_code::duplicate_column, "column \"{}\" specified more than once", name);
     }
-    view.columns.push_back({name, type});
+    view.columns.push_back({name, get_column_type(name, type)});
   }
   return view;
 }
 
 BoundQuery bind_system_query(BindContext& context, std::string_view name, std::string_view text) {
   const ParsedStatement parsed = parse_query(text).front();
-  const NameBindings bindings{.search_path = {}};  // No object of a user's replaces a built-in one.
+  // No object of a user's replaces a built-in one.
+  const NameBindings bindings{.search_path = {}, .binder_version = latest_binder_version};
   BindContext nested = context.make_nested(fmt::format("system view {}", name), &bindings);
   nested.has_sequence_access = true;  // The text or its caller checks the privilege.
   BoundQuery query = bind_query(nested, *parsed.node->select_stmt);

@@ -36,13 +36,15 @@ void encode_name_bindings(const NameBindings& bindings, proto::NameBindings& enc
   encoded.set_time_zone(bindings.time_zone);
   encoded.set_timestamp(bindings.timestamp);
   encoded.set_is_complete(bindings.is_complete);
+  encoded.set_binder_version(static_cast<std::uint32_t>(bindings.binder_version));
 }
 
 NameBindings decode_name_bindings(const proto::NameBindings& encoded) {
   NameBindings bindings{.routines = {encoded.routines().begin(), encoded.routines().end()},
                         .time_zone = encoded.time_zone(),
                         .timestamp = encoded.timestamp(),
-                        .is_complete = encoded.is_complete()};
+                        .is_complete = encoded.is_complete(),
+                        .binder_version = BinderVersion{encoded.binder_version()}};
   bindings.types.insert(encoded.types().begin(), encoded.types().end());
   if (!encoded.search_path().empty())
     bindings.search_path.assign(encoded.search_path().begin() + 1, encoded.search_path().end());

@@ -25,6 +25,16 @@ inline bool is_default_search_path(const SearchPath& path) {
   return path.size() == 1 && path.front() == public_schema;
 }
 
+// The typing rules under which SQL text is bound. Stored text keeps those of its creation. The
+// values are stored.
+enum class BinderVersion : std::uint32_t {
+  // current_user, session_user, current_database() and void results are text, and xid is bigint.
+  v0 = 0,
+  v1 = 1,  // Cluster version 5. They have the types of PostgreSQL.
+};
+
+inline constexpr BinderVersion latest_binder_version = BinderVersion::v1;
+
 struct RelationBinding {
   bool operator==(const RelationBinding&) const = default;
 
@@ -50,6 +60,7 @@ struct NameBindings {
   // If false, `relations` may lack those that regclass literals name or that routines return. Never
   // true before cluster version 4.
   bool is_complete = false;
+  BinderVersion binder_version = BinderVersion::v0;
 };
 
 // These return keys of NameBindings::relations: for a name under `path`, and for the relation whose

@@ -51,8 +51,8 @@ void add_query_columns(SchemaContext& context, const BoundQuery& query, TableEdi
   const std::vector<ColumnOrigin> origins =
       trace_column_origins(context.get_bind_context(), query, true);
   for (std::size_t index = 0; index < origins.size(); ++index) {
-    const std::uint32_t position =
-        editor.append_column({query.names[index], query.outputs[index].type});
+    const std::uint32_t position = editor.append_column(
+        {query.names[index], get_column_type(query.names[index], query.outputs[index].type)});
     const auto stored = context.get_catalog().find_type(origins[index].domain_name);
     if (stored == nullptr) continue;
     // PostgreSQL stores such a NULL in spite of the domain. See require_domain_value().

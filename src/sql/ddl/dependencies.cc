@@ -61,39 +61,16 @@ std::optional<std::string> follow_change(SchemaContext& context, NameBindings& b
   return std::nullopt;
 }
 
-// Earlier releases stored fewer bindings. A definition gets the others before the first change that
-// could alter its meaning.
-bool should_complete_bindings(SchemaContext& context) {
-  const auto kind = context.get_node().node_case;
-  return kind == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT ||
-         kind == PG_QUERY__NODE__NODE_RENAME_STMT || kind == PG_QUERY__NODE__NODE_DROP_STMT ||
-         kind == PG_QUERY__NODE__NODE_DROP_OWNED_STMT;
-}
-
-// Runs `bind` for stored text, unless that refers to a dropped object: then every use fails
-// already.
-void try_binding(SchemaContext& context, absl::FunctionRef<void(BindContext&)> bind) {
-  BindBudget budget;
-  BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects,
-                           budget};
-  bind_context.set_search_path(std::string(public_schema));
-  try {
-    bind(bind_context);
-  } catch (const Error&) {
-    return;
-  }
+// Returns the context for a stored definition, in the catalog before the change.
+BindContext make_stored_context(SchemaContext& context, BindBudget& budget) {
+  return {context.get_catalog(), context.get_bind_context().system_objects, budget};
 }
 
 void complete_view(SchemaContext& context, View& view) {
-  if (view.bindings.is_complete || !should_complete_bindings(context)) return;
-  try_binding(context, [&](BindContext& bind_context) {
-    NameBindings bindings = view.bindings;
-    bind_view(bind_context, view, &bindings);
-    record_object_literals(*parse_query(view.definition).front().node, context.get_catalog(),
-                           bindings, false);
-    bindings.is_complete = true;
-    view.bindings = std::move(bindings);
-  });
+  if (view.bindings.is_complete) return;
+  BindBudget budget;
+  if (auto bindings = infer_view_bindings(make_stored_context(context, budget), view))
+    view.bindings = std::move(*bindings);
 }
 
 // Returns the descriptions of the key constraints that `after` lacks, although it has their tables.
@@ -117,8 +94,7 @@ std::optional<std::string> find_required_key(SchemaContext& context, const Objec
                                              const std::map<KeySpace, std::string>& dropped_keys) {
   if (dropped_keys.empty()) return std::nullopt;
   BindBudget budget;
-  const BindContext bind_context{context.get_catalog(), context.get_bind_context().system_objects,
-                                 budget};
+  const BindContext bind_context = make_stored_context(context, budget);
   const ParsedStatement parsed = parse_query(object.definition).front();
   TextReferences references;
   if constexpr (std::is_same_v<Object, View>) {
@@ -138,8 +114,7 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
   const std::map<KeySpace, std::string> dropped_keys = list_dropped_keys(context, after);
   bool has_dropped = false;
   for (const auto& [name, routine] : after.get_routines()) {
-    Routine updated =
-        should_complete_bindings(context) ? complete_routine(context, *routine) : *routine;
+    Routine updated = complete_routine(context, *routine);
     std::optional<std::string> dropped;
     if (updated.header) dropped = follow_change(context, updated.header->bindings, after);
     if (updated.bindings && !dropped) dropped = follow_change(context, *updated.bindings, after);
@@ -172,7 +147,6 @@ bool update_direct_dependents(SchemaContext& context, CatalogChange& change) {
 // Returns true if it changed `column`, which has a text default.
 bool update_default(SchemaContext& context, const Catalog& after, const Table& table,
                     Column& column) {
-  if (!column.default_bindings && !should_complete_bindings(context)) return false;
   std::optional<NameBindings> known = infer_default_bindings(context.get_catalog(), column);
   if (!known) return false;
   NameBindings& bindings = *known;
@@ -213,14 +187,13 @@ void record_environment(SchemaContext& context, NameBindings& bindings) {
   bindings.time_zone = get_zone_name(environment.time_zone);
   bindings.timestamp = environment.transaction_timestamp;
   bindings.is_complete = true;
+  bindings.binder_version = context.get_bind_context().binder_version;
 }
 
 Routine complete_routine(SchemaContext& context, Routine routine) {
   if (routine.header) return routine;
-  try_binding(context, [&](const BindContext& bind_context) {
-    routine = infer_routine_bindings(bind_context, routine);
-  });
-  return routine;
+  BindBudget budget;
+  return infer_routine_bindings(make_stored_context(context, budget), std::move(routine));
 }
 
 bool has_cascade(const Node& node) {

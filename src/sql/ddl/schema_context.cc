@@ -100,7 +100,11 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
       checks_function_bodies_(environment.checks_function_bodies),
       run_access_statement_(environment.run_access_statement),
       catalog_(environment.catalog),
-      bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {}
+      bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {
+  // The nodes of an earlier release would bind a new definition under their own rules.
+  if (session.get_cluster_version() < ClusterVersion::v5)
+    bind_context_.binder_version = BinderVersion::v0;
+}
 
 KeySpace SchemaContext::draw_key_space() { return make_key_space(draw_id()); }
 

@@ -398,7 +398,8 @@ void TableEditor::add_index(IndexDefinition definition) {
 
 void TableEditor::check_key_types(const Index& index) const {
   for (const Expression& key : index.list_keys(edit_.table)) {
-    if (key.type.id != TypeId::json && key.type.id != TypeId::unknown) continue;
+    if (key.type.id != TypeId::json && key.type.id != TypeId::xid && key.type.id != TypeId::unknown)
+      continue;
     throw_error(error_code::undefined_object,
                 R"(data type {} has no default operator class for access method "btree")",
                 format_type(key.type));

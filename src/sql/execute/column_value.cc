@@ -19,6 +19,7 @@ ValueKind get_value_kind(Type type) {
     case integer:
     case bigint:
     case oid:
+    case xid:
     case date:
     case time:
     case timestamp:

@@ -91,7 +91,8 @@ class Encoder {
     write(scan.lock_wait);
   }
   void write(const TypeId& id) {
-    append_varint(output_, static_cast<std::uint64_t>(std::min(id, TypeId::first_user_type)));
+    append_varint(output_, static_cast<std::uint64_t>(
+                               std::min(get_encoded_type(id), TypeId::first_user_type)));
     if (Type(id).is_user_defined()) write(Expression{.type = id});
   }
   void write(const Expression& expression) {

@@ -154,7 +154,7 @@ ExpressionKind commute_comparison(ExpressionKind kind) {
 }
 
 void encode_type(Type type, proto::Type& encoded) {
-  encoded.set_oid(type.get_oid());
+  encoded.set_oid(Type(get_encoded_type(type.id)).get_oid());
   encoded.set_modifier(type.modifier);
   if (!type.is_user_defined()) return;
   const EnumType& definition = get_enum_type(type.id);

@@ -75,9 +75,12 @@ Type convert_to_common_type(std::vector<Expression>& operands, std::string_view 
 
 // Returns the type in which `operator_name` compares the first of `operands` with the others.
 TypeId find_comparison_type(std::string_view operator_name, std::span<const Expression> operands) {
+  std::vector<TypeId> types = get_type_ids(operands);
+  std::ranges::replace(types, TypeId::opaque_text, TypeId::text);
+  const auto has_type = [&](TypeId type) { return std::ranges::count(types, type) != 0; };
   TypeId common = TypeId::unknown;
-  for (const Expression& operand : operands) {
-    const TypeId type = operand.type.is_object_reference() ? TypeId::oid : operand.type.id;
+  for (TypeId type : types) {
+    if (Type(type).is_object_reference()) type = TypeId::oid;
     if (common == TypeId::unknown || common == TypeId::varchar) {
       if (common != TypeId::unknown && !is_string_or_unknown(type)) {
         throw_undefined_function(operator_name, std::array{common, type});
@@ -92,15 +95,33 @@ TypeId find_comparison_type(std::string_view operator_name, std::span<const Expr
       common = type;
     }
   }
-  if (common == TypeId::json || common == TypeId::json_array)
+  const bool is_equality = operator_name == "=" || operator_name == "<>";
+  if (common == TypeId::json || common == TypeId::json_array || common == TypeId::void_type ||
+      (common == TypeId::xid && !is_equality)) {
     throw_undefined_function(
         operator_name, get_type_ids(operands.first(std::min<std::size_t>(operands.size(), 2))));
-  const bool has_text = std::ranges::count(get_type_ids(operands), TypeId::text) > 0;
+  }
+  // A conversion to name would truncate the other string.
+  const bool has_text =
+      has_type(TypeId::text) ||
+      (has_type(TypeId::name) && (has_type(TypeId::varchar) || has_type(TypeId::character)));
   return common == TypeId::unknown || common == TypeId::varchar || has_text ? TypeId::text : common;
+}
+
+// An xid equals an integer that has the same low 32 bits. The columns that are xid in PostgreSQL,
+// such as pg_stat_activity.backend_xid, are bigint.
+void convert_transaction_ids(std::span<Expression> operands) {
+  if (std::ranges::count(operands, Type(TypeId::xid), &Expression::type) == 0) return;
+  for (Expression& operand : operands) {
+    if (!operand.type.is_integer()) continue;
+    operand = make_cast(make_cast(std::move(operand), TypeId::bigint, CastContext::implicit),
+                        TypeId::xid, CastContext::explicit_cast);
+  }
 }
 
 Expression make_comparison(ExpressionKind kind, std::string_view operator_name,
                            std::vector<Expression> operands) {
+  convert_transaction_ids(operands);
   TypeId type = find_comparison_type(operator_name, operands);
   // PostgreSQL compares a real with another number as double precision, but not with a list.
   const auto is_real = [](Type each) {
@@ -164,7 +185,9 @@ Expression make_extreme(std::string_view name, std::vector<Expression> arguments
 
 Expression make_nullif(std::vector<Expression> arguments) {
   const Type first_type = arguments[0].type;
-  if (first_type.id == TypeId::character && arguments[1].type.id == TypeId::text) {
+  const TypeId second_type = get_encoded_type(arguments[1].type.id);
+  if (first_type.id == TypeId::character &&
+      (second_type == TypeId::text || second_type == TypeId::name)) {
     arguments[0] = make_cast(std::move(arguments[0]), TypeId::text, CastContext::implicit);
   }
   arguments = make_comparison(ExpressionKind::equal, "=", std::move(arguments)).arguments;

@@ -368,6 +368,7 @@ struct LogicalPlan {
   // A scan with statement_index 0 can follow a write of the plan, and not only one beside a cursor.
   bool reads_after_write = false;
   bool is_nested = false;  // See PrepareEnvironment.
+  bool uses_xid = false;   // It needs cluster version 5.
 };
 
 // Visits the roots of the node's own expressions.

@@ -236,6 +236,8 @@ class PlannedStatement final : public Statement {
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may reset it.
     const std::shared_ptr<const LogicalPlan> original = logical_plan_;
     const LogicalPlan& logical = *original;
+    refuse_if(logical.uses_xid && version < ClusterVersion::v5,
+              "the type xid before cluster version 5");
     GatewayCompiler compiler(logical, version, site_count, is_for_cursor);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(

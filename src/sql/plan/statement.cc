@@ -123,7 +123,7 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
                                                    const PrepareEnvironment& environment,
                                                    std::span<const Type> declared_types,
                                                    ObservedScopes observed,
-                                                   ColumnSet untyped_parameters = {}) {
+                                                   ColumnSet untyped_call_locations = {}) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
   context.shared->privileges.set_role(environment.role);
@@ -145,11 +145,7 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
   }
   context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
   context.get_plan().allocate_columns(context.parameter_types.size());
-  context.untyped_parameters = std::move(untyped_parameters);
-  for (std::uint32_t index = 0; index < context.parameter_types.size(); ++index) {
-    if (context.parameter_types[index].id == TypeId::unknown)
-      context.untyped_parameters.insert(index);
-  }
+  context.untyped_call_locations = std::move(untyped_call_locations);
 
   const bool is_explain = parsed.node->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
   const ExplainMode mode =
@@ -170,7 +166,7 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
     rebind = [parsed, catalog = environment.catalog, system_objects = environment.system_objects,
               is_nested = environment.is_nested, literals = context.literal_environment,
               types = description.parameter_types,
-              untyped = context.untyped_parameters](ObservedScopes scopes) {
+              untyped = context.untyped_call_locations](ObservedScopes scopes) {
       return prepare_in_scopes(parsed,
                                {.catalog = catalog,
                                 .system_objects = system_objects,

@@ -131,8 +131,8 @@ std::span<const SessionFunctionDefinition> get_activity_functions() {
       {{"pg_blocking_pids", {integer}, integer_array}, list_blocking_processes},
       {{"pg_cancel_backend", {integer}, boolean},
        signal_session<proto::SessionRequest::CANCEL_STATEMENT>},
-      {{"pg_stat_clear_snapshot", {}, text}, clear_snapshot},
-      {{"pg_stat_statements_reset", {}, text}, reset_statements},
+      {{"pg_stat_clear_snapshot", {}, void_type}, clear_snapshot},
+      {{"pg_stat_statements_reset", {}, void_type}, reset_statements},
       {{"pg_terminate_backend", {integer}, boolean}, terminate_session},
       {{"pg_terminate_backend", {integer, bigint}, boolean}, terminate_session},
   };

@@ -149,7 +149,7 @@ std::vector<VirtualTableDefinition> define_activity_views() {
   return {
       {{"pg_stat_activity",
         {{"datid", oid}, {"datname", name}, {"pid", integer}, {"leader_pid", integer},
-         {"usesysid", oid}, {"usename", name}, {"application_name", text}, {"client_addr", text},
+         {"usesysid", oid}, {"usename", name}, {"application_name", text}, {"client_addr", opaque_text},
          {"client_hostname", text}, {"client_port", integer}, {"backend_start", timestamptz},
          {"xact_start", timestamptz}, {"query_start", timestamptz}, {"state_change", timestamptz},
          {"wait_event_type", text}, {"wait_event", text}, {"state", text}, {"backend_xid", bigint},

@@ -233,14 +233,14 @@ Task<Value> call_unlock_all(Session& session, Row) {
 
 std::vector<SessionFunctionDefinition> define_functions() {
   std::vector<SessionFunctionDefinition> functions = {
-      {{"pg_advisory_unlock_all", {}, TypeId::text}, call_unlock_all}};
+      {{"pg_advisory_unlock_all", {}, TypeId::void_type}, call_unlock_all}};
   for (const auto& types :
        {std::vector<Type>{TypeId::bigint}, std::vector<Type>(2, TypeId::integer)}) {
     for (const std::string_view suffix : {"", "_shared"}) {
       for (const std::string_view scope : {"", "_xact"}) {
         const AdvisoryLocks::Mode mode{suffix.empty(), !scope.empty()};
         functions.push_back(
-            {{fmt::format("pg_advisory{}_lock{}", scope, suffix), types, TypeId::text},
+            {{fmt::format("pg_advisory{}_lock{}", scope, suffix), types, TypeId::void_type},
              std::bind_front(call_lock, mode, true)});
         functions.push_back(
             {{fmt::format("pg_try_advisory{}_lock{}", scope, suffix), types, TypeId::boolean},

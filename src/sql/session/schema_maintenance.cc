@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/future.h"
+#include "sql/bind/inferred_bindings.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/topology_job.h"
 #include "sql/recovery/foreign_key_check.h"
@@ -13,9 +14,25 @@
 #include "sql/recovery/recovery_job.h"
 #include "sql/session/background_transaction.h"
 #include "sql/session/merged_round.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::sql {
 namespace {
+
+// Each schema change stores the bindings that earlier releases omitted, as far as it can infer
+// them.
+Task<std::vector<JobDefinition>> log_unresolved_definitions(LeaderJobContext& context) {
+  Task<Catalog> read = context.read_home_catalog();
+  const Catalog catalog = co_await read;
+  for (const std::string& definition :
+       list_unresolved_definitions(catalog, *make_prepare_environment(nullptr).system_objects)) {
+    context.log_event(fmt::format(
+        "{} is from release 0.3.0 or earlier, and has a name that several schemas or none have: "
+        "create it again",
+        definition));
+  }
+  co_return std::vector<JobDefinition>();
+}
 
 std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t recovery_term,
                                     std::uint32_t recovery_step_row_count,
@@ -26,6 +43,9 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
       make_index_build_type(context)};
   types.push_back(make_topology_job_type(context));
   if (list_other_types) std::ranges::move(list_other_types(context), std::back_inserter(types));
+  types.push_back({.kind = JobKind::definition_check, .list_required_jobs = [&context] {
+                     return log_unresolved_definitions(context);
+                   }});
   types.push_back(make_catalog_comparison_type(context));  // It waits for every site.
   return types;
 }

@@ -15,7 +15,6 @@
 namespace interlock::sql {
 namespace {
 
-// Stands for PostgreSQL's void, which also prints as an empty string.
 Value make_void_value() { return Value(std::string()); }
 
 bool has_null(const Row& arguments) { return std::ranges::any_of(arguments, &Value::is_null); }
@@ -202,11 +201,11 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
   constexpr bool stable = true;
   constexpr bool immediate = true;
   static const std::vector<SessionFunctionDefinition> functions = {
-      {{"current_database", {}, text, stable}, get_database_name, immediate},
+      {{"current_database", {}, TypeId::name, stable}, get_database_name, immediate},
 
       {{"current_setting", {text}, text, stable}, get_setting, immediate},
       {{"current_setting", {text, boolean}, text, stable}, get_setting, immediate},
-      {{"current_user", {}, text, stable}, get_current_user, immediate},
+      {{"current_user", {}, TypeId::name, stable}, get_current_user, immediate},
       {{"interlock_call_site", {integer, text, text, text}, text}, run_site_call},
       {{"interlock_drop_log_reader", {bigint}, integer}, sql::drop_log_reader},
       {{"interlock_home_site", {}, integer, stable}, get_home_site_value, immediate},
@@ -222,9 +221,9 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
       {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},
       {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},
-      {{"pg_sleep", {double_precision}, text}, sleep_seconds},
+      {{"pg_sleep", {double_precision}, void_type}, sleep_seconds},
       {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
-      {{"session_user", {}, text, stable}, get_session_user, immediate},
+      {{"session_user", {}, TypeId::name, stable}, get_session_user, immediate},
       {{"set_config", {text, text, boolean}, text}, set_setting},
       {{"txid_current", {}, bigint, stable}, get_transaction_id},
       {{"txid_status", {bigint}, text}, sql::get_transaction_status},

@@ -136,6 +136,10 @@ class NameRewriter {
     const auto nodes = list_messages<Node>(root, pg_query__node__descriptor);
     for (const Node* node : nodes) collect_names(*node);
     for (const Node* node : nodes) rewrite_node(*node);
+    for (const int location : references.bigint_names) {
+      replace_name(location, "int8");
+      renamed_fields_[location] = "xid";  // A cast names its column after its type.
+    }
     for (const auto* target :
          list_messages<PgQuery__ResTarget>(root, pg_query__res_target__descriptor)) {
       // A default is parsed as an output, but printed without its SELECT.
@@ -152,6 +156,7 @@ class NameRewriter {
       replace_object(NameKind::routine, {call->funcname, call->n_funcname}, call->location,
                      bindings.routines);
     }
+    for (const int location : references.text_calls) add_text_cast(location);
   }
 
   std::string rewrite_text(std::string_view part) const {
@@ -201,6 +206,15 @@ class NameRewriter {
     const std::string name =
         catalog_.resolve_bound_name(kind, get_qualified_name(names), bindings_);
     if (used_names.contains(name)) replace_name(location, catalog_.format_name(kind, name));
+  }
+
+  // `location` is that of a call, with or without parentheses. Unlike "::", CAST is valid in FROM.
+  void add_text_cast(int location) {
+    TokenCursor cursor(text_, location);
+    cursor.skip_qualified_name();
+    if (cursor.peek_token().is_symbol('(')) cursor.skip_item();
+    replacements_[{location, location}] += "CAST(";
+    replacements_[{cursor.get_offset(), cursor.get_offset()}].insert(0, " AS text)");
   }
 
   void rewrite_node(const Node& node) {

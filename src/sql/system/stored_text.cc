@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "sql/bind/bind_context.h"
+#include "sql/bind/binder_versions.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/inferred_bindings.h"
 #include "sql/bind/object_literals.h"
@@ -162,6 +163,8 @@ RoutineDescription::RoutineDescription(const CatalogSnapshot& snapshot, const Ro
 
   const NameBindings header_bindings =
       get_header_bindings(catalog, routine, catalog.get_search_path());
+  if (header_bindings.binder_version == BinderVersion::v0)
+    source = add_version_0_casts(source, language == "plpgsql");
   const BindContext header = context.make_nested("routine header", &header_bindings);
   const std::optional<Signature> signature = find_signature(header, routine, node);
   if (signature) {

@@ -46,12 +46,12 @@ constexpr auto views = std::to_array<SystemView>({
         c.oid)sql"},
 
   {"information_schema", "schemata", R"sql(
-    SELECT current_database()::name AS catalog_name, nspname AS schema_name,
+    SELECT current_database() AS catalog_name, nspname AS schema_name,
       pg_get_userbyid(nspowner) AS schema_owner
     FROM pg_namespace)sql"},
 
   {"information_schema", "tables", R"sql(
-    SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
+    SELECT current_database() AS table_catalog, n.nspname AS table_schema,
       c.relname AS table_name,
       CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
       CASE WHEN relkind = 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
@@ -59,14 +59,14 @@ constexpr auto views = std::to_array<SystemView>({
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relkind IN ('r', 'v'))sql"},
 
   {"information_schema", "views", R"sql(
-    SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
+    SELECT current_database() AS table_catalog, n.nspname AS table_schema,
       c.relname AS table_name, pg_get_viewdef(c.oid)::varchar AS view_definition,
       'NONE'::varchar AS check_option, 'NO'::varchar AS is_updatable,
       'NO'::varchar AS is_insertable_into
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relkind = 'v')sql"},
 
   {"information_schema", "columns", R"sql(
-    SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
+    SELECT current_database() AS table_catalog, n.nspname AS table_schema,
       c.relname AS table_name, attname AS column_name, attnum::integer AS ordinal_position,
       CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, adrelid) END::varchar AS
         column_default,
@@ -93,9 +93,9 @@ constexpr auto views = std::to_array<SystemView>({
       NULL::name AS character_set_catalog, NULL::name AS character_set_schema,
       NULL::name AS character_set_name, NULL::name AS collation_catalog,
       NULL::name AS collation_schema, NULL::name AS collation_name,
-      CASE WHEN d.oid IS NOT NULL THEN current_database()::name END AS domain_catalog,
+      CASE WHEN d.oid IS NOT NULL THEN current_database() END AS domain_catalog,
       dn.nspname AS domain_schema, d.typname AS domain_name,
-      current_database()::name AS udt_catalog, tn.nspname AS udt_schema, t.typname AS udt_name,
+      current_database() AS udt_catalog, tn.nspname AS udt_schema, t.typname AS udt_name,
       NULL::name AS scope_catalog, NULL::name AS scope_schema, NULL::name AS scope_name,
       NULL::integer AS maximum_cardinality, attnum::name AS dtd_identifier,
       'NO'::varchar AS is_self_referencing,
@@ -121,7 +121,7 @@ constexpr auto views = std::to_array<SystemView>({
     WHERE relkind IN ('r', 'v') AND NOT attisdropped)sql"},
 
   {"information_schema", "sequences", R"sql(
-    SELECT current_database()::name AS sequence_catalog, nspname AS sequence_schema,
+    SELECT current_database() AS sequence_catalog, nspname AS sequence_schema,
       relname AS sequence_name, format_type(seqtypid, NULL)::varchar AS data_type,
       8 * typlen AS numeric_precision, 2 AS numeric_precision_radix, 0 AS numeric_scale,
       seqstart::varchar AS start_value, seqmin::varchar AS minimum_value,
@@ -132,8 +132,8 @@ constexpr auto views = std::to_array<SystemView>({
     WHERE NOT EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'i'))sql"},
 
   {"information_schema", "table_constraints", R"sql(
-    SELECT current_database()::name AS constraint_catalog, n.nspname AS constraint_schema,
-      k.conname AS constraint_name, current_database()::name AS table_catalog,
+    SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+      k.conname AS constraint_name, current_database() AS table_catalog,
       n.nspname AS table_schema, c.relname AS table_name,
       CASE contype WHEN 'c' THEN 'CHECK' WHEN 'f' THEN 'FOREIGN KEY' WHEN 'p' THEN 'PRIMARY KEY'
         ELSE 'UNIQUE' END::varchar AS constraint_type,
@@ -145,14 +145,14 @@ constexpr auto views = std::to_array<SystemView>({
         conrelid = c.oid)sql"},
 
   {"information_schema", "check_constraints", R"sql(
-    SELECT current_database()::name AS constraint_catalog, n.nspname AS constraint_schema,
+    SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
       k.conname AS constraint_name,
       substring(pg_get_constraintdef(k.oid) FROM 7)::varchar AS check_clause
     FROM pg_constraint k JOIN pg_namespace n ON n.oid = connamespace WHERE contype = 'c')sql"},
 
   {"information_schema", "key_column_usage", R"sql(
-    SELECT current_database()::name AS constraint_catalog, n.nspname AS constraint_schema,
-      k.conname AS constraint_name, current_database()::name AS table_catalog,
+    SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+      k.conname AS constraint_name, current_database() AS table_catalog,
       n.nspname AS table_schema, c.relname AS table_name, attname AS column_name,
       array_position(k.conkey, attnum) AS ordinal_position,
       array_position(p.conkey, k.confkey[array_position(k.conkey, attnum)]) AS
@@ -165,9 +165,9 @@ constexpr auto views = std::to_array<SystemView>({
     WHERE k.contype <> 'c')sql"},
 
   {"information_schema", "constraint_column_usage", R"sql(
-    SELECT current_database()::name AS table_catalog, n.nspname AS table_schema,
+    SELECT current_database() AS table_catalog, n.nspname AS table_schema,
       c.relname AS table_name, attname AS column_name,
-      current_database()::name AS constraint_catalog, kn.nspname AS constraint_schema,
+      current_database() AS constraint_catalog, kn.nspname AS constraint_schema,
       k.conname AS constraint_name
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     JOIN pg_constraint k ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
@@ -175,8 +175,8 @@ constexpr auto views = std::to_array<SystemView>({
     JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey)))sql"},
 
   {"information_schema", "referential_constraints", R"sql(
-    SELECT current_database()::name AS constraint_catalog, n.nspname AS constraint_schema,
-      k.conname AS constraint_name, current_database()::name AS unique_constraint_catalog,
+    SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
+      k.conname AS constraint_name, current_database() AS unique_constraint_catalog,
       pn.nspname AS unique_constraint_schema, p.conname AS unique_constraint_name,
       CASE k.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END::varchar AS match_option,
       CASE k.confupdtype WHEN 'c' THEN 'CASCADE' WHEN 'n' THEN 'SET NULL'
@@ -191,9 +191,9 @@ constexpr auto views = std::to_array<SystemView>({
     WHERE k.contype = 'f')sql"},
 
   {"information_schema", "routines", R"sql(
-    SELECT current_database()::name AS specific_catalog, nspname AS specific_schema,
+    SELECT current_database() AS specific_catalog, nspname AS specific_schema,
       concat(proname, '_', p.oid)::name AS specific_name,
-      current_database()::name AS routine_catalog, nspname AS routine_schema,
+      current_database() AS routine_catalog, nspname AS routine_schema,
       proname AS routine_name,
       CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END::varchar AS routine_type,
       CASE WHEN prokind = 'f' THEN CASE WHEN t.typelem <> 0 THEN 'ARRAY' WHEN t.typnamespace =
@@ -203,9 +203,9 @@ constexpr auto views = std::to_array<SystemView>({
         prolang JOIN pg_type t ON t.oid = prorettype)sql"},
 
   {"information_schema", "triggers", R"sql(
-    SELECT current_database()::name AS trigger_catalog, nspname AS trigger_schema,
+    SELECT current_database() AS trigger_catalog, nspname AS trigger_schema,
       tgname AS trigger_name, event::varchar AS event_manipulation,
-      current_database()::name AS event_object_catalog, nspname AS event_object_schema,
+      current_database() AS event_object_catalog, nspname AS event_object_schema,
       relname AS event_object_table,
       substring(pg_get_triggerdef(t.oid) FROM 'EXECUTE FUNCTION .*')::varchar AS
         action_statement,

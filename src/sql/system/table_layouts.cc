@@ -19,8 +19,8 @@ namespace {
 struct Layout {
   std::string_view name;
   std::uint32_t oid;
-  // Names and types. A question mark follows a column that allows NULL. Expressions and access
-  // control lists are text.
+  // Names and types. A question mark follows a column that allows NULL. Access control lists
+  // are text, and "opaque" is TypeId::opaque_text, for a pg_node_tree or pg_lsn.
   const char* columns;
 };
 
@@ -45,7 +45,7 @@ constexpr auto layouts = std::to_array<Layout>({
      "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, amprocnum int2, "
      "amproc regproc"},
     {"pg_attrdef", 2604,
-     "oid oid, adrelid oid, adnum int2, adbin text"},
+     "oid oid, adrelid oid, adnum int2, adbin opaque"},
     {"pg_attribute", 1249,
      "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, "
      "attndims int4, attcacheoff int4, atttypmod int4, attbyval bool, attalign char, "
@@ -64,7 +64,7 @@ constexpr auto layouts = std::to_array<Layout>({
      "relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
      "relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, "
      "relispopulated bool, relreplident char, relispartition bool, relrewrite oid, "
-     "relfrozenxid int8, relminmxid int8, relacl _text?, reloptions _text?, relpartbound text?"},
+     "relfrozenxid int8, relminmxid int8, relacl _text?, reloptions _text?, relpartbound opaque?"},
     {"pg_collation", 3456,
      "oid oid, collname name, collnamespace oid, collowner oid, collprovider char, "
      "collisdeterministic bool, collencoding int4, collcollate text?, collctype text?, "
@@ -75,7 +75,7 @@ constexpr auto layouts = std::to_array<Layout>({
      "conparentid oid, confrelid oid, confupdtype char, confdeltype char, confmatchtype char, "
      "conislocal bool, coninhcount int4, connoinherit bool, conkey _int2?, confkey _int2?, "
      "conpfeqop _oid?, conppeqop _oid?, conffeqop _oid?, confdelsetcols _int2?, conexclop _oid?,"
-     " conbin text?"},
+     " conbin opaque?"},
     {"pg_conversion", 2607,
      "oid oid, conname name, connamespace oid, conowner oid, conforencoding int4, "
      "contoencoding int4, conproc regproc, condefault bool"},
@@ -112,7 +112,7 @@ constexpr auto layouts = std::to_array<Layout>({
      "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, indimmediate bool, "
      "indisclustered bool, indisvalid bool, indcheckxmin bool, indisready bool, indislive bool, "
      "indisreplident bool, indkey int2vector, indcollation oidvector, indclass oidvector, "
-     "indoption int2vector, indexprs text?, indpred text?"},
+     "indoption int2vector, indexprs opaque?, indpred opaque?"},
     {"pg_inherits", 2611,
      "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
     {"pg_init_privs", 3394,
@@ -138,20 +138,20 @@ constexpr auto layouts = std::to_array<Layout>({
      "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid"},
     {"pg_partitioned_table", 3350,
      "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
-     "partclass oidvector, partcollation oidvector, partexprs text?"},
+     "partclass oidvector, partcollation oidvector, partexprs opaque?"},
     {"pg_policies", 12018,
      "schemaname name?, tablename name?, policyname name?, permissive text?, roles _name?, "
      "cmd text?, qual text?, with_check text?"},
     {"pg_policy", 3256,
      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
-     "polqual text?, polwithcheck text?"},
+     "polqual opaque?, polwithcheck opaque?"},
     {"pg_proc", 1255,
      "oid oid, proname name, pronamespace oid, proowner oid, prolang oid, procost float4, "
      "prorows float4, provariadic oid, prosupport regproc, prokind char, prosecdef bool, "
      "proleakproof bool, proisstrict bool, proretset bool, provolatile char, proparallel char, "
      "pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector, "
-     "proallargtypes _oid?, proargmodes _char?, proargnames _text?, proargdefaults text?, "
-     "protrftypes _oid?, prosrc text, probin text?, prosqlbody text?, proconfig _text?, "
+     "proallargtypes _oid?, proargmodes _char?, proargnames _text?, proargdefaults opaque?, "
+     "protrftypes _oid?, prosrc text, probin text?, prosqlbody opaque?, proconfig _text?, "
      "proacl _text?"},
     {"pg_publication", 6104,
      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, "
@@ -159,13 +159,13 @@ constexpr auto layouts = std::to_array<Layout>({
     {"pg_publication_namespace", 6237,
      "oid oid, pnpubid oid, pnnspid oid"},
     {"pg_publication_rel", 6106,
-     "oid oid, prpubid oid, prrelid oid, prqual text?, prattrs int2vector?"},
+     "oid oid, prpubid oid, prrelid oid, prqual opaque?, prattrs int2vector?"},
     {"pg_range", 3541,
      "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
      "rngcanonical regproc, rngsubdiff regproc"},
     {"pg_rewrite", 2618,
      "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, "
-     "ev_qual text, ev_action text"},
+     "ev_qual opaque, ev_action opaque"},
     {"pg_seclabel", 3596,
      "objoid oid, classoid oid, objsubid int4, provider text, label text"},
     {"pg_seclabels", 12099,
@@ -183,9 +183,9 @@ constexpr auto layouts = std::to_array<Layout>({
      "objoid oid, classoid oid, provider text, label text"},
     {"pg_statistic_ext", 3381,
      "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, "
-     "stxkeys int2vector, stxkind _char, stxexprs text?"},
+     "stxkeys int2vector, stxkind _char, stxexprs opaque?"},
     {"pg_subscription", 6100,
-     "oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, subenabled bool, "
+     "oid oid, subdbid oid, subskiplsn opaque, subname name, subowner oid, subenabled bool, "
      "subbinary bool, substream bool, subtwophasestate char, subdisableonerr bool, "
      "subconninfo text, subslotname name?, subsynccommit text, subpublications _text"},
     {"pg_tablespace", 1213,
@@ -196,7 +196,7 @@ constexpr auto layouts = std::to_array<Layout>({
      "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, "
      "tgenabled char, tgisinternal bool, tgconstrrelid oid, tgconstrindid oid, tgconstraint oid,"
      " tgdeferrable bool, tginitdeferred bool, tgnargs int2, tgattr int2vector, tgargs bytea, "
-     "tgqual text?, tgoldtable name?, tgnewtable name?"},
+     "tgqual opaque?, tgoldtable name?, tgnewtable name?"},
     {"pg_ts_config", 3602,
      "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"},
     {"pg_ts_dict", 3600,
@@ -213,7 +213,7 @@ constexpr auto layouts = std::to_array<Layout>({
      "typrelid oid, typsubscript regproc, typelem oid, typarray oid, typinput regproc, "
      "typoutput regproc, typreceive regproc, typsend regproc, typmodin regproc, "
      "typmodout regproc, typanalyze regproc, typalign char, typstorage char, typnotnull bool, "
-     "typbasetype oid, typtypmod int4, typndims int4, typcollation oid, typdefaultbin text?, "
+     "typbasetype oid, typtypmod int4, typndims int4, typcollation oid, typdefaultbin opaque?, "
      "typdefault text?, typacl _text?"},
     {"pg_user_mapping", 1418,
      "oid oid, umuser oid, umserver oid, umoptions _text?"},
@@ -233,7 +233,9 @@ SystemTable parse_layout(const Layout& layout) {
   for (const absl::string_view column : absl::StrSplit(layout.columns, ", ")) {
     const auto [name, type_name] =
         std::pair<std::string, std::string>(absl::StrSplit(column, absl::ByAnyChar(" ?")));
-    const Type type = find_type_by_name(type_name).value_or(TypeId::unknown);
+    const Type type = type_name == "opaque"
+                          ? TypeId::opaque_text
+                          : find_type_by_name(type_name).value_or(TypeId::unknown);
     table.columns.push_back({name, type});
     table.default_row.push_back(column.back() == '?' ? Value() : make_zero(type));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -71,7 +72,8 @@ char get_storage_code(Type type) {
 
 void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
   for (const TypeInfo& info : get_type_infos()) {
-    if (info.id == TypeId::void_parameter) continue;  // It is one of `pseudo_types`.
+    // void is one of `pseudo_types`.
+    if (info.id == TypeId::void_type || info.id == TypeId::opaque_text) continue;
     const Type type = info.id;
     add_type(type.get_oid(), info.catalog_name, system_oid::catalog_schema, type, rows);
     if (type.is_array()) {
@@ -82,6 +84,10 @@ void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
   }
   for (const auto& [oid, name] : pseudo_types)
     add_type(oid, name, system_oid::catalog_schema, TypeId::any, rows);
+  std::set<std::pair<std::string, std::string>> used_names;  // With their schemas.
+  for (const CatalogObject& object : snapshot.get_objects()) {
+    if (object.kind == ObjectClass::type) used_names.emplace(object.name.schema, object.name.name);
+  }
   for (const CatalogObject& object : snapshot.get_objects()) {
     if (object.kind != ObjectClass::type) continue;
     const Type type = object.type->column.type;
@@ -91,8 +97,9 @@ void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
                      {"typtype", 'e'},
                      {"typinput", make_object_reference(enum_input_oid, "enum_in")}});
     if (object.type->is_domain) set_domain_fields(snapshot, object, rows);
-    add_type(object.oid + 1, fmt::format("_{}", object.name.name), schema_oid,
-             get_array_type(type.id), rows);
+    std::string array_name = fmt::format("_{}", object.name.name);
+    while (!used_names.emplace(object.name.schema, array_name).second) array_name.insert(0, 1, '_');
+    add_type(object.oid + 1, array_name, schema_oid, get_array_type(type.id), rows);
     rows.set_fields({{"typelem", object.oid}});
   }
 }

@@ -115,6 +115,7 @@ Value parse_value(std::string_view bytes, TypeId type) {
                                  load_signed_big_endian(bytes.substr(8, 4)),
                                  load_signed_big_endian(bytes.substr(0, 8))));
     case TypeId::oid:
+    case TypeId::xid:
       return Value(load_big_endian(bytes));
     case TypeId::time:
       if (load_big_endian(bytes) > microseconds_per_day)
@@ -132,6 +133,7 @@ Value parse_value(std::string_view bytes, TypeId type) {
       return parse_text(format_escaped_bytes(bytes), type, {});
     case TypeId::name:
     case TypeId::text:
+    case TypeId::opaque_text:
     case TypeId::varchar:
     case TypeId::character:
     case TypeId::unknown:
@@ -150,7 +152,8 @@ void throw_invalid_binary(TypeId type) {
 }
 
 Value parse_binary(std::string_view bytes, Type type) {
-  if (type.is_enum() || type.is_object_reference()) return parse_text(bytes, type, {});
+  if (type.is_enum() || type.is_object_reference() || type.id == TypeId::void_type)
+    return parse_text(bytes, type, {});
   const std::int16_t size = get_type_info(type.id).size;
   if (size > 0 && type.id != TypeId::name && std::ssize(bytes) != size)
     throw_invalid_binary(type.id);

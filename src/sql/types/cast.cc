@@ -62,6 +62,7 @@ constexpr auto cast_rules = std::to_array<CastRule>({
     {TypeId::bigint, TypeId::oid, CastContext::implicit},
     {TypeId::oid, TypeId::integer, CastContext::assignment},
     {TypeId::oid, TypeId::bigint, CastContext::assignment},
+    {TypeId::bigint, TypeId::xid, CastContext::explicit_cast},  // PostgreSQL's cast of an xid8.
     {TypeId::time, TypeId::interval, CastContext::implicit},
     {TypeId::interval, TypeId::time, CastContext::assignment},
     {TypeId::timestamp, TypeId::time, CastContext::assignment},
@@ -195,6 +196,8 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
     case TypeId::oid:
       if (from == TypeId::bigint && value.get_integer() < 0) throw_out_of_range(to);
       return Value(static_cast<std::uint32_t>(cast_to_integer(value, to)));
+    case TypeId::xid:
+      return Value(static_cast<std::uint32_t>(value.get_integer()));
     case TypeId::time:
       return cast_to_time(value, from, environment.time_zone);
     case TypeId::interval:

@@ -90,6 +90,10 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
       return to_value(parse_integer(trimmed, type));
     case TypeId::oid:
       return to_value<std::uint32_t>(parse_integer(trimmed, type));
+    case TypeId::xid:  // As in PostgreSQL, the low 32 bits of a larger number.
+      return to_value<std::uint32_t>(parse_integer(trimmed, TypeId::bigint));
+    case TypeId::void_type:
+      return Value(std::string());
     case TypeId::time:
       return to_value(parse_time_of_day(trimmed, environment));
     case TypeId::bytea:
@@ -116,6 +120,7 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
       return to_value(parse_uuid(text));
     case TypeId::character:
     case TypeId::text:
+    case TypeId::opaque_text:
     case TypeId::name:
     case TypeId::single_byte_char:
     case TypeId::varchar:
@@ -198,6 +203,7 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
     case TypeId::smallint:
     case TypeId::integer:
     case TypeId::oid:
+    case TypeId::xid:
     case TypeId::bigint: {
       const fmt::format_int digits(value.get_integer());
       output.append(digits.data(), digits.size());

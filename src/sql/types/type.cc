@@ -33,6 +33,7 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::integer, "integer", "int4", 4, TypeCategory::number},
     {TypeId::text, "text", "text", -1, TypeCategory::string},
     {TypeId::oid, "oid", "oid", 4, TypeCategory::number},
+    {TypeId::xid, "xid", "xid", 4, TypeCategory::user_defined},
     {TypeId::json, "json", "json", -1, TypeCategory::user_defined},
     {TypeId::real, "real", "float4", 4, TypeCategory::number},
     {TypeId::double_precision, "double precision", "float8", 8, TypeCategory::number},
@@ -50,7 +51,9 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::any, "\"any\"", "any", 4, TypeCategory::pseudo},
     {TypeId::any_array, "anyarray", "anyarray", -1, TypeCategory::pseudo},
     {TypeId::any_element, "anyelement", "anyelement", 4, TypeCategory::pseudo},
-    {TypeId::void_parameter, "void", "void", 4, TypeCategory::pseudo},
+    {TypeId::void_type, "void", "void", 4, TypeCategory::pseudo},
+    // It follows text, so that find_type_by_name() never returns it.
+    {TypeId::opaque_text, "text", "text", -1, TypeCategory::string},
     describe_array(TypeId::boolean_array, "boolean[]", "_bool", TypeId::boolean),
     describe_array(TypeId::bytea_array, "bytea[]", "_bytea", TypeId::bytea),
     describe_array(TypeId::single_byte_char_array, "\"char\"[]", "_char", TypeId::single_byte_char),
@@ -60,6 +63,7 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     describe_array(TypeId::integer_array, "integer[]", "_int4", TypeId::integer),
     describe_array(TypeId::text_array, "text[]", "_text", TypeId::text),
     describe_array(TypeId::oid_array, "oid[]", "_oid", TypeId::oid),
+    describe_array(TypeId::xid_array, "xid[]", "_xid", TypeId::xid),
     describe_array(TypeId::json_array, "json[]", "_json", TypeId::json),
     describe_array(TypeId::real_array, "real[]", "_float4", TypeId::real),
     describe_array(TypeId::double_precision_array, "double precision[]", "_float8",
@@ -104,6 +108,7 @@ void check_modifier(std::string_view description, int value, int min, int max) {
 }  // namespace
 
 std::uint32_t Type::get_oid() const {
+  if (id == TypeId::opaque_text) return static_cast<std::uint32_t>(TypeId::text);
   return is_user_defined() ? get_enum_type(id).oid + (is_array() ? 1 : 0)
                            : static_cast<std::uint32_t>(id);
 }
@@ -141,6 +146,7 @@ TypeId get_array_type(TypeId element) {
                 format_type(element));
   }
   if (Type(element).is_array()) return element;
+  if (element == TypeId::opaque_text) return TypeId::text_array;
   if (Type(element).is_user_defined()) return TypeId{static_cast<std::uint32_t>(element) + 1};
   const auto* info = std::ranges::find(type_infos, element, &TypeInfo::element);
   if (info == type_infos.end() || info->category != TypeCategory::array) {
@@ -152,17 +158,24 @@ TypeId get_array_type(TypeId element) {
 
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
   const auto* info = std::ranges::find(type_infos, TypeId{oid}, &TypeInfo::id);
-  if (info == type_infos.end() || info->category == TypeCategory::pseudo) return std::nullopt;
+  if (info == type_infos.end() || info->category == TypeCategory::pseudo ||
+      info->id == TypeId::opaque_text) {
+    return std::nullopt;
+  }
   return info->id;
 }
 
 std::optional<TypeId> find_type_by_name(std::string_view name) {
-  if (name == "xid" || name == "xid8") return TypeId::bigint;
+  if (name == "xid8") return TypeId::bigint;
   for (const TypeInfo& info : type_infos) {
     if (info.category == TypeCategory::pseudo) continue;
     if (info.name == name || info.catalog_name == name) return info.id;
   }
   return std::nullopt;
+}
+
+TypeId get_encoded_type(TypeId id) {
+  return id == TypeId::void_type || id == TypeId::opaque_text ? TypeId::text : id;
 }
 
 Type make_type(TypeId id, std::span<const int> modifiers) {

@@ -19,6 +19,7 @@ enum class TypeId : std::uint32_t {
   integer = 23,
   text = 25,
   oid = 26,
+  xid = 28,  // Cluster version 5.
   json = 114,
   real = 700,
   double_precision = 701,
@@ -56,7 +57,15 @@ enum class TypeId : std::uint32_t {
   any = 2276,
   any_array = 2277,
   any_element = 2283,
-  void_parameter = 2278,  // JDBC's placeholder for an OUT parameter of a call. It is always NULL.
+
+  // These two exist only at the gateway: see get_encoded_type().
+  // The result of a function that returns nothing: an empty string or NULL. As the type of a
+  // parameter, it is JDBC's placeholder for an OUT parameter of a call.
+  void_type = 2278,
+  // Text in place of a value that has another type in PostgreSQL, such as an inet or a
+  // pg_node_tree. Clients see text. It is no exact match for a routine's text parameter, so that a
+  // user's routine text(text) cannot take a call that PostgreSQL resolves as a cast.
+  opaque_text = 194,
 
   boolean_array = 1000,
   bytea_array = 1001,
@@ -67,6 +76,7 @@ enum class TypeId : std::uint32_t {
   integer_array = 1007,
   text_array = 1009,
   oid_array = 1028,
+  xid_array = 1011,
   json_array = 199,
   real_array = 1021,
   double_precision_array = 1022,
@@ -144,8 +154,11 @@ TypeId get_element_type(TypeId array);
 // Returns an array type itself. Throws Error if `element` has no array type.
 TypeId get_array_type(TypeId element);
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
-// Accepts the SQL names and catalog names of types. xid and xid8 stand for bigint.
+// Accepts the SQL names and catalog names of types. xid8 stands for bigint.
 std::optional<TypeId> find_type_by_name(std::string_view name);
+// Returns the type that stands for `id` in stored definitions and in operations for sites. Its
+// values have the same representation.
+TypeId get_encoded_type(TypeId id);
 
 // Returns `id` with the `modifiers` written in parentheses after its name. Throws Error.
 Type make_type(TypeId id, std::span<const int> modifiers);

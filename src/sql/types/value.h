@@ -34,10 +34,11 @@ enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb
 
 // A SQL value without its type. The kinds represent these types:
 //   integer   boolean (0 or 1), smallint, integer, bigint, date (days from 2000-01-01), timestamp
-//             and timestamptz (microseconds from 2000-01-01 00:00 UTC), time (from midnight), oid
+//             and timestamptz (microseconds from 2000-01-01 00:00 UTC), time (from midnight),
+//             oid, xid
 //   floating  real, double precision
 //   string    text, varchar, unknown, char (without trailing spaces), uuid (16 bytes),
-//             name, "char", bytea, json
+//             name, "char", bytea, json, void (empty)
 //
 // The trailing spaces of a char take no part in comparisons and keys. A char(n) has them from its
 // type. A char without a length, such as the result of CASE, keeps their count in get_padding().

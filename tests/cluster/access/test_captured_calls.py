@@ -55,9 +55,9 @@ SELECT text(login), get_login() FROM logins
 """)
 
 
-def test_untrusted_routine_does_not_take_possible_name(start_cluster):
+def test_untrusted_routine_does_not_take_copy_of_name(start_cluster):
     assert_script_results(start_cluster().connect(), """
-CREATE USER other; CREATE USER reader; GRANT CREATE ON SCHEMA public TO other
+CREATE USER other; GRANT CREATE ON SCHEMA public TO other
 CREATE VIEW logins AS SELECT current_user AS login
 CREATE TABLE saved AS SELECT current_user AS login; GRANT SELECT ON saved TO PUBLIC
 CREATE FUNCTION format_login(login logins.login%TYPE) RETURNS text LANGUAGE plpgsql
@@ -68,29 +68,24 @@ CREATE FUNCTION int4(text) RETURNS text RETURN 'routine'
 CREATE FUNCTION strip(text) RETURNS text RETURN 'routine'
 CREATE FUNCTION has_language_privilege(text, text, text) RETURNS text RETURN 'routine'
 CREATE VIEW calls AS SELECT text(login) FROM saved; GRANT SELECT ON calls TO PUBLIC
-SELECT text(login), int4(login) FROM saved
--- expected: routine | routine
-SELECT format_login('a')
--- expected: ERROR 42725
+SELECT text(login), format_login('a') FROM saved
+-- expected: admin | a
 RESET ROLE
-SELECT text(login), int4(login) FROM saved
--- expected: ERROR 42725
-SELECT int4((SELECT current_user))
--- expected: ERROR 42725
-SELECT has_language_privilege(login, 'sql', 'usage') FROM logins
--- expected: ERROR 42725
-CREATE VIEW casts AS SELECT text(login) FROM saved
--- expected: ERROR 42725
-SELECT public.text(login), text(login::text), strip(login), calls.* FROM saved, calls
--- expected: routine | routine | routine | routine
-ALTER FUNCTION text OWNER TO admin; SET ROLE reader
 SELECT text(login) FROM saved
--- expected: routine
+-- expected: admin
+SELECT int4(login) FROM saved
+-- expected: ERROR 22P02
+SELECT int4((SELECT current_user))
+-- expected: ERROR 22P02
+SELECT has_language_privilege(login, 'sql', 'usage') FROM logins
+-- expected: ERROR 42883
+CREATE VIEW casts AS SELECT text(login) FROM saved
+SELECT public.text(login), text(login::text), strip(login), calls.*, casts.*
+  FROM saved, calls, casts
+-- expected: routine | routine | routine | admin | admin
 """)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-436: a copy of current_user cannot be told from other text")
 def test_other_user_calls_routine_with_type_name(start_cluster):
     connection = start_cluster().connect()
     connection.execute("""
@@ -100,8 +95,6 @@ def test_other_user_calls_routine_with_type_name(start_cluster):
     assert try_statement(connection, "SELECT path(body) FROM notes") == SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-400: beside current_user, text(x) of any text is a cast")
 def test_routine_named_text_is_called_beside_current_user(start_cluster):
     connection = start_cluster().connect()
     connection.execute("""
@@ -111,24 +104,12 @@ def test_routine_named_text_is_called_beside_current_user(start_cluster):
     assert fetch_value(connection, "SELECT convert_note('a')") == "routine"
 
 
-def test_current_user_does_not_truncate_other_text(start_cluster):
-    """Release 0.3.0 stored such definitions, in which the type name would keep only 63 bytes."""
+def test_routine_named_text_is_called_beside_system_column(start_cluster):
     assert_script_results(start_cluster().connect(), """
-CREATE TABLE notes (author varchar(200), body text, revision integer)
-INSERT INTO notes VALUES (repeat('a', 100), repeat('b', 100), 1)
-CREATE FUNCTION set_author() RETURNS trigger LANGUAGE plpgsql
-  AS $$BEGIN NEW.author := coalesce(NEW.author, current_user); RETURN NEW; END$$
-CREATE TRIGGER set_author BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION set_author()
-UPDATE notes SET revision = 2 RETURNING length(author)
--- expected: 100
-CREATE VIEW bodies (body) AS SELECT CASE WHEN revision > 0 THEN body ELSE session_user END
-  FROM notes UNION ALL (SELECT current_database() UNION ALL SELECT body FROM notes)
-SELECT count(*) FROM bodies WHERE length(body) = 100
--- expected: 2
-CREATE FUNCTION list_users() RETURNS TABLE (login text) LANGUAGE plpgsql
-  AS $$BEGIN RETURN QUERY SELECT current_user; END$$
-SELECT * FROM list_users()
--- expected: admin
+CREATE FUNCTION text(text) RETURNS text RETURN 'routine'
+SELECT text(application_name), text(client_addr), text(client_addr::text), pg_typeof(client_addr)
+  FROM pg_stat_activity WHERE pid = pg_backend_pid()
+-- expected: routine | 127.0.0.1 | routine | text
 """)
 
 

@@ -37,6 +37,8 @@ LITERALS = {
     "bpchar": ["", "a  "],
     "double precision": NUMBER_LITERALS + ["NaN", "-Infinity", "inf", "1e-400", "5e-324"],
     "text": ["", "Zürich 🚂 "],
+    "name": ["", "a ", "ü" * 40],
+    "xid": ["0", "7", "4294967295", "4294967303", "-1"],
     "varchar(3)": ["äöü", "abcd", "ab   "],
     "char(3)": ["", "ä", "abcd"],
     "date": DATETIME_LITERALS,
@@ -85,10 +87,36 @@ REGEXES = ["2027", "c.e", "^o", "R", "(\\d+) (\\w+)", "a|ab|abc", "b*", "[[:alph
            "[a", "*", "a{", "\\q", "\\x41", "\\.", ""]
 SAMPLES = ["3", "4::bigint", "2.50", "2.5::float8", "'3'", "NULL", *STRINGS[1:], *TIMES[:3],
            TIMES[-1], *OTHERS, "0.1::real", "0.1"]
+# The two servers have other users and databases, so no result may depend on their names.
+NAME_CALLS = ["current_user", "session_user", "current_role", "user", "current_database()",
+              "current_catalog", "current_schema"]
+LONG_STRINGS = expand("repeat('a', 70)::{}", ["text", "varchar", "char(70)", "name"])
+VOID_CALLS = ["pg_sleep(0)", "pg_advisory_xact_lock(1)", "pg_advisory_xact_lock_shared(1, 2)",
+              "pg_advisory_unlock_all()", "pg_stat_clear_snapshot()", "NULL::void", "'a'::void"]
+XIDS = ["'7'::xid", "'4294967295'::xid", "NULL::xid", "'4294967303'::xid8::xid"]
 
 EXPRESSIONS = {
+    "names": expand("{} WHERE false", NAME_CALLS)
+    + expand("{}({}, {})", ["coalesce", "greatest", "nullif"], LONG_STRINGS, NAME_CALLS[-1:])
+    + expand("coalesce({}, {})", LONG_STRINGS, NAME_CALLS)
+    + expand("CASE WHEN true THEN {} ELSE {} END", LONG_STRINGS, NAME_CALLS)
+    + expand("{1} WHERE false UNION ALL SELECT {0}", LONG_STRINGS, NAME_CALLS)
+    + expand("(ARRAY[{}, current_user])[1]", LONG_STRINGS)
+    + expand("{} {} {}", LONG_STRINGS, ["=", "<", ">"], LONG_STRINGS),
+    "void": VOID_CALLS + expand("* FROM {}", VOID_CALLS[:5])
+    + expand("{}({})", ["length", "concat", "coalesce", "count", "max", "array_agg", "to_json"],
+             VOID_CALLS[:2])
+    + expand("{} {}", VOID_CALLS[:2], ["IS NULL", "= ''", "|| 'a'", "::text", "::integer",
+                                       "UNION ALL SELECT pg_sleep(0)", "UNION ALL SELECT 1"])
+    + ["CASE WHEN true THEN pg_sleep(0) END", "(SELECT pg_sleep(0))"],
+    "xids": XIDS + expand("{} {} {}", XIDS, ["=", "<>", "<"], XIDS + ["7", "'7'", "'7'::text"])
+    + expand("{}({})", ["ARRAY", "max", "count", "to_json", "concat", "coalesce"],
+             ["(SELECT '7'::xid)"])
+    + expand("{}::{}", XIDS, ["text", "integer", "bigint", "oid"]) + ["'{1,NULL}'::xid[]"],
     "literals": [f"'{text}'::{name}" for name, texts in LITERALS.items() for text in texts],
-    "casts": expand("({})::{}", NUMBERS + TIMES + STRINGS + OTHERS, LITERALS),
+    "casts": expand("({})::{}", NUMBERS + TIMES + STRINGS + OTHERS,
+                    [name for name in LITERALS if name not in ("name", "xid")])
+    + expand("({})::name", NUMBERS + TIMES + STRINGS),
     "arithmetic": expand("{} {} {}", NUMBERS, "+-*/%", NUMBERS),
     "decimals": expand("{} {} {}", draw_decimals(14), "+-*/%<", draw_decimals(14)),
     "bits": expand("{} {} {}", NUMBERS[:8], ["&", "|", "#", "<<", ">>"], ["3", "33"]),

@@ -7,7 +7,7 @@ import pytest
 from faults.injector import Injector
 from local_cluster import EXECUTABLE, poll_until
 from stored_releases import PREVIOUS_EXECUTABLE, wait_for_latest_version
-from support import BY_SITE, fetch_value, start_call
+from support import BY_SITE, assert_script_results, fetch_value, start_call
 
 IS_VALID = "leases.expires_at > clock_timestamp()"
 
@@ -59,6 +59,30 @@ def test_read_never_sees_a_later_write(mixed_cluster):
     with mixed_cluster.connect(1) as connection:
         connection.execute("SET lock_timeout = '20s'")
         assert [read_after_write(connection, case) for case in cases] == [0, 0, 0]
+
+
+def test_new_types_do_not_reach_the_previous_release(mixed_cluster):
+    is_mixed = PREVIOUS_EXECUTABLE != EXECUTABLE
+    with mixed_cluster.connect(1) as connection:
+        assert_script_results(connection, f"""
+CREATE FUNCTION touch() RETURNS void LANGUAGE plpgsql AS 'BEGIN END'
+SELECT pg_typeof(touch()), pg_typeof(current_user)
+-- expected: void | name
+UPDATE leases SET n = length(concat(id, (SELECT touch()), current_user,
+    (SELECT client_addr FROM pg_stat_activity WHERE pid = pg_backend_pid())))
+  WHERE site = 2 AND id = 1 RETURNING n, pg_sleep(0)::text = ''
+-- expected: 15 | t
+SELECT count(CASE WHEN id < 3 THEN ''::void END) FROM leases
+-- expected: 2
+SELECT count(*) FROM leases WHERE id::text::xid = 7
+-- expected: {"ERROR 0A000" if is_mixed else 1}
+CREATE VIEW sessions AS SELECT current_user AS login, '7'::xid AS id
+""")
+    with mixed_cluster.connect(2) as connection:
+        assert_script_results(connection, f"""
+SELECT pg_typeof(login), pg_typeof(id) FROM sessions
+-- expected: {"text | bigint" if is_mixed else "name | xid"}
+""")
 
 
 def test_revoked_lease_is_not_renewed(mixed_cluster):

@@ -103,12 +103,39 @@ public class JdbcCheck {
     expectEqual(4, select.executeQuery().getMetaData().getColumnCount());
   }
 
+  // The driver sends Sync before a described statement whose rows have no maximum size. That would
+  // commit the update before the last statement fails.
+  static void checkFixedSizeResults(Connection connection, String table) throws SQLException {
+    Statement statement = connection.createStatement();
+    statement.execute("CREATE FUNCTION " + table + "_touch() RETURNS void LANGUAGE sql AS ''");
+    String readTotal = "SELECT sum(amount) FROM " + table;
+    ResultSet before = statement.executeQuery(readTotal);
+    before.next();
+    long total = before.getLong(1);
+    String[] outputs = {table + "_touch()", "pg_sleep(0)", "pg_advisory_xact_lock(1)",
+                        "current_user", "'7'::xid"};
+    for (String output : outputs) {
+      PreparedStatement transfer = connection.prepareStatement(
+          "UPDATE " + table + " SET amount = amount + 1 WHERE site = 3 AND id = 1; SELECT " + output
+          + " WHERE ? < now() AND 1 / (SELECT count(*) FROM " + table + " WHERE id = -1) = 0");
+      for (int execution = 0; execution < 7; execution++) {
+        // The unspecified type of this parameter causes a Describe.
+        transfer.setTimestamp(1, new java.sql.Timestamp(0));
+        expectState("22012", transfer::execute);
+      }
+      ResultSet after = statement.executeQuery(readTotal);
+      after.next();
+      expectEqual(output + " " + total, output + " " + after.getLong(1));
+    }
+  }
+
   public static void main(String[] arguments) throws SQLException {
     try (Connection connection = connect(arguments[0])) {
       expectEqual(true, connection.isValid(30));
       checkTypes(connection);
       checkArrays(connection);
       checkTransactions(connection, arguments[1]);
+      checkFixedSizeResults(connection, arguments[1]);
       checkSchemaChange(connection, arguments[1]);
       Statement slow = connection.createStatement();
       slow.setQueryTimeout(1);

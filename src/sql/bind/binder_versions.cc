@@ -1,0 +1,140 @@
+#include "sql/bind/binder_versions.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
+
+#include "sql/bind/catalog_overloads.h"
+#include "sql/bind/text_references.h"
+#include "sql/expression/compound_aggregate.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/parse/lexer.h"
+#include "sql/parse/parser.h"
+#include "sql/parse/plpgsql_parser.h"
+
+namespace interlock::sql {
+namespace {
+
+// Under BinderVersion::v0, these return text. With the type name, a COALESCE, CASE or UNION would
+// truncate its other inputs to 63 bytes.
+constexpr auto name_function_names =
+    std::to_array<std::string_view>({"current_database", "current_user", "session_user"});
+constexpr auto name_function_keywords = std::to_array<std::string_view>(
+    {"current_catalog", "current_role", "current_user", "session_user", "user"});
+
+std::string get_identifier(const Token& token) {
+  if (token.kind == TokenKind::quoted_identifier)
+    return std::string(token.text.substr(1, token.text.size() - 2));
+  return token.kind == TokenKind::word ? absl::AsciiStrToLower(std::string(token.text)) : "";
+}
+
+// Returns the number of leading `tokens` that call one of `name_function_names`, or 0.
+std::size_t measure_name_call(std::span<const Token> tokens) {
+  if (tokens[0].kind == TokenKind::word &&
+      std::ranges::count(name_function_keywords, get_identifier(tokens[0])) != 0) {
+    return 1;
+  }
+  const std::size_t name_index =
+      tokens.size() > 2 && get_identifier(tokens[0]) == "pg_catalog" && tokens[1].is_symbol('.')
+          ? 2
+          : 0;
+  const bool is_call =
+      tokens.size() > name_index + 2 &&
+      std::ranges::count(name_function_names, get_identifier(tokens[name_index])) != 0 &&
+      tokens[name_index + 1].is_symbol('(') && tokens[name_index + 2].is_symbol(')');
+  return is_call ? name_index + 3 : 0;
+}
+
+// True if any user can create a routine `name` that takes the calls with a text argument, whereas
+// pg_catalog takes those with a name argument, as for text() and int4().
+bool can_capture_text_call(const std::string& name) {
+  return is_catalog_name(name) && !is_builtin_function(name) && !is_aggregate_function(name);
+}
+
+bool is_valid_body(const std::string& source, bool is_plpgsql) {
+  try {
+    if (is_plpgsql) {
+      plpgsql::parse_program(source);
+    } else {
+      parse_query(source);
+    }
+  } catch (const Error& error) {
+    if (error.code.starts_with("57") || error.is_retryable()) throw;
+    return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool is_xid_type(Type type) { return type.id == TypeId::xid || type.id == TypeId::xid_array; }
+
+Type use_named_type(const BindContext& context, Type type, int location) {
+  if (!is_xid_type(type)) return type;
+  if (context.binder_version != BinderVersion::v0) {
+    context.get_plan().uses_xid = true;
+    return type;
+  }
+  if (context.text_references != nullptr) context.text_references->bigint_names.insert(location);
+  return type.is_array() ? TypeId::bigint_array : TypeId::bigint;
+}
+
+Expression use_call_result(const BindContext& context, Expression result, int location) {
+  if (context.binder_version != BinderVersion::v0) return result;
+  if (result.type.id == TypeId::void_type) {
+    result.type = TypeId::text;
+  } else if (std::ranges::count(name_function_names,
+                                context.shared->subquery_texts.at(result.index)) != 0) {
+    result.type = TypeId::opaque_text;
+  } else {
+    return result;
+  }
+  if (context.text_references != nullptr) context.text_references->text_calls.insert(location);
+  return result;
+}
+
+// The parser of PL/pgSQL keeps no locations. So the parser decides whether a word is a call, a type
+// or a label by accepting or refusing the body with a replacement that is valid only for one.
+std::string add_version_0_casts(std::string_view source, bool is_plpgsql) {
+  std::vector<Token> tokens;
+  Lexer lexer(source);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token())
+    tokens.push_back(token);
+  const auto accepts_replacement = [&](std::string_view part, std::string_view replacement) {
+    return is_valid_body(
+        std::string(source).replace(part.begin() - source.begin(), part.size(), replacement),
+        is_plpgsql);
+  };
+  std::string result;
+  const char* copied_end = source.begin();
+  const auto replace_part = [&](std::string_view part, std::string_view replacement) {
+    result.append(std::exchange(copied_end, part.end()), part.begin()).append(replacement);
+  };
+  std::vector<std::string> enclosing_calls;  // The word before each open parenthesis.
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const Token& token = tokens[index];
+    const Token previous = index > 0 ? tokens[index - 1] : Token();
+    if (token.is_symbol('(')) enclosing_calls.push_back(get_identifier(previous));
+    if (token.is_symbol(')') && !enclosing_calls.empty()) enclosing_calls.pop_back();
+    if (token.is_keyword("xid") && accepts_replacement(token.text, "national character varying"))
+      replace_part(token.text, "int8");
+    const std::size_t token_count = measure_name_call(std::span(tokens).subspan(index));
+    if (token_count == 0) continue;
+    index += token_count - 1;
+    const Token next = index + 1 < tokens.size() ? tokens[index + 1] : Token();
+    const bool is_argument = (previous.is_symbol('(') || previous.is_symbol(',')) &&
+                             (next.is_symbol(')') || next.is_symbol(',')) &&
+                             !enclosing_calls.empty();
+    if (is_argument && can_capture_text_call(enclosing_calls.back())) continue;
+    const std::string_view call(token.text.begin(), tokens[index].text.end());
+    const std::string cast = fmt::format("CAST({} AS text)", call);
+    if (accepts_replacement(call, cast)) replace_part(call, cast);
+  }
+  return result.append(copied_end, source.end());
+}
+
+}  // namespace interlock::sql

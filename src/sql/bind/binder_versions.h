@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "sql/bind/bind_context.h"
+
+// The typing rules that depend on BindContext::binder_version, and the casts that give text of an
+// earlier version the same meaning under the latest. A location is a byte offset in the text.
+namespace interlock::sql {
+
+// True for xid and its array.
+bool is_xid_type(Type type);
+
+// Returns what the name of the built-in `type` at `location` means.
+Type use_named_type(const BindContext& context, Type type, int location);
+
+// Returns `result`, the value of the call at `location` of a session function or of a routine that
+// returns void, with the type that it has in the text of `context`.
+Expression use_call_result(const BindContext& context, Expression result, int location);
+
+// Returns `source`, a routine's body in the form AS '...' under BinderVersion::v0, with casts of
+// current_user and its like to text, and with int8 for the type xid. A void result gets no cast:
+// where its type matters, the body fails with an error.
+std::string add_version_0_casts(std::string_view source, bool is_plpgsql);
+
+}  // namespace interlock::sql
