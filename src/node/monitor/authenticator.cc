@@ -57,25 +57,28 @@ Authenticator::Authenticator(net::EventLoop& loop, ReplicaThread& replica,
       administrator_verifier_(config.administrator_verifier) {}
 
 void Authenticator::authenticate(const std::string& authorization,
-                                 std::function<void(bool)> on_result) const {
+                                 std::function<void(Verdict)> on_result) const {
   const std::string scheme = "Basic ";
   std::string credentials;
   if (!absl::StartsWithIgnoreCase(authorization, scheme) ||
       !absl::Base64Unescape(authorization.substr(scheme.size()), &credentials) ||
       credentials.find(':') == std::string::npos) {
-    return on_result(false);
+    return on_result(Verdict::refused);
   }
   const std::string name = credentials.substr(0, credentials.find(':'));
   const std::string password = credentials.substr(name.size() + 1);
-  if (name == administrator_name_)
-    return on_result(pgwire::verify_password(password, administrator_verifier_));
+  if (name == administrator_name_) {
+    const bool is_valid = pgwire::verify_password(password, administrator_verifier_);
+    return on_result(is_valid ? Verdict::admitted : Verdict::refused);
+  }
   replica_.read_recent_rows([this, name, password,
                              on_result = std::move(on_result)](const kv::RowReader* store) {
-    loop_.post([this, password, on_result, verifier = store ? find_verifier(*store, name) : ""] {
+    if (store == nullptr) return loop_.post([on_result] { on_result(Verdict::unknown); });
+    loop_.post([this, password, on_result, verifier = find_verifier(*store, name)] {
       // A refused name takes as long as a wrong password.
       const bool is_valid =
           pgwire::verify_password(password, verifier.empty() ? administrator_verifier_ : verifier);
-      on_result(is_valid && !verifier.empty());
+      on_result(is_valid && !verifier.empty() ? Verdict::admitted : Verdict::refused);
     });
   });
 }

@@ -13,11 +13,17 @@ namespace interlock::node {
 // be old, it admits only the configured administrator. Belongs to the thread of `loop`.
 class Authenticator {
  public:
+  enum class Verdict {
+    admitted,
+    refused,
+    unknown,  // The user is not the configured administrator, and the copy may be old.
+  };
+
   // `replica` must stop before this object is destroyed.
   Authenticator(net::EventLoop& loop, ReplicaThread& replica, const ClusterConfig& config);
 
   // `authorization` is the value of the HTTP header. `on_result` may run inside this call.
-  void authenticate(const std::string& authorization, std::function<void(bool)> on_result) const;
+  void authenticate(const std::string& authorization, std::function<void(Verdict)> on_result) const;
 
  private:
   net::EventLoop& loop_;

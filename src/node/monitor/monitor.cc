@@ -96,13 +96,19 @@ void Monitor::handle_request(const net::HttpRequest& request, Responder respond)
     return respond({.status = 403, .body = "TLS is required: use https:// on this port\n"});
   }
   authenticator_.authenticate(request.authorization, [this, request, respond = std::move(respond)](
-                                                         bool is_admitted) {
-    if (is_admitted) return handle_authenticated_request(request, respond);
+                                                         Authenticator::Verdict verdict) {
+    if (verdict == Authenticator::Verdict::admitted)
+      return handle_authenticated_request(request, respond);
+    // After a challenge, a browser would forget the password, which may be right.
+    if (verdict == Authenticator::Verdict::unknown) {
+      return respond({.status = 503,
+                      .body = "this node is recovering or isolated, so it accepts only the "
+                              "administrator of its cluster file\n"});
+    }
     respond(
         {.status = 401,
          .body =
-             "the name and password of an administrator or a member of pg_monitor are required; a "
-             "recovering or isolated node accepts only the administrator of its cluster file\n",
+             "the name and password of an administrator or a member of pg_monitor are required\n",
          .headers = {{"WWW-Authenticate", R"(Basic realm="Interlock", charset="UTF-8")"}}});
   });
 }

@@ -765,7 +765,7 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
     const bool has_writes = std::ranges::any_of(transaction.sites, &SiteState::has_writes);
     if (!has_writes) ++statistics_.read_only_commit_count;
     (has_writes ? statistics_.write_latencies : statistics_.read_latencies)
-        .add_sample(context_.now, context_.now - transaction.attempt.first_start_time);
+        .add_sample(context_.now, context_.now - transaction.attempt.get_reported_start_time());
   } else if (outcome == AttemptOutcome::lock_timeout) {
     ++statistics_.lock_timeout_count;
   } else {

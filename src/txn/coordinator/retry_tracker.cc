@@ -171,6 +171,7 @@ bool RetryTracker::claim_transaction(Attempt& attempt, std::uint64_t hash, Match
     transaction.match = match;
     transaction.running_attempt = attempt.serial_time;
     attempt.first_start_time = transaction.first_start_time;
+    attempt.same_keys_start_time = transaction.same_keys_start_time;
     attempt.first_serial_time = first_serial_time;
     attempt.retry_count = transaction.abort_count;
     attempt.previous_end_time = transaction.abort_time;
@@ -289,6 +290,7 @@ RememberedLocks* RetryTracker::record_abort(const Attempt& attempt, TimePoint no
     if (attempt.has_diverged) transaction->locks = {};
     transaction->is_unpredictable |= attempt.has_diverged && attempt.has_requested_locks;
   }
+  transaction->same_keys_start_time = attempt.get_reported_start_time();
   transaction->await_retry(now, backoff);
   if (!transaction->is_unpredictable) return &transaction->locks;
   transaction->locks = {};
@@ -366,7 +368,9 @@ RetrySummary RetryTracker::get_summary(TimePoint now) const {
     const bool is_awaited =
         transaction.match == Match::none && now < transaction.abort_time + partial_match_timeout;
     if (!is_awaited && transaction.running_attempt == LogicalTime{}) continue;
-    const Duration age = now - transaction.first_start_time;
+    // After a partial match, the running attempt is another transaction or a retry with other keys.
+    if (transaction.match == Match::partial) continue;
+    const Duration age = now - transaction.same_keys_start_time;
     ++summary.retrying_count;
     summary.oldest_age = std::max(summary.oldest_age, age);
     summary.total_age += age;

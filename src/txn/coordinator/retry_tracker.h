@@ -36,12 +36,18 @@ struct Attempt {
   // An attempt with other keys may be the next transaction of a client that never retries.
   bool is_retry() const { return retry_count > 0 && !has_diverged; }
 
+  // For statistics: when the first of its attempts with these keys started.
+  TimePoint get_reported_start_time() const {
+    return is_retry() ? same_keys_start_time : start_time;
+  }
+
   TimePoint start_time;
   LogicalTime serial_time{};  // The logical time of its start. Unique at this site.
   TimePoint first_start_time;
   LogicalTime first_serial_time{};
   std::uint32_t retry_count = 0;  // Of earlier attempts.
-  TimePoint previous_end_time;    // Of the attempt before, if any.
+  TimePoint same_keys_start_time;
+  TimePoint previous_end_time;  // Of the attempt before, if any.
   Duration idle_time{};  // Of the backoffs before changes of session, beyond max_counted_backoff.
   bool has_diverged = false;         // It named other keys than the attempt that it repeats.
   bool has_requested_locks = false;  // The remembered ones.
@@ -54,7 +60,7 @@ struct Attempt {
 // Of the transactions that were aborted and have not ended yet.
 struct RetrySummary {
   std::size_t retrying_count = 0;
-  Duration oldest_age{};  // Since the first attempt.
+  Duration oldest_age{};  // As by Attempt::get_reported_start_time().
   Duration total_age{};
 };
 
@@ -118,6 +124,7 @@ class RetryTracker {
     void await_retry(TimePoint now, Backoff retry_backoff);
 
     TimePoint first_start_time;
+    TimePoint same_keys_start_time;
     TimePoint abort_time;
     TimePoint expiry_time;
     Duration idle_time{};  // As in Attempt.

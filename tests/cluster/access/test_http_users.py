@@ -38,7 +38,7 @@ def test_recovering_node_refuses_a_dropped_user(start_cluster):
     connection.execute("DROP USER monitor")
     cluster.run_command("kill", site=1)
     cluster.run_command("restart", site=1, node=follower)
-    assert poll_until(lambda: fetch_metrics_status(http_port), 60) == 401
+    assert poll_until(lambda: fetch_metrics_status(http_port), 60) == 503
     password = (cluster.directory / "password").read_text().strip()
     assert fetch_metrics_status(http_port, f"admin:{password}") == 200
 

@@ -86,3 +86,70 @@ def test_page_tells_a_refused_password_from_a_stopped_node(start_cluster):
         wait_for_health(driver, "good", "All nodes")
         cluster.execute("ALTER USER viewer PASSWORD 'changed'")
         wait_for_health(driver, "bad", "^This node runs, .* If your password has changed")
+
+
+def test_page_of_a_monitoring_user_survives_the_isolation_of_its_node(start_cluster):
+    cluster = start_cluster(1, 3)
+    cluster.execute("CREATE USER viewer PASSWORD 'secret'; GRANT pg_monitor TO viewer")
+    number = cluster.find_node("follower")
+    node, = (node for node in cluster.get_nodes(1) if node["node"] == number)
+    wait_until(lambda: fetch_path(cluster, node, "/status", "viewer:secret")[0] == 200)
+    with open_web_page(cluster, node, credentials="viewer:secret") as driver:
+        wait_for_health(driver, "good", "All nodes")
+        cluster.run_command("partition", site=1, node=number)
+        wait_for_health(driver, "bad", "^This node is recovering or cut off.* figures are")
+        cluster.run_command("heal")
+        wait_for_health(driver, "good", "All nodes")
+
+
+def test_page_tells_its_own_site_from_the_others(start_cluster):
+    cluster = start_cluster(3, rtt_ms="4:8")
+    node = cluster.wait_for_leader(1)
+    with open_web_page(cluster, node) as driver:
+        wait_for_health(driver, "good", "All nodes")
+        healthy_status = fetch_status(cluster, node)
+        cluster.run_command("partition", site=1)
+        wait_for_health(driver, "bad", "^This site is cut off from all other sites$")
+
+        # The errors of each step are those of a node whose site loses its leader, and returns.
+        assert driver.execute_script("""
+            const status = arguments[0];
+            endTimes.clear();
+            return [[1, 2, 3], [2, 3], []].map(silentSites => {
+              for (const site of status.sites)
+                site.error = silentSites.includes(site.site) ? "no answer" : null;
+              renderHealth(status, getSiteRows(status));
+              return getElement("health").innerText;
+            })""", healthy_status) == [
+                "This site does not answer", "This site is reconnecting to the others",
+                "All nodes of 3 sites serve; Site 1 is back"]
+
+
+def test_page_shows_lag_blockers_and_rates_within_its_width(start_cluster):
+    cluster = start_cluster()
+    node = cluster.wait_for_leader(1)
+    with open_web_page(cluster, node) as driver:
+        wait_for_health(driver, "good", "All nodes")
+        set_viewport(driver, 1280, 800)
+        assert driver.execute_script("""
+            const status = arguments[0];
+            const ids = ["100001", "100002", "100003"];
+            status.sessions = ids.map(id => ({
+              transaction_id: id, pid: 1234567, user: "admin", client: "127.0.0.1:50000", site: 1,
+              node: 1, state: "active", age_ms: 900, query: "UPDATE slots SET a=1; ".repeat(40)}));
+            status.views.interlock_recent_timeouts = ids.map(id => ({holder_id: id}));
+            status.views.interlock_mirrors = [
+              {site: 1, source_site: 1, table_name: "slots", is_ready: true, lag_ms: 12000}];
+            renderLockWaits(status);
+            renderMirrors(status);
+            const blockers = getElement("blockers");
+            return [blockers.querySelectorAll("tbody tr").length,
+                    blockers.scrollHeight <= blockers.clientHeight,
+                    document.querySelector("#mirrors .badge.warning").innerText,
+                    describeChange({kind: "restart", timeout_ms: 400, tried_timeout_ms: 90})]
+            """, fetch_status(cluster, node)) == [
+                3, True, "lagging", "None: a new leader kept the site's table"]
+        set_viewport(driver, 360, 800)
+        assert driver.execute_script("""
+            const cell = document.querySelector('#sites td[data-title="Commits/s"]');
+            return cell.getBoundingClientRect().right < innerWidth""")

@@ -245,6 +245,15 @@ TEST_F(RetryTrackerTest, LongBackoffCountsFullyOnlyOnTheSameSession) {
   EXPECT_EQ(tracker.find_age(retry), 1500ms + max_counted_backoff);
 }
 
+TEST_F(RetryTrackerTest, ClientThatNeverRetriesHasNoOldRetry) {
+  for (std::uint64_t key = 1; key <= 100; ++key) abort_attempt(begin_attempt(1, booking, key));
+  EXPECT_EQ(tracker.get_summary(now).oldest_age, 0ms);
+  const Attempt next = begin_attempt(1, booking, 101);
+  EXPECT_EQ(next.get_reported_start_time(), now);
+  abort_attempt(next);
+  EXPECT_EQ(begin_attempt(1, booking, 101).get_reported_start_time(), next.start_time);
+}
+
 TEST_F(RetryTrackerTest, AbandonedTransactionIsForgotten) {
   abort_attempt(begin_attempt(1, booking, 7));
   now += 3s;

@@ -14,7 +14,9 @@ const sessionColumn = makeWrappedColumn("Session", ({pid, user, application_name
 // A transaction that has committed or lost its client has no session, and ends by itself.
 const terminationColumn = makeWrappedColumn("To end it",
   ({pid}) => pid ? createElement("code", "command", `SELECT pg_terminate_backend(${pid});`) : null);
-const makeStatementColumn = (title, name) => makeWrappedColumn(title, row => row[name] ? createElement("code", "", row[name]) : null);
+// The style sheet shows a statement's first lines. Its title and a selection have all of it.
+const makeStatementColumn = (title, name) => makeWrappedColumn(title,
+  row => row[name] ? Object.assign(createElement("code", "statement", row[name]), {title: row[name]}) : null);
 
 // Returns the ids from the holder that `wait` waits for to the first one that does not wait itself.
 function listBlockers(wait, waitsByTransaction) {

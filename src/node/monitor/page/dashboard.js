@@ -65,9 +65,7 @@ function renderSites({node}, sites) {
   const focusedRowIndex = document.activeElement.closest("#sites tr")?.rowIndex;
   renderTable(getElement("sites"), [
     makeSiteColumn("Site", "site"),
-    {title: "State", render: site => renderSiteState(site, node)},
-    makeTextColumn("Tuner", "mode"),
-    makeNumberColumn("Leader node", "leader_node"),
+    {title: "State", render: site => renderSiteState(site, node, sites)},
     makeNumberColumn("Commits/s", "commit_rate"),
     makeNumberColumn("Read-only/s", "read_only_commit_rate"),
     makeNumberColumn("Lock timeouts/s", "lock_timeout_rate"),
@@ -79,6 +77,8 @@ function renderSites({node}, sites) {
     makeNumberColumn("Running", "active_transactions"),
     makeNumberColumn("Prepared", "prepared_transactions"),
     makeNumberColumn("Locks", "locks"),
+    makeNumberColumn("Leader node", "leader_node"),
+    makeTextColumn("Tuner", "mode"),
   ], sites, "");
   for (const row of getElement("sites").querySelectorAll("tbody tr")) {
     row.tabIndex = 0;
@@ -131,8 +131,10 @@ function formatGain(gain, signDisplay = "always") {
   return gain == null ? null : Math.expm1(gain).toLocaleString("en-US", {style: "percent", signDisplay, maximumFractionDigits: 1});
 }
 
-function describeChange({change, verdict, timeout_ms: before, tried_timeout_ms: after, locks_held: count}) {
-  if (before == null) return change;
+function describeChange({kind, change, verdict, timeout_ms: before, tried_timeout_ms: after, locks_held: count}) {
+  // A new leader compares the table that the site already had with the default.
+  if (kind === "restart") return "None: a new leader kept the site's table";
+  if (before == null || before === after) return change;
   const text = `${formatNumber(before)} → ${formatNumber(after)} ms with ${count} ${count === 1 ? "lock" : "locks"} held`;
   return verdict === "applied" ? `${text}: ${change}` : text;
 }
@@ -163,8 +165,9 @@ function renderMirrors(status) {
   renderTable(getElement("mirrors"), [
     makeSiteColumn("Site", "site"),
     makeNumberColumn("Tables", "tableCount"),
-    makeWrappedColumn("State", ({unready}) => unready.length === 0 ? createElement("span", "badge good", "ready") :
-      createElement("span", "warning", `not ready: ${unready.join(", ")}`)),
+    makeWrappedColumn("State", ({unready, lag_ms: lagMs}) =>
+      unready.length > 0 ? createElement("span", "warning", `not ready: ${unready.join(", ")}`) :
+      lagMs >= maxMirrorLagMs ? createElement("span", "badge warning", "lagging") : createElement("span", "badge good", "ready")),
     makeDurationColumn("Largest lag", "lag_ms"),
     makeSiteColumn("Behind", "source_site"),
   ], rows, describeEmpty(status, "No mirrored tables"));
@@ -223,6 +226,7 @@ function mergeHistory(status) {
 // A browser holds back a response with status 401 while it asks for a password, so the request
 // times out. /health needs none, and shows whether the node answers.
 async function describeFetchFailure(error) {
+  if (error.cause === 503) return "This node is recovering or cut off from its site, so it cannot check your password";
   try {
     await fetch(`${location.origin}/health`, {signal: AbortSignal.timeout(1000)});
   } catch {
@@ -238,13 +242,14 @@ async function refreshStatus() {
     const sinceMs = latestStatus === null ? 0 : latestStatus.time_ms - 1;
     const url = `${location.origin}/status?since_ms=${sinceMs}&range_s=${getElement("range").value}`;
     const response = await fetch(url, {signal: AbortSignal.timeout(5000)});
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+    if (!response.ok) throw new Error(`HTTP status ${response.status}`, {cause: response.status});
     status = await response.json();
   } catch (error) {
     const previousStatus = latestStatus;
     const text = await describeFetchFailure(error);
     if (latestStatus !== previousStatus) return;  // A later request has succeeded.
     document.querySelector("main").className = "stale";
+    recordOwnProblem();
     const age = latestStatus === null ? "" :
       ` The figures are ${formatDuration(performance.now() - latestStatusTime)} old.`;
     return showProblems([{text: `${text}.${age}`, isSevere: true, remedy: "The figures below are stale."}]);

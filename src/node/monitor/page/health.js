@@ -9,6 +9,8 @@ const maxRetryAgeMs = 10000;
 const endAnnouncementMs = 60000;
 // After an election elsewhere, a follower needs a moment to find the new leader.
 const minDisconnectionMs = 1500;
+// After its own site has returned, a node's calls to the others may still fail for this long.
+const reconnectionMs = 5000;
 
 const recoveryRemedy = "Start the missing nodes with their data to lose nothing. With --force-recovery, " +
   "the writes that only they held are lost, even if they were acknowledged.";
@@ -17,7 +19,7 @@ const splitList = text => text?.split(",").map(Number) ?? [];
 const formatNodes = numbers => `${numbers.length > 1 ? "nodes" : "node"} ${numbers.join(" and ")}`;
 
 // Returns why the serving node cannot know anything about the sites, or null if it can.
-function findOwnProblem(node) {
+function findOwnProblem(node, sites) {
   if (node.problem) return {text: node.problem, isSevere: true};
   if (node.recovery) {
     return {text: `This site is recovering from the loss of its log: ${node.recovery}`, isSevere: true};
@@ -29,6 +31,10 @@ function findOwnProblem(node) {
       remedy: `Site ${node.site} may still be serving. Open this page on another of its nodes.`,
     };
   }
+  // Every call to another site passes through this site's leader.
+  if (node.leader_node && sites.some(({site, error}) => site === node.site && error !== null)) {
+    return {text: "This site does not answer", isSevere: true};
+  }
   if (node.leader_node) return null;
   const {silent_nodes: silent, recovering_nodes: recovering} = node;
   if (recovering.length > 0 && silent.length > 0) {
@@ -37,6 +43,29 @@ function findOwnProblem(node) {
   const remedy = silent.length > 0 ? `No answer from ${formatNodes(silent)}. A majority of the nodes must run.` :
     recovering.length > 1 ? `The recovery of ${formatNodes(recovering)} has not finished. ${recoveryRemedy}` : null;
   return {text: "This site has no leader", isSevere: true, remedy};
+}
+
+// By performance.now(): when the serving node last knew nothing about the sites.
+let ownProblemTime = -Infinity;
+
+function recordOwnProblem() {
+  ownProblemTime = performance.now();
+}
+
+// Returns the problems of the sites and their nodes.
+function listClusterProblems(node, sites, timeMs) {
+  const silentSites = sites.filter(site => site.error !== null);
+  const answeredProblems = sites.filter(site => site.error === null).flatMap(site => listSiteProblems(site, sites, timeMs));
+  if (silentSites.length > 0 && performance.now() < ownProblemTime + reconnectionMs) {
+    return [{text: "This site is reconnecting to the others"}, ...answeredProblems];
+  }
+  // With one other site, nothing shows which of the two is cut off.
+  if (silentSites.length > 1 && silentSites.length === sites.length - 1) {
+    const problem = {text: "This site is cut off from all other sites", isSevere: true, endText: `Site ${node.site} is back`,
+      remedy: "They may still be serving. Open this page at another site."};
+    return [problem, ...answeredProblems];
+  }
+  return sites.flatMap(site => listSiteProblems(site, sites, timeMs));
 }
 
 // When each node without WAN links was first seen, by "site:node".
@@ -101,19 +130,23 @@ function showProblems(problems, goodText) {
 
 function renderHealth(status, sites) {
   const {node, time_ms: timeMs} = status;
-  const ownProblem = findOwnProblem(node);
+  const ownProblem = findOwnProblem(node, sites);
   setText(getElement("ended"), "");
-  if (ownProblem) return showProblems([ownProblem]);
+  if (ownProblem) {
+    recordOwnProblem();
+    if (!node.is_isolated) endTimes.set(`Site ${node.site} is back`, null);
+    return showProblems([ownProblem]);
+  }
   trackDisconnections(sites, timeMs);
-  const problems = [...sites.flatMap(site => listSiteProblems(site, sites, timeMs)), ...listLoadProblems(status, sites)];
+  const problems = [...listClusterProblems(node, sites, timeMs), ...listLoadProblems(status, sites)];
   const ended = listEndedProblems(problems, sites.every(site => site.error === null), timeMs);
   showProblems(problems, [`All nodes of ${sites.length} sites serve`, ...ended].join("; "));
   if (problems.length > 0) setText(getElement("ended"), ended.join("; "));
 }
 
-function renderSiteState(site, node) {
+function renderSiteState(site, node, sites) {
   const createBadge = (className, text) => createElement("span", `badge ${className}`, text);
-  if (site.error !== null && findOwnProblem(node)) {
+  if (site.error !== null && findOwnProblem(node, sites)) {
     return site.site === node.site && !node.is_isolated && !node.leader_node ? createBadge("bad", "no leader") : createBadge("", "no data");
   }
   if (site.error !== null) return Object.assign(createBadge("bad", "no answer"), {title: site.error});
