@@ -41,9 +41,24 @@ These were decided by reasoning, unless a number is given.
 - A second installation would have given a key space to a second `recovered_*` table. Tables are matched by key space for that reason.
 - Copying an unfinished index of a replicated table from the source erases what the destination's backfill has done, while its marker stays. Such an index gets a writer's changes instead.
 - The old repair compared catalogs at every election. Dropping that would have left clusters of 0.3.0 with a lost schema change, and no recorded loss, unable to change their schema. The comparison stays, at one site.
+- "The loss takes effect when the job ends" was true in real time, and false for a snapshot with an earlier timestamp: [bugs/snapshot_spans_recovery.md](bugs/snapshot_spans_recovery.md).
+- A planted defect in which a site keeps its epoch after a loss was not caught in 1,156 seeds, and was dropped. The site is still fenced, and its own job repeats every phase, so the
+  epoch protects only a narrow window. One that continues with the old phase replaced it. No planted defect shows that the check of the epoch in each step is needed: a simulated loss has a downtime, which fails a step anyway.
 - The status first had every error's message. `/health` is public, and a lock timeout names its row.
 - GCC 12 miscompiles two forms in coroutines: `co_await` in the condition of a function without local variables (an illegal instruction), and a conditional expression among the arguments of an awaited call.
 
+## Speed
+
+Three sites of one node, 80 to 100 ms apart, on a machine with a load average of about 90. One global key of 600,000 values, and 16 clients at the two intact sites, of which 12 insert random values of it. Site 2 loses 6 s. One run each:
+
+| Values of a site in a step | The site serves after | Inserts of the key meanwhile: p99, maximum | Local inserts meanwhile: p99 |
+|---|---|---|---|
+| 5,000 | 39 s | 0.64 s, 0.89 s | 26 ms |
+| Doubling, while a step takes under 1.5 s | 19 s | 0.95 s, 1.6 s | 27 ms |
+
+The check of 150,000 children took 12 s more in both. No acknowledged value could be inserted again. At 30,000 values a second, a global key of 100 million keeps a site fenced for about an hour.
+The steps are sequential, and ship every key to the driver. Running ranges concurrently, or comparing digests at the sites, would be the next gain.
+
 ## Size and checks
 
-The job is not smaller than what it replaced, although the review estimated 900 lines: see `wc -l src/sql/recovery/*`. The report, the check of foreign keys, the check of lost constraints and `REINDEX` are new. What went is the branching: no phase asks which sites are up.
+The job is not smaller than what it replaced, although the review estimated 900 lines: it has about 2,600, against 1,874. The report, the check of foreign keys, the check of lost constraints and `REINDEX` are new. What went is the branching: no phase asks which sites are up.

@@ -231,6 +231,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (entry.closed_timestamp() != 0) {
       state_.get_versions().set_clock_sample({entry.closed_timestamp(), environment_.get_time()});
     }
+    // At a timestamp before the recovery's end, this site's rows disagree with those of the others.
+    if (is_site_recovering()) state_.get_versions().discard_history(entry.closed_timestamp());
     state_.apply_entry(entry, environment_.get_time());
     lineage_guard_.record_applied_entry(raft_log_->get_log().get_term(index), index);
     maintain_versions(index);

@@ -148,7 +148,7 @@ Task<> RecoveryChecker::observe_tokens(TimePoint end_time) {
   }
 }
 
-void RecoveryChecker::check_stores() {
+void RecoveryChecker::check_stores(std::optional<SiteId> intact_site) {
   std::map<SiteId, const Process*> leaders;
   for (SiteId site = 1; site <= scenario_.get_site_count(); ++site)
     leaders[site] = cluster_.find_leader(site)->process.get();
@@ -171,8 +171,8 @@ void RecoveryChecker::check_stores() {
     check.check_global_keys();
   }
   for (const auto& [site, process] : leaders) {
-    const std::set<std::string> kept =
-        read_stored_tokens(*process, site, {"fares", "notes", "recovered_"});
+    std::set<std::string> kept = read_stored_tokens(*process, site, {"fares", "notes"});
+    if (site != intact_site) kept.merge(read_stored_tokens(*process, site, {"recovered_"}));
     for (const std::string& token : observed_tokens_[site]) {
       if (!kept.contains(token))
         throw Violation("discarded row: site {} had {}, which is in none of its tables", site,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -25,8 +26,9 @@ class RecoveryChecker {
 
   // True if no site is recovering, and none has an unfinished job or a prepared transaction.
   Task<bool> is_cluster_idle();
-  // Compares the leaders' stores: catalogs, copies, indexes, constraints and tokens.
-  void check_stores();
+  // Compares the leaders' stores: catalogs, copies, indexes, constraints and tokens. No row of
+  // `intact_site` may have left its table.
+  void check_stores(std::optional<SiteId> intact_site);
   // Compares the constraints' states and the report with the rows. Then it does what the report
   // asks of the operator, after which the constraints must be valid.
   Task<> check_and_restore_constraints();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <utility>
 
 namespace interlock::simulation {
@@ -43,7 +44,7 @@ Task<Response> RecoveryClient::execute_query(std::string text) {
     throw Violation("unexpected error: \"{}\" received {} {}", text, response.error_code,
                     response.error_message);
   }
-  if (response.is_in_transaction) client_.disconnect();
+  if (!response.is_success() && response.is_in_transaction) client_.disconnect();
   co_return response;
 }
 
@@ -124,16 +125,29 @@ Task<> RecoveryClient::check_fare() {
     throw Violation("diverged copy: {} finds no fare with id={}", client_.get_name(), id);
 }
 
-// The second condition keeps the planner from using the key.
+// The second condition keeps the planner from using the key. A transaction of several statements
+// may span a whole recovery.
 Task<> RecoveryClient::check_key_lookup() {
   const int code = draw_number(wagon_code_count);
-  const Response response =
-      co_await execute_query(fmt::format("SELECT (SELECT count(*) FROM wagons WHERE code = {0}), "
-                                         "(SELECT count(*) FROM wagons WHERE code + 0 = {0})",
-                                         code));
-  if (!response.is_success()) co_return;
+  const std::string lookup = fmt::format("(SELECT count(*) FROM wagons WHERE code = {})", code);
+  const std::string scan = fmt::format("(SELECT count(*) FROM wagons WHERE code + 0 = {})", code);
+  const bool is_split = context_.random.draw_chance(0.3);
+  Row counts;
+  if (is_split) {
+    const std::string mode =
+        draw_choice<std::string>(context_.random, {"", " READ ONLY DEFERRABLE"});
+    const Response first = co_await execute_query(fmt::format("BEGIN{}; SELECT {}", mode, lookup));
+    if (!first.is_success()) co_return;
+    counts = first.results.at(1).rows.at(0);
+    co_await context_.sleep_for(context_.draw_duration(10ms, 4s));
+    if (!client_.is_connected()) co_return;
+  }
+  const std::string rest = is_split ? fmt::format("SELECT {}; COMMIT", scan)
+                                    : fmt::format("SELECT {}, {}", lookup, scan);
+  const Response response = co_await execute_query(rest);
+  if (response.results.empty()) co_return;
   ++context_.statistics["key lookups checked"];
-  const Row& counts = response.results.at(0).rows.at(0);
+  std::ranges::copy(response.results.front().rows.at(0), std::back_inserter(counts));
   if (counts[0] != counts[1]) {
     throw Violation("wrong lookup: {} finds {} rows with code={}, and a scan finds {}",
                     client_.get_name(), counts[0], code, counts[1]);

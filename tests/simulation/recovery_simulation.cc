@@ -70,12 +70,12 @@ class RecoverySimulation {
 
     tasks_.push_back(wait_until_idle());
     run_tasks("unfinished recovery: a site still has a job or a prepared transaction", 600s);
-    checker_.check_stores();
+    checker_.check_stores(history_.intact_site);
     tasks_.push_back(checker_.check_and_restore_constraints());
     run_tasks("unavailable: the constraints cannot be restored", 300s);
     tasks_.push_back(wait_until_idle());
     run_tasks("unavailable: a site still has a job or a prepared transaction", 60s);
-    checker_.check_stores();
+    checker_.check_stores(history_.intact_site);
   }
 
  private:

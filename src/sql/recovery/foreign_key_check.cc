@@ -220,13 +220,13 @@ class ForeignKeyCheck final : public Job {
       if (const std::optional<Error> failure = std::exchange(key_failure_, std::nullopt)) {
         report_invalid_foreign_key(step, *next,
                                    fmt::format("could not be checked ({})", failure->message));
-        page_size_ = {};
+        page_size_.reset();
       } else {
-        co_await check_foreign_key_page(step, *next, page_size_.choose_key_count(step));
+        co_await check_foreign_key_page(step, *next, page_size_.start_page(step));
       }
       // The ids are uniformly random.
       co_await step.commit(std::ldexp(static_cast<double>(next->key->id), -64));
-      page_size_.record_success();
+      page_size_.record_success(context_);
       if (!step.get_catalog_change().writes.empty())
         catalog = co_await context_.read_home_catalog();
     }

@@ -52,7 +52,7 @@ class GlobalKeyRebuild final : public Job {
       if (step.get_progress().epoch() != rows.epoch) step.get_cursor().clear_key();
       step.get_progress().set_epoch(rows.epoch);
       const DuplicateKeys duplicates =
-          co_await rebuild_entry_page(step, *key, page_size_.choose_key_count(step));
+          co_await rebuild_entry_page(step, *key, page_size_.start_page(step));
       if (duplicates.count != 0) {
         set_key_state(step, *key, IndexState::invalid);
         step.get_cursor().clear_key();
@@ -64,12 +64,12 @@ class GlobalKeyRebuild final : public Job {
         co_return co_await step.commit_as_last_step();
       }
       co_await step.commit(0);
-      page_size_.record_success();
+      page_size_.record_success(context_);
     }
   }
 
   LeaderJobContext& context_;
-  PageSize page_size_;
+  PageSize page_size_{PageSize::max_entry_page_factor};
 };
 
 }  // namespace

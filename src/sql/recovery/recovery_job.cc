@@ -131,7 +131,7 @@ class RecoveryJob final : public Job {
         step.get_progress().clear_cursor();
       }
       co_await step.commit(static_cast<double>(phase_) / Progress::Phase_ARRAYSIZE);
-      page_size_.record_success();
+      if (phase_ == Progress::GLOBAL_KEYS) page_size_.record_success(context_);
       if (phase_ == Progress::CATALOG || !step.get_catalog_change().writes.empty()) catalog.reset();
     }
   }
@@ -176,9 +176,9 @@ class RecoveryJob final : public Job {
         co_return co_await recover_replicas(step);
       case Progress::GLOBAL_KEYS:
         if (!key_failure_)
-          co_return co_await recover_global_keys(step, page_size_.choose_key_count(step));
+          co_return co_await recover_global_keys(step, page_size_.start_page(step));
         invalidate_failed_key(step, *std::exchange(key_failure_, std::nullopt));
-        page_size_ = {};
+        page_size_.reset();
         co_return false;
       case Progress::SEQUENCES:
         co_return co_await recover_sequences(step);
@@ -221,7 +221,7 @@ class RecoveryJob final : public Job {
   const std::uint64_t term_;
   Progress::Phase phase_ = Progress::START;
   std::string status_;
-  PageSize page_size_;
+  PageSize page_size_{PageSize::max_entry_page_factor};
   std::optional<Error> key_failure_;  // Why the current global key cannot be rebuilt.
 };
 

@@ -127,7 +127,21 @@ proto::RecoveryProgress decode_recovery_progress(const JobSteps& steps) {
   return progress;
 }
 
+std::uint32_t PageSize::start_page(RecoveryStep& step) {
+  if (key_count_ == 0) key_count_ = step.get_max_row_count();
+  start_time_ = step.get_context().read_clock();
+  return key_count_ = std::min(key_count_, max_factor_ * step.get_max_row_count());
+}
+
+// A page blocks the writers of its keys until it commits.
+void PageSize::record_success(JobContext& context) {
+  constexpr Duration max_growing_page_duration = 1500ms;
+  const Duration duration(context.read_clock() - start_time_);
+  if (key_count_ < max_step_row_count || duration < max_growing_page_duration) key_count_ *= 2;
+}
+
 bool PageSize::record_failure(const Error& error) {
+  if (key_count_ == 0) return false;
   const bool is_smallest = std::exchange(key_count_, std::max(key_count_ / 4, 1U)) == 1;
   // The classes of connection errors, insufficient resources, interventions and system errors.
   const bool is_environmental = error.code.starts_with("08") || error.code.starts_with("53") ||

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <set>
@@ -73,15 +72,24 @@ proto::RecoveryProgress decode_recovery_progress(const JobSteps& steps);
 // because a page may exceed a limit, or conflict with clients each time.
 class PageSize {
  public:
-  std::uint32_t choose_key_count(const RecoveryStep& step) {
-    return key_count_ = std::min(key_count_, step.get_max_row_count());
-  }
-  void record_success() { key_count_ = std::min(2 * key_count_, max_step_row_count); }
+  // The entries of a global key are locked as ranges, so their pages can exceed the limit on row
+  // locks.
+  static constexpr std::uint32_t max_entry_page_factor = 32;
+
+  // A page has at most `max_factor` times the step's row count.
+  explicit PageSize(std::uint32_t max_factor = 1) : max_factor_(max_factor) {}
+
+  std::uint32_t start_page(RecoveryStep& step);
+  // Call it when the page of start_page() has committed.
+  void record_success(JobContext& context);
+  void reset() { key_count_ = 0; }
   // Returns true if neither a smaller page nor another attempt can avoid `error`.
   bool record_failure(const Error& error);
 
  private:
-  std::uint32_t key_count_ = max_step_row_count;
+  std::uint32_t max_factor_;
+  std::uint32_t key_count_ = 0;  // 0 before the first page.
+  std::int64_t start_time_ = 0;
 };
 
 // Returns the SQL condition that `columns` are after `previous_key` and at most `last_key`. A key
