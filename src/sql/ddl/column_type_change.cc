@@ -7,6 +7,7 @@
 
 #include "sql/bind/expression_binder.h"
 #include "sql/catalog/expression_text.h"
+#include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/trigger_condition.h"
 #include "sql/expression/expression_builder.h"
@@ -191,6 +192,7 @@ void TableEditor::finish_type_changes() {
       place_unique_key(index);
     }
     if (!is_stale) continue;
+    check_index_is_built(index);
     edit_.dropped_indexes.push_back(std::exchange(index.key_space, context_.draw_key_space()));
     edit_.added_indexes.push_back(index.key_space);
     index.state = IndexState::ready;

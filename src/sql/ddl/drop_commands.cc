@@ -113,12 +113,19 @@ Task<> truncate_tables(SchemaContext& context) {
     auto table = context.get_bind_context().get_table(*relation->range_var);
     if (std::ranges::count(tables, table) == 0) tables.push_back(std::move(table));
   }
+  const auto is_truncated = [&](const Table& owner, const Index&) {
+    return std::ranges::count(tables, owner.name, &Table::name) != 0;
+  };
+  co_await wait_for_index_builds(context, is_truncated);
+  for (std::shared_ptr<const Table>& table : tables)  // The wait may have changed the catalog.
+    table = context.get_catalog().find_table_by_id(context.get_current_table(table->name).id);
   add_referencing_tables(context, tables, node.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
   for (const std::shared_ptr<const Table>& original : tables) {
     Table table = *original;
     table.original_key_space = {};
     if (node.restart_seqs != 0) store_owned_sequences(context, table, true);
     for (Index& index : table.indexes) {
+      check_index_is_built(index);
       change.drop_key_space(index.key_space);
       index.key_space = context.draw_key_space();
       index.state = IndexState::ready;

@@ -192,14 +192,16 @@ Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
   co_await addition.add_index();
 }
 
+void check_index_is_built(const Index& index) {
+  if (index.state != IndexState::building) return;
+  throw_error(error_code::serialization_failure, "index \"{}\" is still being built", index.name);
+}
+
 Task<> wait_for_index_builds(SchemaContext& context,
                              std::function<bool(const Table&, const Index&)> is_awaited) {
   StatementJobContext job_context(context.get_session());
   while (const std::optional<Index> index = find_awaited_index(context.get_catalog(), is_awaited)) {
-    if (!context.get_session().is_whole_transaction()) {
-      throw_error(error_code::serialization_failure, "index \"{}\" is still being built",
-                  index->name);
-    }
+    if (!context.get_session().is_whole_transaction()) check_index_is_built(*index);
     context.get_session().release_schema_lock();
     Catalog catalog = co_await wait_for_index_build(job_context, index->key_space);
     context.set_catalog(std::move(catalog));

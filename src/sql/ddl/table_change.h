@@ -17,6 +17,9 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit);
 // be published.
 Task<> apply_index_addition(SchemaContext& context, TableEdit edit);
 
+// Fails with 40001 if `index` is unfinished. A new key space would publish it, and fail its job.
+void check_index_is_built(const Index& index);
+
 // Returns once no unfinished index matches `is_awaited` in the catalog of `context`. A statement
 // must not rely on such an index, which may still be removed. Inside a transaction block it cannot
 // wait, and fails with 40001.

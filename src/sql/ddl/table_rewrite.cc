@@ -14,6 +14,7 @@
 
 #include "sql/catalog/keys.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/table_change.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/quoting.h"
 
@@ -116,6 +117,7 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
     change.drop_key_space(index.key_space);
   for (Column& column : table.columns) column.missing_value = Value();
   for (Index& index : table.indexes) {
+    check_index_is_built(index);
     index.key_space = context.draw_key_space();
     index.state = IndexState::ready;
   }

@@ -7,9 +7,10 @@ import pytest
 
 from browser import get_text, open_web_page
 from http_client import fetch_status
-from local_cluster import wait_until
+from local_cluster import poll_until, wait_until
 from log_readers import create_backup, follow_changes
-from support import BY_SITE, SUCCESS, fetch_value, insert_series, start_call, try_statement
+from support import (BY_SITE, RETRYABLE_ERRORS, SUCCESS, fetch_value, insert_series, start_call,
+                     try_statement)
 
 CREATE_INDEX = "CREATE INDEX ticket_codes ON tickets (code)"
 DESCRIPTION = 'build of index "ticket_codes" on "tickets"'
@@ -32,6 +33,14 @@ def start_slow_build(cluster, connection):
     connection.execute("SET interlock.job_step_rows = 1")
     build = start_call(try_statement, connection, CREATE_INDEX)
     return build, wait_until(lambda: cluster.execute(RUNNING_JOB, site=2))[0][0]
+
+
+def is_refused_during_build(connection, statement):
+    """Returns False after a conflict with a step of the build."""
+    with pytest.raises(RETRYABLE_ERRORS) as error:
+        connection.execute(statement)
+    connection.rollback()
+    return "is still being built" in str(error.value)
 
 
 def list_jobs(cluster, columns, site=1):
@@ -63,6 +72,25 @@ def test_job_is_watched_and_canceled_from_another_site(start_cluster):
     assert cluster.execute(LIST_INDEXES) == []
     assert cluster.execute("SELECT interlock_cancel_job(%s), interlock_cancel_job(-1), "
                            "interlock_cancel_job(NULL)", [job_id]) == [(False, False, None)]
+
+
+def test_truncation_and_rewrites_do_not_publish_an_unfinished_index(start_cluster):
+    cluster = create_tickets(start_cluster, 20_000, "40")
+    builder, other = cluster.connect(), cluster.connect(2)
+    builder.execute("SET interlock.job_step_rows = 1")
+    build = start_call(try_statement, builder, "CREATE INDEX ON tickets ((code + 1))")
+    [(job_id,)] = wait_until(lambda: cluster.execute(RUNNING_JOB, site=2))
+
+    for statement in ("ALTER TABLE tickets ALTER code TYPE bigint",
+                      "ALTER TABLE tickets ADD score float DEFAULT random()",
+                      "BEGIN; TRUNCATE tickets"):
+        wait_until(lambda: is_refused_during_build(other, statement))
+    truncation = start_call(try_statement, other, "TRUNCATE tickets")
+    assert not poll_until(truncation.done, 1)
+    assert cluster.execute("SELECT interlock_cancel_job(%s)", [job_id]) == [(True,)]
+    assert (build.result(), truncation.result()) == ("57014", SUCCESS)
+    assert other.execute(LIST_INDEXES).fetchall() == []
+    assert fetch_value(other, "SELECT count(*) FROM tickets") == 0
 
 
 def test_finished_jobs_keep_their_outcomes(start_cluster):
