@@ -380,3 +380,24 @@ def test_forced_recovery_lists_its_losses(start_cluster, tmp_path):
     report = list_losses("--archive", tmp_path / "archive")
     assert (list_legs(report, "applied"), list_legs(report, "lost")) == ({1: {1}}, {1: {2}, 2: {2}})
     assert read_legs(cluster) == {1: {1}}
+
+
+@pytest.mark.parametrize("has_archive", [True, False])
+def test_site_is_restored_onto_the_nodes_that_it_moved_to(start_cluster, tmp_path, has_archive):
+    cluster = start_cluster(2)
+    create_tables(cluster)
+    cluster.add_nodes(1, replaced_nodes=[1])
+    with run_archive(cluster, tmp_path):
+        create_backup(cluster, tmp_path)
+        cluster.add_nodes(2, replaced_nodes=[1])
+        commit_statement(cluster.connect(2, 2), make_booking(1, [2]))
+        wait_for_archive(cluster)
+    cluster.run_command("kill", site=2)
+    shutil.rmtree(cluster.directory / "site2-node2")
+    restore_sites(cluster, tmp_path, [2], has_archive)
+    cluster.add_nodes(2, replaced_nodes=[2])
+    assert [node["node"] for node in cluster.get_nodes(2)] == [3]
+    commit_statement(cluster.connect(2, 3), make_booking(2, [2]))
+    with cluster.connect(1, 2) as connection:
+        rows = connection.execute("SELECT booking_id FROM legs ORDER BY 1").fetchall()
+    assert rows == ([(1,), (2,)] if has_archive else [(2,)])
