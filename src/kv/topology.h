@@ -63,6 +63,8 @@ struct Topology {
       return get_nodes(NodeState::joining, NodeState::leaving);
     }
     NodeSet get_target_voters() const { return get_nodes(NodeState::joining, NodeState::active); }
+    // Returns the voters of a site that is restored from a backup.
+    NodeSet get_restored_voters() const { return get_nodes(NodeState::active, NodeState::leaving); }
     // For example "active nodes 1, 2, 3 and joining node 4".
     std::string describe_nodes() const;
     bool operator==(const Site&) const = default;

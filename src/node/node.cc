@@ -161,7 +161,7 @@ storage::NodeIdentity make_identity(const NodeOptions& options) {
   const kv::Topology::Site& site = config.topology.get_site(options.address.site);
   storage::NodeIdentity identity{config.cluster_id, options.address, config.topology.sites.size(),
                                  site.founding_node_count};
-  const NodeSet voters = site.get_nodes(kv::NodeState::active, kv::NodeState::leaving);
+  const NodeSet voters = site.get_restored_voters();
   if (voters != NodeSet::from_count(site.founding_node_count)) identity.restored_voters = voters;
   return identity;
 }

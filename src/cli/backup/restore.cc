@@ -179,6 +179,14 @@ void restore_planned_node(const RestoreSources& sources, const proto::RestorePla
     throw_error(error_code::invalid_parameter_value, "\"{}\" is not the backup of the plan",
                 sources.backup_directory.native());
   }
+  const NodeSet voters = options.config.topology.get_site(site).get_restored_voters();
+  if (voters.get_mask() != planned.voters()) {
+    throw_error(error_code::invalid_parameter_value,
+                "the cluster file has nodes [{}] at site {}, but the plan has [{}]: copy the "
+                "cluster file that `interlock restore-site` was given to this node",
+                fmt::join(voters, ", "), site,
+                fmt::join(NodeSet::from_mask(planned.voters()), ", "));
+  }
   const auto complete_rows = [&](kv::RowStore& rows, const std::function<void()>& wait_for_flush) {
     kv::Checkpoint checkpoint = sources.archive_directory && planned.last_time_us() != 0
                                     ? replay_site_log(*sources.archive_directory, site,

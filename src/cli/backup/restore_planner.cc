@@ -58,6 +58,7 @@ RestorePlanner::RestorePlanner(const node::ClusterConfig& config, const ClusterE
   try {
     plan_.set_backup_fingerprint(read_backup_fingerprint(sources_.backup_directory));
     check_sites_are_down();
+    check_config_epoch();
     for (const SiteId site : lost_sites_) plan_site(site);
     logs_.emplace(endpoints_, histories_, sources_.archive_directory);
     find_known_commits();
@@ -99,6 +100,23 @@ void RestorePlanner::check_sites_are_down() {
   });
 }
 
+// The voters of a restored site are those of the cluster file.
+void RestorePlanner::check_config_epoch() const {
+  run_in_parallel(site_count_, [&](std::size_t index) {
+    if (!histories_[index]) return;
+    std::string row;
+    absl::Base64Unescape(SiteClient(endpoints_, index + 1, {}, survivor_timeout)
+                             .call_site(kv::site_call::read_topology),
+                         &row);
+    const std::uint64_t epoch = kv::parse_topology(row).epoch();
+    if (epoch <= config_.topology.epoch) return;
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "the cluster file is at epoch {}, but the cluster is at epoch {}: run `interlock "
+                "topology refresh --config` with that file",
+                config_.topology.epoch, epoch);
+  });
+}
+
 // `lineage` is that of `site` in the backup.
 void RestorePlanner::check_backup_origin(SiteId site, const proto::SiteLineage& lineage) const {
   const auto get_site_id = [](const proto::SiteLineage& owner, SiteId other) -> std::uint64_t {
@@ -127,6 +145,7 @@ void RestorePlanner::plan_site(SiteId site) {
   site_ids_[site] = state.lineage().site_id();
   proto::RestorePlan::Site& planned = *plan_.add_sites();
   planned.set_site(site);
+  planned.set_voters(config_.topology.get_site(site).get_restored_voters().get_mask());
   planned.set_last_term(backup.term);
   planned.set_last_index(backup.index);
   auto& prepares = prepared_writes_[site];

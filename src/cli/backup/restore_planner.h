@@ -31,6 +31,7 @@ class RestorePlanner {
 
  private:
   void check_sites_are_down();
+  void check_config_epoch() const;
   void check_backup_origin(SiteId site, const proto::SiteLineage& lineage) const;
   void plan_site(SiteId site);
   void find_known_commits();

@@ -382,6 +382,35 @@ def test_forced_recovery_lists_its_losses(start_cluster, tmp_path):
     assert read_legs(cluster) == {1: {1}}
 
 
+def test_outdated_cluster_file_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    create_tables(cluster)
+    create_backup(cluster, tmp_path)
+    current_path, outdated_path = cluster.directory / "cluster.toml", cluster.directory / "old.toml"
+    shutil.copy(current_path, outdated_path)
+    cluster.add_nodes(2, 2)
+    cluster.run_command("kill", site=2)
+    files = ["--site=2", "--plan", tmp_path / "plan", "--backup", tmp_path / "backup"]
+    connection = ["--url", cluster.get_url()]
+    assert "topology refresh" in run_until_exit(
+        cluster, "restore-site", *connection, "--config", outdated_path, *files)
+    with run_process([EXECUTABLE, "restore-site", *connection, "--config", current_path, *files],
+                     stdout=subprocess.PIPE, text=True) as process:
+        assert "restore-node" in process.stdout.readline()
+        for node in (1, 2, 3):
+            shutil.rmtree(cluster.get_data_directory(2, node))
+            command = [EXECUTABLE, "restore-node", *files, f"--node={node}", "--data-dir",
+                       cluster.get_data_directory(2, node), "--config"]
+            if node == 1:
+                result = subprocess.run([*command, outdated_path], capture_output=True, text=True)
+                assert result.returncode == 1 and "the plan has [1, 2, 3]" in result.stderr
+            subprocess.run([*command, current_path], check=True)
+        cluster.run_command("restart", site=2)
+        assert process.wait(120) == 0
+    commit_statement(cluster.connect(2), make_booking(1, [1, 2]))
+    assert read_legs(cluster) == {1: {1, 2}}
+
+
 @pytest.mark.parametrize("has_archive", [True, False])
 def test_site_is_restored_onto_the_nodes_that_it_moved_to(start_cluster, tmp_path, has_archive):
     cluster = start_cluster(2)
