@@ -139,6 +139,8 @@ int main(int argument_count, char** arguments) {
                        "Add and remove nodes under load");
   application.add_flag("--node-races", options.runs_node_races,
                        "Run scripted races with changes of nodes instead of random faults");
+  application.add_flag("--sequence-clients", options.has_sequence_clients,
+                       "Add clients that call nextval() and setval()");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
   application.add_flag(

@@ -18,6 +18,7 @@
 #include "simulation/node_operator.h"
 #include "simulation/progress_clients.h"
 #include "simulation/schema_client.h"
+#include "simulation/sequence_clients.h"
 #include "simulation/statement_clients.h"
 #include "simulation/transaction_client.h"
 
@@ -61,6 +62,7 @@ class Simulation {
     if (options.has_statement_clients) statement_clients_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
+    if (options.has_sequence_clients) sequence_clients_.emplace(context, scenario_, cluster_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
@@ -110,6 +112,9 @@ class Simulation {
     }
     if (job_clients_) {
       for (Task<>& task : job_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
+    if (sequence_clients_) {
+      for (Task<>& task : sequence_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
     if (node_operator_) {
       for (Task<>& task : node_operator_->create_tasks(end_time)) start_task(std::move(task));
@@ -204,6 +209,9 @@ class Simulation {
     }
     if (statement_clients_)
       std::ranges::move(statement_clients_->get_setup_statements(), std::back_inserter(statements));
+    if (sequence_clients_) {
+      std::ranges::move(sequence_clients_->get_setup_statements(), std::back_inserter(statements));
+    }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -259,6 +267,7 @@ class Simulation {
   std::optional<StatementClients> statement_clients_;
   std::optional<ProgressClients> progress_clients_;
   std::optional<JobClients> job_clients_;
+  std::optional<SequenceClients> sequence_clients_;
   std::optional<NodeOperator> node_operator_;
   std::vector<Task<>> tasks_;
 };

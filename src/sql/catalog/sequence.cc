@@ -34,9 +34,9 @@ Wide get_step(const Sequence& sequence, SiteId site, const proto::SequenceOrigin
               std::uint64_t position) {
   const std::uint64_t site_count = sequence.site_count;
   const std::uint64_t rank = (site + site_count - origin.first_site() % site_count) % site_count;
-  const Wide block = Wide{position / sequence.block_size} * site_count + rank;
-  return block * sequence.block_size + position % sequence.block_size +
-         (origin.is_called() ? 1 : 0);
+  const std::uint64_t block_size = sequence.get_block_size(origin);
+  const Wide block = Wide{position / block_size} * site_count + rank;
+  return block * block_size + position % block_size + (origin.is_called() ? 1 : 0);
 }
 
 // Returns the most increments after the origin's value that stay within the bounds.

@@ -25,6 +25,9 @@ struct Sequence {
   // Returns the origin whose first value is `value`, or follows it if `is_called`.
   proto::SequenceOrigin make_origin(std::int64_t value, bool is_called, SiteId home_site) const;
 
+  std::uint64_t get_block_size(const proto::SequenceOrigin& current) const {
+    return current.block_size() != 0 ? current.block_size() : block_size;
+  }
   std::vector<SiteId> get_counter_sites() const;
   SiteId get_counter_site(SiteId home_site) const;
   // `counter` is the state at `site`. Throws Error (2200H) past the end of the sequence.

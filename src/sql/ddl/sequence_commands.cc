@@ -7,6 +7,7 @@
 
 #include "sql/bind/write_binder.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/sequence_move.h"
 #include "sql/catalog/sequence_suspension.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/sequence_options.h"
@@ -51,14 +52,16 @@ void clear_sequence(Column& column) {
 }
 
 void start_counter(SchemaContext& context, Sequence& sequence, const Table* owner,
-                   std::int64_t value, bool is_called) {
+                   std::int64_t value) {
   check_sequence_bounds(sequence, "RESTART", value);
   const StatementContext& session = context.get_session();
   const bool is_fixed = owner != nullptr && owner->fixed_site != 0;
   sequence.counter_key = make_sequence_key(context.draw_id(), 0);
   sequence.choose_layout(owner, session.get_site_count());
-  sequence.origin = sequence.make_origin(value, is_called,
-                                         is_fixed ? owner->fixed_site : session.get_home_site());
+  sequence.origin =
+      sequence.make_origin(value, false, is_fixed ? owner->fixed_site : session.get_home_site());
+  if (session.get_cluster_version() >= ClusterVersion::v5)
+    limit_block_size(sequence, sequence.block_size, sequence.origin);
 }
 
 // Calls `edit` for each column that takes its values from `sequence`, and stores their tables.
@@ -160,21 +163,24 @@ bool has_same_values(const Sequence& original, const Sequence& altered) {
 Task<> apply_alteration(SchemaContext& context, Sequence& sequence, NodeList options) {
   const Sequence original = resolve_site_count(sequence, context.get_session().get_site_count());
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, false);
-  proto::SequenceOrigin origin;
-  if (restart) {
-    origin.set_value(*restart);
-  } else {
-    const std::vector<proto::CounterState> counters = co_await read_counters(context, original);
-    if (has_suspended_counter(counters)) {
-      if (!has_same_values(original, sequence)) throw_suspension_error(sequence);
-      sequence.site_count = original.site_count;
-      apply_owner_option(context, sequence, options);
-      co_return;
-    }
-    origin = original.find_last_value(counters);
+  if (restart == original.start) {
+    start_counter(context, sequence, apply_owner_option(context, sequence, options), *restart);
+    co_return;
   }
-  const Table* owner = apply_owner_option(context, sequence, options);
-  start_counter(context, sequence, owner, origin.value(), origin.is_called());
+  if (restart) check_sequence_bounds(sequence, "RESTART", *restart);
+  const std::vector<proto::CounterState> counters = co_await read_counters(context, original);
+  if (!restart && has_suspended_counter(counters)) {
+    if (!has_same_values(original, sequence)) throw_suspension_error(sequence);
+    sequence.site_count = original.site_count;
+    apply_owner_option(context, sequence, options);
+    co_return;
+  }
+  start_counter(context, sequence, apply_owner_option(context, sequence, options), sequence.start);
+  const StatementContext& session = context.get_session();
+  const SequenceMovePlanner planner(original, counters, session.get_home_site(),
+                                    session.get_cluster_version() >= ClusterVersion::v5);
+  sequence.origin = planner.plan_alteration(sequence, restart);
+  check_sequence_bounds(sequence, "RESTART", sequence.origin.value());
 }
 
 void drop_sequence(const Sequence& sequence, CatalogChange& change) {
@@ -222,7 +228,7 @@ Task<> create_sequence(SchemaContext& context) {
   if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
   const Table* owner = apply_owner_option(context, sequence, options);
-  start_counter(context, sequence, owner, restart.value_or(sequence.start), false);
+  start_counter(context, sequence, owner, restart.value_or(sequence.start));
   Task<> storing = store_sequence(context, std::move(sequence));
   co_await storing;
 }
@@ -289,7 +295,7 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
                     .owner_column = position,
                     .is_identity = is_identity};
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
-  start_counter(context, sequence, &table, restart.value_or(sequence.start), false);
+  start_counter(context, sequence, &table, restart.value_or(sequence.start));
   column.sequence_id = sequence.id;
   if (!is_identity) column.default_text = format_default(context, sequence);
   context.put_sequence(std::move(sequence));
@@ -322,7 +328,7 @@ void store_owned_sequences(SchemaContext& context, Table& table, bool should_res
     if (original->owner_table_id != table.id) continue;
     Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
     if (sequence.is_identity) table.columns[sequence.owner_column].sequence_id = id;
-    if (should_restart) start_counter(context, sequence, &table, sequence.start, false);
+    if (should_restart) start_counter(context, sequence, &table, sequence.start);
     context.put_sequence(std::move(sequence));
   }
 }

@@ -7,7 +7,7 @@
 namespace interlock::sql {
 namespace {
 
-// The transaction holds no row, so it can wait for a refill or a schema change.
+// The transaction holds no table's row, so it can wait for a refill, a setval() or a schema change.
 constexpr Duration lock_timeout = 2s;
 
 Result<std::vector<proto::CounterState>> decode_states(Result<proto::RoundResult> result) {
@@ -23,6 +23,12 @@ Result<std::vector<proto::CounterState>> decode_states(Result<proto::RoundResult
     return Error(error_code::serialization_failure, "could not reach the counter of a sequence");
   }
   return states;
+}
+
+SequenceClient::Commands make_read_commands(const std::vector<SequenceClient::Counter>& counters) {
+  SequenceClient::Commands commands;
+  for (const SequenceClient::Counter& counter : counters) commands.push_back({counter, {}});
+  return commands;
 }
 
 }  // namespace
@@ -43,7 +49,7 @@ void SequenceClient::serve_queue(const std::string& queue_key, bool may_refill) 
   std::uint64_t count = 0;
   for (const Request& request : queue.running) count += request.count;
   commands[0].second.set_take_count(count);
-  run_commands(std::move(commands), may_refill, [this, &queue, queue_key](auto states) {
+  Callback on_result = [this, &queue, queue_key](auto states) {
     if (states.has_value() && states->front().needs_refill()) return serve_queue(queue_key, true);
     const std::vector<Request> requests = std::exchange(queue.running, {});
     if (queue.waiting.empty()) {
@@ -56,33 +62,67 @@ void SequenceClient::serve_queue(const std::string& queue_key, bool may_refill) 
       if (states.has_value())
         states->front().set_position(states->front().position() + request.count);
     }
+  };
+  run_commands(begin_transaction(), std::move(commands), {.may_write = may_refill},
+               std::move(on_result));
+}
+
+void SequenceClient::read_counters(const std::vector<Counter>& counters, Callback on_result) {
+  run_commands(begin_transaction(), make_read_commands(counters), {}, std::move(on_result));
+}
+
+void SequenceClient::update_counters(std::vector<Counter> counters, CommandFactory make_commands,
+                                     Callback on_result) {
+  constexpr RoundOptions locking{.may_write = true, .is_commit = false};
+  const std::uint64_t handle = begin_transaction();
+  const Callback write_counters = [=, this](auto states) {
+    if (!states.has_value()) return on_result(std::move(states));
+    run_commands(handle, make_commands(*states), {.may_write = true}, on_result);
+  };
+  const auto lock_counters = [=, this] {
+    run_commands(handle, make_read_commands(counters), locking, write_counters);
+  };
+  if (counters.size() == 1) return lock_counters();
+  // Concurrent updates would deadlock across sites, and block nextval() until their timeout. So
+  // they first queue for the lock of one key that has no row.
+  Counter mutex = counters.front();
+  mutex.key.push_back('m');
+  run_commands(handle, make_read_commands({mutex}), locking, [=](auto states) {
+    states.has_value() ? lock_counters() : on_result(std::move(states));
   });
 }
 
-void SequenceClient::run_commands(Commands commands, bool may_write, Callback on_result) {
+std::uint64_t SequenceClient::begin_transaction() {
+  running_[++last_handle_] = transactions_.begin_transaction(0);
+  return last_handle_;
+}
+
+void SequenceClient::run_commands(std::uint64_t handle, Commands commands, RoundOptions options,
+                                  Callback on_result) {
   std::uint64_t token = 0;
-  if (may_write) {
+  if (options.may_write) {
     environment_.fill_secure_random({reinterpret_cast<char*>(&token), sizeof(token)});
     token |= 1;
   }
   proto::Round round;
-  round.set_commit(true);
+  round.set_commit(options.is_commit);
   round.set_lock_timeout_us(lock_timeout.count());
+  proto::Part* part = nullptr;
   for (auto& [counter, command] : commands) {
     command.set_key(counter.key);
     command.set_refill_token(token);
-    proto::Part& part = *round.add_parts();
-    part.set_site(counter.site);
-    proto::Operation& operation = *part.add_operations() = make_counter_operation(command);
+    if (part == nullptr || part->site() != counter.site) part = round.add_parts();
+    part->set_site(counter.site);
+    proto::Operation& operation = *part->add_operations() = make_counter_operation(command);
     if (!counter.check.key().empty()) *operation.add_version_checks() = std::move(counter.check);
   }
-  const std::uint64_t handle = ++last_handle_;
-  kv::Transaction& transaction = *(running_[handle] = transactions_.begin_transaction(0));
-  transaction.run_round(std::move(round), [this, handle, on_result = std::move(on_result)](
-                                              Result<proto::RoundResult> result) {
-    running_.erase(handle);
-    on_result(decode_states(std::move(result)));
-  });
+  running_.at(handle)->run_round(
+      std::move(round),
+      [this, handle, options, on_result = std::move(on_result)](Result<proto::RoundResult> result) {
+        Result<std::vector<proto::CounterState>> states = decode_states(std::move(result));
+        if (options.is_commit || !states.has_value()) running_.erase(handle);
+        on_result(std::move(states));
+      });
 }
 
 }  // namespace interlock::sql

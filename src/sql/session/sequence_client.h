@@ -31,8 +31,10 @@ class SequenceClient {
     std::string key;
     proto::VersionCheck check;
   };
+  // The commands of one site are adjacent, and have no key yet.
   using Commands = std::vector<std::pair<Counter, proto::CounterCommand>>;
   using Callback = std::function<void(Result<std::vector<proto::CounterState>>)>;
+  using CommandFactory = std::function<Commands(const std::vector<proto::CounterState>&)>;
 
   SequenceClient(kv::TransactionService& transactions, EngineEnvironment& environment)
       : transactions_(transactions), environment_(environment) {}
@@ -40,8 +42,12 @@ class SequenceClient {
   // Takes `count` consecutive positions, from that of the one resulting state. Requests that arrive
   // while one is running share the next transaction.
   void take_positions(const Counter& counter, std::uint64_t count, Callback on_result);
-  // Runs `commands`, which are for different sites and have no key yet, in one transaction.
-  void run_commands(Commands commands, bool may_write, Callback on_result);
+  // Reads `counters`, which are at different sites, in one transaction.
+  void read_counters(const std::vector<Counter>& counters, Callback on_result);
+  // Locks and reads `counters`, and commits the commands that `make_commands` returns for their
+  // states. No value is handed out in between. Those commands may be for any site.
+  void update_counters(std::vector<Counter> counters, CommandFactory make_commands,
+                       Callback on_result);
 
  private:
   struct Request {
@@ -55,7 +61,16 @@ class SequenceClient {
     std::vector<Request> waiting;
   };
 
+  struct RoundOptions {
+    bool may_write = false;
+    bool is_commit = true;
+  };
+
   void serve_queue(const std::string& queue_key, bool may_refill);
+  std::uint64_t begin_transaction();  // Returns its key in running_.
+  // The result has the state before each site's first command. An error ends the transaction.
+  void run_commands(std::uint64_t handle, Commands commands, RoundOptions options,
+                    Callback on_result);
 
   kv::TransactionService& transactions_;
   EngineEnvironment& environment_;

@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "base/future.h"
+#include "sql/catalog/sequence_move.h"
 #include "sql/catalog/sequence_suspension.h"
 #include "sql/parse/nodes.h"
 #include "sql/parse/quoting.h"
@@ -66,24 +69,74 @@ class CounterRequest {
       std::make_shared<std::optional<Result<CounterStates>>>();
 };
 
-// Runs the command of `make_command` for each of the sequence's counters, by its index.
-template <typename MakeCommand>
-Task<CounterStates> run_at_all_counters(Session& session, const Sequence& sequence, bool may_write,
-                                        const MakeCommand& make_command) {
-  SequenceClient::Commands commands;
-  for (const SiteId site : sequence.get_counter_sites()) {
-    commands.emplace_back(make_counter(session, sequence, site),
-                          make_command(site, commands.size()));
-  }
-  CounterRequest request;
-  session.get_engine().sequence_client.run_commands(std::move(commands), may_write,
-                                                    request.get_callback());
-  co_return co_await request.wait_for_result(session, sequence);
+std::vector<SequenceClient::Counter> list_counters(Session& session, const Sequence& sequence) {
+  std::vector<SequenceClient::Counter> counters;
+  for (const SiteId site : sequence.get_counter_sites())
+    counters.push_back(make_counter(session, sequence, site));
+  return counters;
 }
 
 Task<CounterStates> read_counters(Session& session, const Sequence& sequence) {
-  const auto make_read = [](SiteId, std::size_t) { return proto::CounterCommand(); };
-  co_return co_await run_at_all_counters(session, sequence, false, make_read);
+  CounterRequest request;
+  session.get_engine().sequence_client.read_counters(list_counters(session, sequence),
+                                                     request.get_callback());
+  co_return co_await request.wait_for_result(session, sequence);
+}
+
+// A site without a counter stores a copy of the one that it uses, from which a forced recovery of
+// that counter's site can continue.
+SequenceClient::Commands make_plan_commands(const Sequence& sequence, const CounterPlan& plan,
+                                            SiteId site_count) {
+  SequenceClient::Commands commands;
+  for (SiteId site = 1; site <= site_count; ++site) {
+    const SequenceClient::Counter counter{site, sequence.counter_key};
+    *commands.emplace_back(counter, proto::CounterCommand()).second.mutable_origin() = plan.origin;
+    const std::uint64_t position = plan.positions[(site - 1) % plan.positions.size()];
+    if (position != 0)
+      commands.emplace_back(counter, proto::CounterCommand()).second.set_min_position(position);
+  }
+  return commands;
+}
+
+// Stores the plan that `make_plan` returns for the locked counters, and returns it.
+Task<CounterPlan> move_counters(Session& session, const Sequence& sequence,
+                                std::function<CounterPlan(const SequenceMovePlanner&)> make_plan) {
+  const auto plan = std::make_shared<CounterPlan>();
+  const auto make_commands = [sequence, make_plan, weak_plan = std::weak_ptr(plan),
+                              &service = session.get_engine().transactions](
+                                 const CounterStates& states) -> SequenceClient::Commands {
+    const std::shared_ptr<CounterPlan> awaited_plan = weak_plan.lock();
+    if (!awaited_plan) return {};
+    *awaited_plan = make_plan({sequence, states, service.get_home_site(),
+                               service.get_cluster_version() >= ClusterVersion::v5});
+    return make_plan_commands(sequence, *awaited_plan, service.get_site_count());
+  };
+  CounterRequest request;
+  session.get_engine().sequence_client.update_counters(list_counters(session, sequence),
+                                                       make_commands, request.get_callback());
+  co_await request.wait_for_result(session, sequence);
+  co_return *plan;
+}
+
+Task<CounterPlan> advance_past(Session& session, const Sequence& sequence, std::int64_t value) {
+  return move_counters(session, sequence,
+                       [value](const auto& planner) { return planner.plan_advance(value); });
+}
+
+SequenceHistory::Usage& get_usage(Session& session, const Sequence& sequence) {
+  SequenceHistory::Usage& usage = session.get_sequence_history().get_usage(sequence.id);
+  if (usage.counter_key == sequence.counter_key) return usage;
+  // Another session's ALTER SEQUENCE may come between the two calls of a reservation.
+  if (session.get_transaction().get_catalog()) usage = {};
+  if (usage.spare_range && !usage.spare_range->is_drawn) usage.spare_range.reset();
+  usage.counter_key = sequence.counter_key;
+  return usage;
+}
+
+// Returns `value` to a caller that may compute the argument of setval() from it.
+Value deliver_value(Session& session, const Sequence& sequence, std::int64_t value) {
+  get_usage(session, sequence).receiving_transaction = session.get_transaction().get_number();
+  return Value(value);
 }
 
 Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& sequence,
@@ -97,6 +150,16 @@ Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& se
   std::vector<std::int64_t> values(count);
   for (std::size_t index = 0; index < count; ++index) {
     values[index] = sequence.get_value(site, states[0], states[0].position() + index);
+  }
+  SequenceHistory::Usage& usage = get_usage(session, sequence);
+  usage.drawing_transaction = session.get_transaction().get_number();
+  if (auto& range = usage.spare_range; range && !range->is_drawn && count == 1 &&
+                                       states[0].has_origin() &&
+                                       range->move_count == states[0].origin().move_count()) {
+    range->is_drawn = true;
+    values[0] = range->first;
+  } else {
+    range.reset();
   }
   session.get_sequence_history().record_value(sequence.id, values.back(), true);
   co_return values;
@@ -153,12 +216,12 @@ void check_writable(Session& session, const char* function) {
 Task<Value> take_next_value(Session& session, const Sequence& sequence, const Row&) {
   check_writable(session, "nextval()");
   const std::vector<std::int64_t> values = co_await take_values(session, sequence, 1);
-  co_return Value(values[0]);
+  co_return deliver_value(session, sequence, values[0]);
 }
 
 Task<Value> get_current_value(Session& session, const Sequence& sequence, const Row&) {
   if (const auto value = session.get_sequence_history().find_value(sequence.id))
-    co_return Value(*value);
+    co_return deliver_value(session, sequence, *value);
   throw_error(error_code::object_not_in_prerequisite_state,
               "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
 }
@@ -173,7 +236,62 @@ Task<Value> get_last_session_value(Session& session, Row) {
   }
   session.get_authorization().get_privileges().check_privilege(
       {identify_object(*sequence), can_read});
-  co_return Value(history.find_value(sequence->id).value());
+  co_return deliver_value(session, *sequence, history.find_value(sequence->id).value());
+}
+
+// A refusal of setval() that a repetition of its statement may avoid.
+struct ReservationConflict : Error {
+  explicit ReservationConflict(Error error) : Error(std::move(error)) {}
+};
+
+Error make_conflict_error(std::string_view code, const Sequence& sequence,
+                          const SequenceMove& move) {
+  Error error(code, fmt::format("setval: sequence \"{}\" may have handed out values between this "
+                                "session's {} and {} to other sessions",
+                                sequence.name, move.received_value.value(), move.value));
+  error.hint = "Call nextval() and setval() again, in one transaction.";
+  return error;
+}
+
+// True if the relative `move` goes forward, and no further than the spare range that it starts in.
+bool is_within_spare_range(const Sequence& sequence, const SequenceHistory::Usage& usage,
+                           const SequenceMove& move) {
+  const auto& range = usage.spare_range;
+  if (!move.is_relative || !range || !range->is_drawn || range->first != move.received_value)
+    return false;
+  const __int128 last = __int128{move.value} - (move.is_called ? 0 : sequence.increment);
+  return last >= std::min(range->first, range->last) && last <= std::max(range->first, range->last);
+}
+
+Task<> apply_move(Session& session, const Sequence& sequence, SequenceMove move) {
+  const SequenceHistory::Usage usage = get_usage(session, sequence);
+  if (is_within_spare_range(sequence, usage, move)) {
+    // All sites are past the range already, but other sessions may have earlier spare ranges.
+    co_await advance_past(session, sequence, usage.spare_range->first);
+    co_return;
+  }
+  const bool can_retry = usage.drawing_transaction == session.get_transaction().get_number();
+  // The statement was repeated without the nextval() that came before it.
+  if (move.is_relative && usage.spare_range && !usage.spare_range->is_drawn && can_retry)
+    throw make_conflict_error(error_code::serialization_failure, sequence, move);
+  Task<CounterPlan> moving = move_counters(
+      session, sequence, [move](const auto& planner) { return planner.plan_setval(move); });
+  const CounterPlan plan = co_await moving;
+  if (!plan.has_conflict) co_return;
+  if (plan.spare_range) {
+    get_usage(session, sequence).spare_range = {plan.spare_range->first, plan.spare_range->last,
+                                                plan.origin.move_count()};
+  }
+  if (!plan.spare_range || !can_retry)
+    throw make_conflict_error(error_code::object_not_in_prerequisite_state, sequence, move);
+  throw ReservationConflict(make_conflict_error(error_code::serialization_failure, sequence, move));
+}
+
+// Later calls of setval() are not relative to the values that the session has received so far.
+void finish_move(Session& session, const Sequence& sequence) {
+  SequenceHistory::Usage& usage = get_usage(session, sequence);
+  usage.receiving_transaction.reset();
+  usage.spare_range.reset();
 }
 
 Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arguments) {
@@ -185,28 +303,38 @@ Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arg
                 "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
                 sequence.name, sequence.min_value, sequence.max_value);
   }
-  const auto make_command = [&](SiteId, std::size_t) {
-    proto::CounterCommand command;
-    *command.mutable_origin() = sequence.make_origin(value, is_called, get_home_site(session));
-    return command;
-  };
-  co_await run_at_all_counters(session, sequence, true, make_command);
+  SequenceMove move{.value = value, .is_called = is_called};
+  const SequenceHistory::Usage usage = get_usage(session, sequence);
+  if (usage.receiving_transaction)
+    move.received_value = session.get_sequence_history().find_value(sequence.id);
+  // Other sessions may have taken later values before this one received the first of a spare range.
+  move.is_relative = move.received_value &&
+                     (usage.receiving_transaction == session.get_transaction().get_number() ||
+                      (usage.spare_range && usage.spare_range->is_drawn));
+  co_await apply_move(session, sequence, move);
+  finish_move(session, sequence);
   session.get_changes().mark_irreversible();
   if (is_called) session.get_sequence_history().record_value(sequence.id, value, false);
   co_return Value(value);
 }
 
-// Unlike setval() it never moves a counter back, so it is safe beside nextval().
+// The session repeats a statement that fails with stale_catalog if it can, and reports 40001 if
+// not.
+Task<Value> call_setval(Session& session, Row arguments) {
+  Task<Value> call =
+      call_with_sequence<set_value, privilege::update>(session, std::move(arguments));
+  try {
+    co_return co_await call;
+  } catch (ReservationConflict& conflict) {
+    conflict.code = error_code::stale_catalog;
+    throw;
+  }
+}
+
 Task<Value> advance_counters(Session& session, const Sequence& sequence, const Row& arguments) {
   check_writable(session, "interlock_advance_sequence()");
-  const CounterStates states = co_await read_counters(session, sequence);
-  const auto make_command = [&](SiteId site, std::size_t index) {
-    proto::CounterCommand command;
-    command.set_min_position(
-        sequence.find_position_after(site, states[index], arguments[1].get_integer()));
-    return command;
-  };
-  co_await run_at_all_counters(session, sequence, true, make_command);
+  co_await advance_past(session, sequence, arguments[1].get_integer());
+  finish_move(session, sequence);
   co_return arguments[1];
 }
 
@@ -286,9 +414,8 @@ std::span<const SessionFunctionDefinition> get_sequence_functions() {
        at_once},
       {{"pg_get_serial_sequence", {text, text}, text}, find_serial_sequence, false, at_once},
       {{"pg_sequence_last_value", {text}, bigint}, call_with_sequence<read_last_value, can_read>},
-      {{"setval", {text, bigint}, bigint}, call_with_sequence<set_value, privilege::update>},
-      {{"setval", {text, bigint, boolean}, bigint},
-       call_with_sequence<set_value, privilege::update>},
+      {{"setval", {text, bigint}, bigint}, call_setval},
+      {{"setval", {text, bigint, boolean}, bigint}, call_setval},
   };
   return functions;
 }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace interlock::sql {
@@ -17,6 +18,24 @@ class SequenceHistory {
   std::uint64_t get_last_sequence_id() const { return last_sequence_id_; }
   // `is_last` makes lastval() use this sequence.
   void record_value(std::uint64_t sequence_id, std::int64_t value, bool is_last);
+
+  // What setval() needs to know of the session's earlier calls. Repeated steps do not undo it.
+  struct Usage {
+    std::string counter_key;
+    // The numbers of the transactions that drew the value of find_value(), and that last received
+    // a value from nextval(), currval() or lastval(). setval() clears the latter.
+    std::optional<std::uint64_t> drawing_transaction;
+    std::optional<std::uint64_t> receiving_transaction;
+    // Values that a refused reservation has taken from all sites, for the next attempt.
+    struct SpareRange {
+      std::int64_t first = 0;
+      std::int64_t last = 0;
+      std::uint64_t move_count = 0;  // A later setval() invalidates the range.
+      bool is_drawn = false;         // `first` is the value of find_value().
+    };
+    std::optional<SpareRange> spare_range;
+  };
+  Usage& get_usage(std::uint64_t sequence_id) { return usages_[sequence_id]; }
 
   // Step numbers do not decrease until commit_steps().
   void begin_step(std::size_t step_number) { step_number_ = step_number; }
@@ -32,6 +51,7 @@ class SequenceHistory {
   };
 
   absl::flat_hash_map<std::uint64_t, std::int64_t> values_;
+  absl::flat_hash_map<std::uint64_t, Usage> usages_;
   std::uint64_t last_sequence_id_ = 0;
   std::size_t step_number_ = 0;
   std::vector<UndoEntry> undo_log_;  // At most one entry for each step and sequence.
