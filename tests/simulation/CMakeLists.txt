@@ -16,7 +16,11 @@ add_test(NAME simulation
                  --require "availability probes=5000" --require "sales refused=3000"
                  --require "rollbacks to a savepoint=5000" --require "snapshots installed=100"
                  --require "pg_xact_status: committed=5000" --require "schema changes committed=400")
-add_test(NAME simulation_with_sequence_clients COMMAND simulate --sequence-clients --seeds 1:300)
+add_test(NAME simulation_with_sequence_clients
+         COMMAND simulate --sequence-clients --seeds 1:200 --require "ranges reserved=800"
+                 --require "sequences set=500")
+add_test(NAME simulation_of_upgrades_with_sequence_clients
+         COMMAND simulate --upgrade --sequence-clients --seeds 1:40 --require "ranges reserved=100")
 add_test(NAME simulation_with_limit_clients COMMAND simulate --limit-clients --seeds 1:500)
 add_test(NAME simulation_with_statement_clients
          COMMAND simulate --statement-clients --seeds 1:60

@@ -1,0 +1,63 @@
+# Moving a sequence whose sites hand out values out of order
+
+## Problem
+
+An independent tester (a model) showed two failures of `setval()`, which restarted every site's counter at its argument.
+
+- `setval(s, nextval(s) + 9)` at a site that lagged moved the other sites back: 505 distinct ids in 1,000 rows, without concurrency.
+- `setval(s, max(id))` between inserts gave each site a new block of a million, and exhausted a `serial` after 3,221 rows.
+
+Reading found more of the kind: `setval(s, nextval(s), false)`; a constant such as `setval(s, 60)` or `RESTART WITH 60` after 50 rows, whose ids reach 149 on
+three sites; and the same exhaustion by `interlock_advance_sequence()` and by any `ALTER SEQUENCE`. All options below were compared by reasoning. Only the chosen ones were built.
+
+## When a call moves back
+
+The argument alone cannot tell: 10 may be `nextval() + 9`, `max(id)` or a constant.
+
+| Rule | Why not |
+|---|---|
+| Never | Tests and scripts reset sequences with `setval(s, 1, false)` |
+| Only the caller's site moves back | After ids are renumbered, the other sites stay exhausted |
+| If the value is below the caller's site's last one | A constant that is ahead on PostgreSQL can be below it |
+| If it is below the count of values handed out, as on PostgreSQL | `nextval() + 9` at a lagging site is below it |
+| **Both of those, and below the session's own last value** | Chosen. Each doubt is decided against repeating |
+
+The count is the sum of the sites' positions, less `skipped_count` in the origin. The session's value matters because a failover between two calls moves the site's position.
+The cost: `setval(s, 100)` can be followed by 150.
+
+## Owning a range
+
+With strided values, 2 to 10 may be in use when `nextval()` returns 1, and `nextval()` cannot ask other sites. So `setval()` checks the range under the locks of all counters.
+
+| After a conflict | Why not |
+|---|---|
+| Only refuse | The lagging site fails for ever |
+| Move all sites past the furthest value, and retry | Fails again whenever another site takes a value within a round trip |
+| Give the caller's site a first block | Fails again if that site is busy |
+| **Take a spare range for the session, and retry** | Chosen. The second attempt cannot conflict |
+
+Only a value from the same transaction counts as the start of a range. `SELECT nextval(s)` and then `SELECT setval(s, 5000000)` is more often a plain move, and must not be refused.
+The error has the internal code for a stale catalog, which makes the session repeat the statement where it can.
+
+## Exhaustion
+
+Every site must continue past the value, so any block that it passes is lost. Blocks that grow with use would put gaps into the values of a single site's clients.
+Dividing the size by 1,000 at each move that loses blocks limits the loss to about a million values a site, once, and keeps runs of 1,000 after a single move.
+
+## Locks
+
+The read and the write are one transaction, so `nextval()` waits about two round trips for a move instead of one. Concurrent moves would deadlock across sites, and block
+`nextval()` until a timeout. They first queue for one key at one site, which costs them a third round trip.
+
+## Wrong guesses
+
+The first version failed 5 of 40 seeds of `simulate --sequence-clients`, and none of the cluster tests showed either cause.
+
+- The session forgot its last value when the counters' key changed. Another session's `ALTER SEQUENCE` between the two calls then made the reservation a plain move.
+- A `setval()` within a spare range needed no transaction, since all sites were past it. But another session could then get an earlier spare range, after that call had returned.
+
+## Left open
+
+- A range whose two calls are in different transactions moves no other site back, but can contain its values.
+- `setval(s, max(id))` beside inserts races as on PostgreSQL, but for round trips instead of microseconds.
+- Blocks shrink only from cluster version 5, and a node of 0.3.1 keeps its old `setval()`.
