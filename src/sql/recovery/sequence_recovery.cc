@@ -40,8 +40,12 @@ std::string make_skip_prefix(const Sequence& sequence) {
   return make_recovery_key(RecoveryRowKind::sequence_skip) + sequence.counter_key;
 }
 
+// True if each position has the same value in both.
 bool have_same_origin(const proto::CounterState& left, const proto::CounterState& right) {
-  return serialize_message(left.origin()) == serialize_message(right.origin());
+  const auto get_layout = [](const proto::SequenceOrigin& origin) {
+    return std::tuple(origin.value(), origin.is_called(), origin.first_site(), origin.block_size());
+  };
+  return get_layout(left.origin()) == get_layout(right.origin());
 }
 
 Task<> read_sequence_records(RecoveryStep& step, std::vector<SequenceRecords>& page) {
@@ -78,7 +82,7 @@ const proto::SequenceOrigin* find_source_origin(const SequenceRecords& records,
                                                 const proto::RecoveryProgress& progress) {
   const auto get_rank = [&](const proto::SequenceOrigin& origin) {
     return std::tuple(records.sequence.increment > 0 ? origin.value() : ~origin.value(),
-                      origin.is_called(), origin.first_site());
+                      origin.is_called(), origin.move_count(), origin.first_site());
   };
   const proto::SequenceOrigin* furthest = nullptr;
   for (const SiteId site : records.sites_with_origin) {

@@ -210,8 +210,6 @@ def test_forced_site_continues_beyond_imported_ids(start_cluster, first_id, incr
                                            "WHERE site = 1") >= first_id * increment + 400
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-431: no other site has a counter that shows the lost advance")
 def test_sequence_with_one_counter_continues_beyond_imported_ids(start_cluster):
     """The repair's skip of an eighth of the values ends among the imported ids."""
     cluster = start_cluster(2)
