@@ -4,8 +4,6 @@
 
 #include "sql/execute/operation_executor.h"
 #include "storage/rows/rocksdb_row_store.h"
-#include "txn/protocol.h"
-#include "txn/waiting_results.h"
 
 namespace interlock::node {
 namespace {
@@ -49,6 +47,10 @@ net::PeerNetworkOptions make_listening_options(
   return result;
 }
 
+std::size_t get_max_reply_bytes(const Settings& settings) {
+  return std::max(settings.query_memory_bytes, std::size_t{32} << 20);
+}
+
 site::ReplicaOptions make_replica_options(const NodeOptions& options, const Settings& settings,
                                           mirror::MirrorSet& views,
                                           mirror::MirrorService& mirrors) {
@@ -61,15 +63,10 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
                               .mirrors = &mirrors,
                               .has_mirrors_on_followers = settings.has_mirrors_on_followers,
                               .worker_thread_count = settings.worker_thread_count,
+                              .max_reply_bytes = get_max_reply_bytes(settings),
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;
   return result;
-}
-
-// Returns 0 for a small reply, so that most never touch a counter that threads share.
-std::size_t measure_large_results(const proto::GatewayReply& reply) {
-  const std::size_t byte_count = txn::estimate_size(reply.round().results());
-  return byte_count > txn::max_small_result_bytes ? byte_count : 0;
 }
 
 storage::PostFunction make_post_function(net::EventLoop& loop) {
@@ -92,6 +89,7 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       query_resources_(settings.query_memory_bytes, options.data_directory),
       executor_(
           sql::create_operation_executor(query_resources_, address_.site, net::read_wall_clock)),
+      reply_budget_(get_max_reply_bytes(settings), query_resources_.get_measured_memory()),
       views_(address_.site, options.config.topology.sites.size()),
       mirror_thread_(
           {tls, make_network_options(options, settings),
@@ -128,12 +126,9 @@ ReplicaThread::~ReplicaThread() { stop(); }
 
 std::uint32_t ReplicaThread::add_gateway(net::EventLoop& loop,
                                          std::function<void(proto::GatewayReply)> receive_reply) {
-  reply_channels_.emplace_back(
-      loop, [this, receive = std::move(receive_reply)](proto::GatewayReply reply) {
-        if (const std::size_t byte_count = measure_large_results(reply))
-          queued_result_bytes_ -= byte_count;
-        receive(std::move(reply));
-      });
+  reply_channels_.emplace_back(loop, [receive = std::move(receive_reply)](QueuedReply queued) {
+    receive(std::move(queued.reply));
+  });
   return static_cast<std::uint32_t>(reply_channels_.size() - 1);
 }
 
@@ -234,7 +229,7 @@ void ReplicaThread::post_stream_message(NodeAddress destination, proto::StreamMe
 }
 
 std::size_t ReplicaThread::get_bulk_backlog_bytes(NodeAddress destination) const {
-  if (destination == address_) return queued_result_bytes_;
+  if (destination == address_) return reply_budget_.get_used_bytes();
   return network_.get_backlog_byte_count(destination, bulk_stream);
 }
 
@@ -246,10 +241,9 @@ LinkCounters ReplicaThread::read_link_counters(NodeAddress destination) {
 void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
   // A late reply can name a gateway of an earlier start that had more threads.
   if (reply.gateway_index() >= reply_channels_.size()) return;
-  MessageChannel<proto::GatewayReply>& channel = reply_channels_[reply.gateway_index()];
-  if (const std::size_t byte_count = measure_large_results(reply))
-    queued_result_bytes_ += byte_count;
-  channel.push_message(std::move(reply));
+  MessageChannel<QueuedReply>& channel = reply_channels_[reply.gateway_index()];
+  if (std::optional<QueuedReply> queued = reply_budget_.admit_reply(std::move(reply)))
+    channel.push_message(std::move(*queued));
 }
 
 WorkerPool& ReplicaThread::get_pool(txn::WorkKind kind) {

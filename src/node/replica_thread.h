@@ -13,6 +13,7 @@
 #include "node/mirror_thread.h"
 #include "node/node.h"
 #include "node/query_resources.h"
+#include "node/reply_budget.h"
 #include "node/threads.h"
 #include "node/turn_pacer.h"
 #include "node/wan_thread.h"
@@ -113,8 +114,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   const std::unique_ptr<kv::RowStore> row_store_;
   DiskQueryResources query_resources_;
   const std::unique_ptr<kv::OperationExecutor> executor_;
-  std::deque<MessageChannel<proto::GatewayReply>> reply_channels_;
-  std::atomic<std::size_t> queued_result_bytes_ = 0;  // In those channels.
+  ReplyBudget reply_budget_;
+  std::deque<MessageChannel<QueuedReply>> reply_channels_;
   mirror::MirrorSet views_;
   const std::shared_ptr<txn::StatementHistory> statement_history_ =
       std::make_shared<txn::StatementHistory>();

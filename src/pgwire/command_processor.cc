@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "kv/discarded_results.h"
 #include "pgwire/message_writer.h"
 
 namespace interlock::pgwire {
@@ -91,6 +92,7 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     }
     if (session_.get_scheduler().has_committed())
       throw ConnectionEnd{make_lost_result_error(*failure)};
+    if (kv::has_discarded_results(*failure)) throw ConnectionEnd{failure};
     Task<std::optional<Error>> resolution = session_.resolve_failure(
         std::move(*failure),
         can_repeat_steps_ && (pending_results_.empty() || !pending_results_.front().has_started));

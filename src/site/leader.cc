@@ -46,6 +46,11 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
               },
           .max_worker_operation_count = 2 * resources.options.worker_thread_count,
           .is_congested = std::bind_front(&Leader::is_congested, this),
+          .get_reply_backlog_bytes =
+              [this](NodeId node) {
+                return resources_.environment.get_bulk_backlog_bytes({context_.site, node});
+              },
+          .reply_memory = MemoryBudget(resources.options.max_reply_bytes),
           .get_recovery_status = resources.get_recovery_status,
           .contention = resources.options.contention,
           .mirrors = resources.options.mirrors != nullptr ? resources.options.views : nullptr,
@@ -415,6 +420,12 @@ void Leader::abort_node_transactions(NodeId node) {
 
 // Results travel to the leader of another site, and to any node of this one.
 bool Leader::is_congested(SiteId home_site) const {
+  // Waiting before a scan is better than refusing its results.
+  const MemoryBudget& replies = context_.reply_memory;
+  if (home_site == context_.site &&
+      replies.get_used_bytes() + context_.get_reply_backlog_bytes(resources_.options.address.node) >
+          replies.get_limit() / 4)
+    return true;
   for (const NodeId node : get_site_nodes(home_site)) {
     if (resources_.environment.get_bulk_backlog_bytes({home_site, node}) > max_bulk_backlog_bytes)
       return true;

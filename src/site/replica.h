@@ -50,6 +50,8 @@ struct ReplicaOptions {
   // From this rate of the log on, standby mirrors get rows without their versions.
   std::size_t min_unversioned_bytes_per_second = std::size_t{512} << 10;
   std::size_t worker_thread_count = 8;
+  // Of the large results that wait for the log, or for one node's gateways.
+  std::size_t max_reply_bytes = std::size_t{512} << 20;
   // This many decisions of each home site are retained even after all participants have them, for
   // the case that the home site and a participant lose them together.
   std::size_t retained_decision_count = 1024;

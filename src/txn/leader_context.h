@@ -35,6 +35,10 @@ struct LeaderContext {
   std::size_t max_worker_operation_count = 16;
   // True while large messages for the clients of `home_site` wait for the network.
   std::function<bool(SiteId home_site)> is_congested = [](SiteId) { return false; };
+  // Returns the size of the large replies that the gateways of `node` have yet to take.
+  std::function<std::size_t(NodeId node)> get_reply_backlog_bytes = [](NodeId) { return 0; };
+  // The results of finished rounds, until they are sent. Its limit covers that backlog too.
+  MemoryBudget reply_memory = MemoryBudget();
   std::function<kv::RecoveryStatus()> get_recovery_status = [] { return kv::RecoveryStatus(); };
   ContentionOptions contention;
   const mirror::MirrorSet* mirrors = nullptr;  // Null if this node can keep none.

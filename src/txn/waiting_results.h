@@ -31,6 +31,25 @@ class WaitingResults {
     error.hint = "Retry the transaction, or send large reads in batches of their own.";
     return error;
   }
+  // For the results of a finished round, in place of the above. Once the round has committed, they
+  // must reach the gateway at `node`.
+  [[nodiscard]] std::optional<Error> reserve_reply_bytes(LeaderContext& context, NodeId node,
+                                                         std::size_t byte_count) {
+    memory_.reset();
+    if (byte_count <= max_small_result_bytes) return std::nullopt;
+    MemoryBudget& budget = context.reply_memory;
+    const std::size_t used_bytes = budget.get_used_bytes() + context.get_reply_backlog_bytes(node);
+    if (used_bytes == 0 || used_bytes + byte_count <= budget.get_limit()) {
+      memory_.emplace(budget).resize(byte_count);
+      return std::nullopt;
+    }
+    Error error = make_site_error(
+        context.site,
+        fmt::format("has reached its limit of {} MiB for results that wait to be sent",
+                    budget.get_limit() >> 20));
+    error.hint = "Retry the transaction, or send large reads in batches of their own.";
+    return error;
+  }
   void release_bytes() { memory_.reset(); }
 
  private:

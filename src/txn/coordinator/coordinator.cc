@@ -526,10 +526,11 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
   if (site->part_index >= 0) {
     transaction->results[site->part_index] = std::move(*reply.mutable_result());
   }
-  if (std::ranges::none_of(transaction->sites, &SiteState::is_reply_pending)) {
-    transaction->waiting_results.release_bytes();
-  } else if (const auto error = transaction->waiting_results.reserve_bytes(
-                 context_, estimate_size(transaction->results))) {
+  const std::size_t result_bytes = estimate_size(transaction->results);
+  if (const auto error = std::ranges::any_of(transaction->sites, &SiteState::is_reply_pending)
+                             ? transaction->waiting_results.reserve_bytes(context_, result_bytes)
+                             : transaction->waiting_results.reserve_reply_bytes(
+                                   context_, transaction->gateway.node(), result_bytes)) {
     return abort_transaction(*transaction, kv::encode_error(*error));
   }
   try_finish_round(*transaction);
@@ -678,6 +679,7 @@ void Coordinator::send_result(Transaction& transaction) {
   reply.mutable_round()->set_round_number(transaction.request.round_number());
   if (!transaction.request.commit()) describe_locks(transaction, *reply.mutable_round());
   reply.mutable_round()->mutable_results()->Swap(&transaction.results);
+  transaction.waiting_results.release_bytes();
   send_to_gateway_(transaction.gateway, std::move(reply));
   transaction.phase = Phase::idle;
   if (std::exchange(transaction.has_failed, false) && !transaction.request.has_savepoint()) {

@@ -334,7 +334,25 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     return found == attempts_by_id_.end() ? nullptr : found->second;
   }
 
+  // The round has ended, but this node could not queue its results. An earlier error, such as a
+  // timeout, must not be reported: it would deny the commit.
+  void receive_discarded_round(const proto::RoundReply& reply) {
+    Attempt* attempt = find_attempt(reply.transaction_id());
+    if (attempt == nullptr || reply.round_number() != attempt->round_number ||
+        (attempt->phase != Phase::sent && attempt->phase != Phase::resolving))
+      return;
+    if (!attempt->is_commit_sent) {
+      return abort_attempt(
+          *attempt, make_site_error(get_home_site(), "has no memory for the results at this node"));
+    }
+    attempt->error = kv::decode_error(reply.error());
+    attempt->error->hint = fmt::format("Call pg_xact_status('{}').", to_integer(*attempt->id));
+    report_error(*attempt);
+  }
+
   void receive_round_reply(proto::RoundReply& reply) {
+    if (reply.error().code() == error_code::statement_completion_unknown)
+      return receive_discarded_round(reply);
     if (reply.has_error()) abandon_times_.erase(TransactionId{reply.transaction_id()});
     Attempt* attempt = find_attempt(reply.transaction_id());
     if (attempt == nullptr) return;
