@@ -55,6 +55,8 @@ The first version failed 5 of 40 seeds of `simulate --sequence-clients`, and non
 
 - The session forgot its last value when the counters' key changed. Another session's `ALTER SEQUENCE` between the two calls then made the reservation a plain move.
 - A `setval()` within a spare range needed no transaction, since all sites were past it. But another session could then get an earlier spare range, after that call had returned.
+- A later seed had an advance between the two calls of `setval(s, nextval(s), false)`, which then returned the value that the advance had passed.
+  PostgreSQL has that race too, but `move_count` shows it, so the value is no longer returned.
 
 ## Left open
 

@@ -29,14 +29,11 @@ portals' parameters, `COPY`'s buffers, notices, the replies to many Describe mes
 With 200 such clients on an overloaded machine, the peak was 3,917 MiB in one run before these fixes, and 3,049 MiB in one after them. With only the first and third, four runs
 of 150 or 200 clients had 2,809 to 2,983 MiB, and once 4,180 MiB, without a profile.
 
-**Open.** A follower takes results from its log, and nothing slows the leader while that follower's SQL threads stall. With those threads stopped by `strace`, 20 waiting commits with 40 MB of results each
-grew the follower by 1.0 to 1.2 GB, about 80 MB for each that committed: the leader and the follower's log both reply. The remaining rounds ended after about 4 s, so the growth
-is limited only by what the leader commits in that time. `test_results_for_stalled_sql_threads_of_follower_have_bounded_memory` expects the failure. No fix was built:
-the results belong to committed transactions, so the follower cannot drop them, and the replica thread must not write them to a file. A stalled disk was not tested.
-Only the disk's reserve limits the file, so unread results can take the temporary space of sorts.
+**Replies.** Results that waited for the log, or for a follower's stalled SQL threads, got [their limit](unlimited-queued-replies.md) later.
+
+**Open.** Only the disk's reserve limits the file, so unread results can take the temporary space of sorts.
 
 **Cost.** Large requests get 53200 while connections hold about 1.1 GiB. No holder is ended automatically: an administrator does that. Each connection
 can still have a few MiB outside the budget, such as its settings and socket buffers. Throughput was not measured.
 
-**Tests.** `tests/cluster/limits/test_connection_memory.py`. Its case `after_write` is an intermittent expected failure: an independent tester (a model) still saw 3,616 MiB in one of four runs,
-against a bound of 3,500. Concurrent scans, unread results and the log each keep their own limit, but not their sum.
+**Tests.** `tests/cluster/limits/test_connection_memory.py`.

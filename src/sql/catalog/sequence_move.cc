@@ -72,8 +72,8 @@ CounterPlan SequenceMovePlanner::plan_setval(const SequenceMove& move) const {
   } else if (!sequence_.is_cycling) {
     plan = skip_to(next, next, moves_home_site_back(move, next));
   } else {
-    const bool is_overtaken = last_.value() != move.received_value;
-    plan = is_overtaken ? keep_counters() : restart_at(move.value, move.is_called, next);
+    const bool is_forward = last_.value() == move.received_value && next > to_point(last_.value());
+    plan = is_forward ? restart_at(move.value, move.is_called, next) : keep_counters();
   }
   plan.origin.set_move_count(origin_.move_count() + 1);
   return plan;
@@ -174,9 +174,10 @@ bool SequenceMovePlanner::has_conflict(Point received, Point next) const {
 bool SequenceMovePlanner::moves_home_site_back(const SequenceMove& move, Point next) const {
   if (!move.is_relative)
     return next < single_next_ || (move.received_value && next <= to_point(*move.received_value));
-  // A caller that returns only its own value does not return those that others took after it.
+  // A caller cannot return its own value once another has taken a later one, or has moved past it.
   const Point received = to_point(move.received_value.value());
-  return next < received || (next == received && find_last_home_point() == received);
+  return next < received || (next == received && find_last_home_point() == received &&
+                             origin_.move_count() == move.move_count);
 }
 
 bool SequenceMovePlanner::moves_all_sites_back(const SequenceMove& move, Point next) const {

@@ -21,6 +21,7 @@ struct SequenceMove {
   // The caller's transaction has received it, so the caller may use the values from there to
   // `value`.
   bool is_relative = false;
+  std::uint64_t move_count = 0;  // That of the origin, when the session took its last value.
 };
 
 struct ValueRange {

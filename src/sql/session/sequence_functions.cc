@@ -153,9 +153,10 @@ Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& se
   }
   SequenceHistory::Usage& usage = get_usage(session, sequence);
   usage.drawing_transaction = session.get_transaction().get_number();
+  usage.move_count = states[0].origin().move_count();
   if (auto& range = usage.spare_range; range && !range->is_drawn && count == 1 &&
                                        states[0].has_origin() &&
-                                       range->move_count == states[0].origin().move_count()) {
+                                       range->move_count == usage.move_count) {
     range->is_drawn = true;
     values[0] = range->first;
   } else {
@@ -305,6 +306,7 @@ Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arg
   }
   SequenceMove move{.value = value, .is_called = is_called};
   const SequenceHistory::Usage usage = get_usage(session, sequence);
+  move.move_count = usage.move_count;
   if (usage.receiving_transaction)
     move.received_value = session.get_sequence_history().find_value(sequence.id);
   // Other sessions may have taken later values before this one received the first of a spare range.

@@ -26,6 +26,7 @@ class SequenceHistory {
     // a value from nextval(), currval() or lastval(). setval() clears the latter.
     std::optional<std::uint64_t> drawing_transaction;
     std::optional<std::uint64_t> receiving_transaction;
+    std::uint64_t move_count = 0;  // That of the origin, when that value was drawn.
     // Values that a refused reservation has taken from all sites, for the next attempt.
     struct SpareRange {
       std::int64_t first = 0;
