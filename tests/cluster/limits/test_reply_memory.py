@@ -67,7 +67,7 @@ def test_results_for_stalled_sql_thread_of_follower_are_limited(start_cluster, t
 
 
 def test_results_for_stalled_log_are_limited(start_cluster, tmp_path):
-    """All scans start at once, so delaying later ones cannot keep their results within the limit."""
+    """All scans start at once, so only refusals can keep their results within the limit."""
     cluster = start_cluster(settings=[*SETTINGS, "node.worker_threads=30"])
     holder, calls = start_deletions(cluster, 1, result_mib=4)
     with inject_fault(cluster.pids[1, 1], "log-writer", "fdatasync", "delay_enter=100s",
