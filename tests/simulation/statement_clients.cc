@@ -176,6 +176,7 @@ StatementClients::StatementClients(Context& context, const Scenario& scenario, C
 
 std::vector<std::string> StatementClients::get_setup_statements() const {
   return {
+      // NOLINTNEXTLINE(bugprone-suspicious-missing-comma)
       "CREATE TABLE parcels (site integer, owner integer, id integer, weight integer DEFAULT 0, "
       "amount integer NOT NULL DEFAULT 0 CHECK (amount >= 0), PRIMARY KEY (site, owner, id), "
       "UNIQUE (site, owner, weight, id)) WITH (site_column = 'site')",
