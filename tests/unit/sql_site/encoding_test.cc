@@ -9,6 +9,7 @@
 #include "sql/types/binary_format.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/row_encoding.h"
+#include "sql/types/zone_database.h"
 #include "unit/sql_site/test_site.h"
 
 namespace interlock::sql {
@@ -162,7 +163,7 @@ TEST(BinaryInputTest, RefusesWrongSizes) {
 TEST(TimeZoneTest, AcceptsItsOwnNamesAndRefusesPaths) {
   for (const char* name : {"UTC", "Asia/Kolkata", "-8", "UTC+05:30"}) {
     const TimeZone zone = *find_time_zone(name);
-    EXPECT_EQ(find_time_zone(zone.name()), zone) << name;
+    EXPECT_EQ(find_time_zone(get_zone_name(zone)), zone) << name;
   }
   for (const char* name : {"", "/usr/share/zoneinfo/UTC", "../zoneinfo/UTC", "localtime", "nan"}) {
     EXPECT_FALSE(find_time_zone(name)) << name;
