@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -239,6 +240,48 @@ def test_log_readers_stop_with_a_remedy_and_later_backups_restore(start_cluster,
         destroy_site(cluster, site)
         restore_sites(cluster, second, [site])
         assert read_legs(cluster) == expected
+
+
+def truncate_archive(directory, site, marker, keeps_page):
+    """Ends the archive of `site` at its first page with `marker`."""
+    [path] = (directory / "archive" / f"site{site}").iterdir()
+    content = path.read_bytes()
+    start = end = 0
+    while end <= content.index(marker):
+        start, end = end, end + 4 + int.from_bytes(content[end:end + 4], "little")
+    path.write_bytes(content[:end if keeps_page else start])
+
+
+@pytest.mark.parametrize("lost_sites", [[2], [1, 2]], ids=["home_remembers", "home_has_lost_it"])
+def test_restored_prepare_commits_if_any_log_has_the_decision(start_cluster, tmp_path, lost_sites):
+    cluster = start_cluster(3, rtt_ms="400:400")
+    commit_statement(cluster.connect(1), "CREATE TABLE IF NOT EXISTS notes (site int, text text) "
+                                         "WITH (site_column = 'site')")
+    with run_archive(cluster, tmp_path):
+        create_backup(cluster, tmp_path)
+        commit_statement(cluster.connect(1), "INSERT INTO notes VALUES (1, 'in doubt'), "
+                                             "(2, 'in doubt'), (3, 'in doubt')")
+        wait_for_archive(cluster)
+    truncate_archive(tmp_path, 1, b"in doubt", keeps_page=False)
+    truncate_archive(tmp_path, 2, b"in doubt", keeps_page=True)
+    cluster.stop()
+    cluster.rtt_ms = "1:1"
+    cluster.start()
+
+    def commit_notes(count):
+        connection = cluster.connect(1)
+        for _ in range(count):
+            commit_statement(connection, "INSERT INTO notes VALUES (3, 'later')")
+
+    # Afterwards only the log of site 3 has the decision, and not its replicated state.
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(commit_notes, [270] * 8))
+    time.sleep(2.5)
+    for site in lost_sites:
+        destroy_site(cluster, site)
+    restore_sites(cluster, tmp_path, lost_sites)
+    assert fetch_rows(cluster, "SELECT site FROM notes WHERE text = 'in doubt' ORDER BY 1") == [
+        (site,) for site in (1, 2, 3) if site != 1 or 1 not in lost_sites]
 
 
 def test_old_disks_never_serve_again(start_cluster, tmp_path):
