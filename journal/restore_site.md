@@ -62,7 +62,21 @@ The simulation found two errors in this rule within 600 seeds, both with two sit
 2. The fix, to skip the participant's own restored prepares, hid a real loss: the old leader's decision was still in transit when the participant
    restarted. Such a commit is now listed if its home site adopted it.
 
+A third error took 1,100 seeds. A participant that could not reach the home site got the decision through another site, and so logged it with an old position.
+Such a commit is recognized by its timestamp, which is above that of the last surviving commit record. The ids that the site adopts do not serve in general:
+they include old commits that it has merely forgotten.
+
+With a crash of the recovered leader just after its election, a fourth appeared. The other nodes still had `--force-recovery`, so a second forced recovery followed,
+and its point replaced the first, whose losses were then never listed. A point now keeps those of the recoveries that it interrupted. Keeping all earlier points
+would list old transactions again, and an operator might compensate them twice. In one seed the crash came before the forced term was durable. The other sites then
+refuse the old disks and ask for `--force-recovery`, which is right, so the scenario now repeats the option there.
+
 Three more failures were the scenario's own: it sent standby mirrors a batch every 500 ms, and the check allows a lag of 200 ms.
+
+## On real processes
+
+4 mirrored sites of 3 nodes, 80 to 120 ms apart, 1,500 bookings/s offered, on a busy machine, one run. Site 3 was destroyed with the archiver running, and restored 8 s later.
+The command took 5.0 s, from a backup of 16 MB. Of 46,734 acknowledged bookings, 46,731 were stored. The list had 8 half-applied transactions and 40 aborted ones, which include those that were merely in flight.
 
 ## Not done
 

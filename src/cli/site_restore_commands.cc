@@ -9,6 +9,7 @@
 #include "cli/common/parallel.h"
 #include "cli/connection_options.h"
 #include "cli/local/local_cluster.h"
+#include "net/event_loop.h"
 #include "storage/io/checksummed_message.h"
 #include "storage/io/failure.h"
 
@@ -16,6 +17,7 @@ namespace interlock::cli {
 namespace {
 
 constexpr Duration node_poll_interval = 50ms;
+constexpr Duration progress_interval = 10s;
 
 struct SiteRestoreArguments {
   ConnectionOptions connection;
@@ -136,12 +138,16 @@ void restore_local_sites(const SiteRestoreArguments& arguments) {
                                            address.node, daemon.describe_log()));
     }
   };
-  for (;; std::this_thread::sleep_for(node_poll_interval)) {
+  for (TimePoint report_time = net::read_clock() + progress_interval;;
+       std::this_thread::sleep_for(node_poll_interval)) {
     check_nodes();
     const std::vector<NodeHealth> nodes = fetch_health(config, addresses);
     if (std::ranges::all_of(nodes, &NodeHealth::is_serving)) break;
     for (const NodeHealth& health : nodes) {
       if (!health.problem.empty()) throw std::runtime_error(health.problem);
+      if (health.recovery.empty() || net::read_clock() < report_time) continue;
+      report_time = net::read_clock() + progress_interval;
+      fmt::print(stderr, "Site {} is recovering: {}\n", health.address.site, health.recovery);
     }
   }
   finish_restore(endpoints,

@@ -29,6 +29,7 @@ void InDoubtResolver::start_term(Term recovery_term, const raft::Log& raft_log) 
   has_point_ = logged.get_point().recovery_term() == recovery_term_;
   is_resolved_ = has_point_ ? recovery_term_ == 0 || logged.get_point().is_resolved()
                             : !context_.is_version_active(ClusterVersion::v5);
+  is_finished_ = recovery_term_ == 0 || (has_point_ && logged.get_point().is_finished());
   resources_.log.set_recovery(recovery_term_, is_resolved_);
   for (const kv::CommitStamp& stamp : decode_stamps(logged.get_point().known_commits())) {
     if (resources_.state.find_prepared_writes(stamp.id) == nullptr) continue;
@@ -51,12 +52,16 @@ void InDoubtResolver::start_term(Term recovery_term, const raft::Log& raft_log) 
 // The point is in the first entry after the loss that has a record, so the state is still that of
 // the surviving log.
 proto::RecoveryPoint InDoubtResolver::find_recovery_point(const raft::Log& raft_log) const {
+  // An interrupted forced recovery may have left Raft's own entries, and no term start.
+  const auto& starts = resources_.state.get_lineage().term_starts();
+  const Term last_term = starts.empty() ? recovery_term_ - 1 : Term(starts.rbegin()->term());
   LogIndex index = raft_log.get_last_index();
-  while (index > raft_log.get_base_index() && raft_log.get_term(index) >= recovery_term_) --index;
-  proto::RecoveryPoint point;
-  point.set_recovery_term(recovery_term_);
+  while (index > raft_log.get_base_index() && raft_log.get_term(index) > last_term) --index;
+  proto::RecoveryPoint point =
+      make_next_point(resources_.state.get_recovery().get_point(), recovery_term_);
   point.set_last_term(raft_log.get_term(index));
   point.set_last_index(index);
+  point.set_last_commit_timestamp(resources_.state.get_recovery().get_max_timestamp(context_.site));
   for (const TransactionId id : resources_.state.list_prepared_ids())
     point.add_prepared_ids(to_integer(id));
   for (const auto& [id, commit] : resources_.state.get_unacknowledged_commits())
@@ -130,6 +135,12 @@ void InDoubtResolver::sweep_timeouts() {
     proto::RecoveryRecord record;
     record.mutable_point()->set_recovery_term(recovery_term_);
     record.mutable_point()->set_is_resolved(true);
+    append_record(std::move(record));
+  }
+  if (is_resolved_ && !is_finished_ && !context_.is_recovering()) {
+    is_finished_ = true;
+    proto::RecoveryRecord record;
+    record.set_is_finished(true);
     append_record(std::move(record));
   }
   if (context_.now < next_send_time_) return;

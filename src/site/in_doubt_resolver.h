@@ -61,6 +61,7 @@ class InDoubtResolver {
   Term recovery_term_;
   bool has_point_ = true;  // The log has the RecoveryPoint of `recovery_term_`, or soon will.
   bool is_resolved_ = true;
+  bool is_finished_ = true;
   txn::SiteMask other_sites_ = 0;
   txn::SiteMask unanswered_sites_ = 0;
   absl::btree_map<TransactionId, LogicalTime> adopted_commits_;

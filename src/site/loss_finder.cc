@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "site/recovery_state.h"
 #include "txn/protocol.h"
 
 namespace interlock::site {
@@ -11,10 +12,13 @@ LossFinder::LossFinder(SiteId recovered_site, const proto::RecoveryPoint& point,
     : site_(recovered_site),
       recovery_term_(point.recovery_term()),
       last_position_(point.last_term(), point.last_index()),
-      open_ids_(point.prepared_ids().begin(), point.prepared_ids().end()),
-      repeated_ids_(source_point.prepared_ids().begin(), source_point.prepared_ids().end()) {
+      last_commit_timestamp_(point.last_commit_timestamp()),
+      adopted_ids_(point.adopted_ids().begin(), point.adopted_ids().end()),
+      open_ids_(point.prepared_ids().begin(), point.prepared_ids().end()) {
+  for (const proto::RecoveryPoint& source : list_recovery_points(source_point))
+    repeated_ids_.insert(source.prepared_ids().begin(), source.prepared_ids().end());
   open_ids_.insert(point.unacknowledged_ids().begin(), point.unacknowledged_ids().end());
-  for (const std::uint64_t id : point.adopted_ids()) repeated_ids_.erase(id);
+  for (const std::uint64_t id : adopted_ids_) repeated_ids_.erase(id);
 }
 
 void LossFinder::update_position(const proto::EntryPayload& entry) {
@@ -35,9 +39,22 @@ bool LossFinder::is_lost_transaction(std::uint64_t id) const {
          get_home_term(TransactionId{id}) < recovery_term_ && !open_ids_.contains(id);
 }
 
+// A relayed decision brings no position of its home site. But that site's commits ascend by
+// timestamp. If none has survived, it has adopted exactly the lost ones.
+void LossFinder::add_relayed_commits(const proto::EntryPayload& entry) {
+  for (const proto::Record& record : entry.records()) {
+    const proto::DecisionRecord& decision = record.decision();
+    if (!decision.is_committed() || !is_lost_transaction(decision.transaction_id())) continue;
+    if (last_commit_timestamp_ != 0 ? decision.timestamp() > last_commit_timestamp_
+                                    : adopted_ids_.contains(decision.transaction_id()))
+      half_applied_ids_.insert(TransactionId{decision.transaction_id()});
+  }
+}
+
 void LossFinder::add_entry(const proto::EntryPayload& entry, bool follows_gap) {
   if (follows_gap) has_position_ = is_complete_ = false;
   update_position(entry);
+  add_relayed_commits(entry);
   if (!has_position_) return;
   if (std::pair<Term, LogIndex>(heard_position_.term(), heard_position_.applied_index()) <=
       last_position_) {
@@ -48,7 +65,7 @@ void LossFinder::add_entry(const proto::EntryPayload& entry, bool follows_gap) {
   has_notice_ = has_notice_ || (!is_complete_ && heard_position_.term() >= recovery_term_);
   for (const proto::Record& record : entry.records()) {
     const proto::RecoveryNotice& notice = record.recovery().notice();
-    if (notice.site() == site_ && notice.recovery_term() == recovery_term_) has_notice_ = true;
+    if (notice.site() == site_ && notice.recovery_term() >= recovery_term_) has_notice_ = true;
     const proto::CommitRecord& commit = record.commit();
     if (!has_notice_ && (commit.prepared_sites() & txn::get_site_bit(site_)) != 0 &&
         !open_ids_.contains(commit.transaction_id())) {

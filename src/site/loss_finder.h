@@ -9,11 +9,12 @@ namespace interlock::site {
 
 // Finds, in the log of another site, the transactions that a recovered site has lost. Each entry
 // has the position of that site which its leader had heard. A record that is logged while that is
-// within the surviving log depends on nothing lost. Any later one does, unless its transaction was
-// still open at the RecoveryPoint.
+// within the surviving log depends on nothing lost, unless a third site relayed it. Any later one
+// does, unless its transaction was still open at the RecoveryPoint.
 class LossFinder {
  public:
-  // `source_point` is that of the site whose log it reads.
+  // `point` is one of list_recovery_points(). `source_point` is that of the site whose log it
+  // reads.
   LossFinder(SiteId recovered_site, const proto::RecoveryPoint& point,
              const proto::RecoveryPoint& source_point);
 
@@ -29,11 +30,14 @@ class LossFinder {
 
  private:
   void update_position(const proto::EntryPayload& entry);
+  void add_relayed_commits(const proto::EntryPayload& entry);
   bool is_lost_transaction(std::uint64_t id) const;
 
   const SiteId site_;
   const Term recovery_term_;
   const std::pair<Term, LogIndex> last_position_;
+  const LogicalTime last_commit_timestamp_;
+  const absl::btree_set<std::uint64_t> adopted_ids_;
   absl::btree_set<std::uint64_t> open_ids_;
   // The source may have acknowledged their commits, lost the decisions, and logged them again.
   absl::btree_set<std::uint64_t> repeated_ids_;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 
@@ -31,6 +32,25 @@ std::vector<kv::CommitStamp> decode_stamps(const proto::CommitStamps& stamps) {
   return result;
 }
 
+std::vector<proto::RecoveryPoint> list_recovery_points(const proto::RecoveryPoint& point) {
+  std::vector<proto::RecoveryPoint> points(point.earlier_points().begin(),
+                                           point.earlier_points().end());
+  // The last resolution also adopts what the interrupted ones would have.
+  for (proto::RecoveryPoint& earlier : points)
+    earlier.mutable_adopted_ids()->MergeFrom(point.adopted_ids());
+  points.emplace_back(point).clear_earlier_points();
+  return points;
+}
+
+proto::RecoveryPoint make_next_point(const proto::RecoveryPoint& previous, Term recovery_term) {
+  proto::RecoveryPoint point;
+  point.set_recovery_term(recovery_term);
+  if (previous.last_index() == 0 || previous.is_finished()) return point;
+  for (proto::RecoveryPoint& earlier : list_recovery_points(previous))
+    *point.add_earlier_points() = std::move(earlier);
+  return point;
+}
+
 void RecoveryState::add_own_commit(const kv::CommitStamp& stamp) {
   std::vector<kv::CommitStamp>& commits = retained_commits_[get_home_site(stamp.id)];
   if (std::ssize(commits) >= 2 * own_commit_count)
@@ -45,6 +65,7 @@ void RecoveryState::apply_record(const proto::RecoveryRecord& record) {
     point_.set_is_resolved(true);
     *point_.mutable_adopted_ids() = record.resolution().adopted_commits().transaction_ids();
   }
+  if (record.is_finished()) point_.set_is_finished(true);
   if (record.has_settlement()) apply_settlement(record.settlement());
 }
 
@@ -71,6 +92,11 @@ std::span<const kv::CommitStamp> RecoveryState::get_retained_commits(SiteId home
   const auto found = retained_commits_.find(home_site);
   if (found == retained_commits_.end()) return {};
   return found->second;
+}
+
+LogicalTime RecoveryState::get_max_timestamp(SiteId home_site) const {
+  const std::span<const kv::CommitStamp> commits = get_retained_commits(home_site);
+  return commits.empty() ? LogicalTime() : std::ranges::max(commits).timestamp;
 }
 
 proto::RecoveryState RecoveryState::save_state() const {

@@ -16,6 +16,11 @@ void append_stamp(proto::CommitStamps& stamps, const kv::CommitStamp& stamp);
 // Throws Error if the two lists of `stamps` differ in length.
 std::vector<kv::CommitStamp> decode_stamps(const proto::CommitStamps& stamps);
 
+// Returns the `earlier_points` of `point`, and then `point` without them.
+std::vector<proto::RecoveryPoint> list_recovery_points(const proto::RecoveryPoint& point);
+// Returns the start of the point that follows `previous`.
+proto::RecoveryPoint make_next_point(const proto::RecoveryPoint& previous, Term recovery_term);
+
 // The part of a site's replicated state from which in-doubt transactions are resolved after any
 // site has lost the end of its log. See InDoubtResolver.
 class RecoveryState {
@@ -32,6 +37,7 @@ class RecoveryState {
   // Returns the recovery term of the latest notice about `site`, or 0.
   Term get_noticed_term(SiteId site) const;
   std::span<const kv::CommitStamp> get_retained_commits(SiteId home_site) const;
+  LogicalTime get_max_timestamp(SiteId home_site) const;  // Of those, or 0.
 
   proto::RecoveryState save_state() const;
   void restore_state(const proto::RecoveryState& state);

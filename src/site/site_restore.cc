@@ -8,6 +8,7 @@
 #include "base/serialization.h"
 #include "base/time.h"
 #include "proto/records.pb.h"
+#include "site/recovery_state.h"
 
 namespace interlock::site {
 namespace {
@@ -91,10 +92,13 @@ std::string make_restored_state(std::string_view state, const proto::RestorePlan
   }
 
   const proto::RestorePlan::Site& planned = get_planned_site(plan, site);
-  proto::RecoveryPoint& point = *message.mutable_recovery()->mutable_point() = {};
-  point.set_recovery_term(plan.restore_term());
+  proto::RecoveryPoint& point = *message.mutable_recovery()->mutable_point() =
+      make_next_point(message.recovery().point(), plan.restore_term());
   point.set_last_term(planned.last_term());
   point.set_last_index(planned.last_index());
+  RecoveryState recovery;
+  recovery.restore_state(message.recovery());
+  point.set_last_commit_timestamp(recovery.get_max_timestamp(site));
   point.set_last_time_us(planned.last_time_us());
   *point.mutable_known_commits() = planned.known_commits();
   for (const proto::PrepareRecord& prepare : message.prepared())

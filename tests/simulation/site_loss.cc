@@ -28,6 +28,7 @@ Scenario draw_site_loss_scenario(std::uint64_t seed, const SimulationOptions& op
   scenario.min_unversioned_bytes_per_second =
       site::ReplicaOptions().min_unversioned_bytes_per_second;
   scenario.has_job_runner = true;
+  if (random.draw_chance(0.5)) scenario.raft.checkpoint_entry_count = 10;
   scenario.checks_invariants = !options.skips_invariants;
   // Only the retained count protects a commit that its home site and a participant both lose.
   if (seed % 4 == 0)
@@ -61,6 +62,8 @@ class SiteLossRun {
     run_with_faults(context_.draw_duration(10ms, 4s));
     is_restored_ ? restore_sites() : force_recovery();
     has_recovery_started_ = true;
+    context_.loop.run_for(context_.draw_duration(1ms, 200ms));
+    if (random_.draw_chance(0.5)) restart_leader(*lost_sites_.begin());
     run_with_faults(context_.draw_duration(1s, 5s));
     wait_for_recovery();
     if (is_restored_ && random_.draw_chance(0.3)) start_old_disks();
@@ -147,6 +150,17 @@ class SiteLossRun {
     }
   }
 
+  void restart_leader(SiteId site) {
+    Node* leader = cluster_.find_leader(site);
+    if (leader == nullptr) return;
+    cluster_.stop_node(*leader);
+    // The operator repeats a forced recovery that has left no trace on the disk.
+    leader->machine.is_recovery_forced =
+        !is_restored_ && lost_sites_.contains(site) &&
+        leader->machine.disk.log.hard_state.forced_recovery_term == 0;
+    cluster_.start_node(*leader);
+  }
+
   // These keep a decision from some participants, and make others forget or repeat it.
   void add_fault() {
     const SiteId site = draw_site();
@@ -167,11 +181,7 @@ class SiteLossRun {
             {.repeat_probability = 0.2, .delay_probability = 0.5, .max_delay = 5s}, duration);
         break;
       default:
-        if (Node* leader = cluster_.find_leader(site);
-            leader != nullptr && (has_recovery_started_ || !lost_sites_.contains(site))) {
-          cluster_.stop_node(*leader);
-          cluster_.start_node(*leader);
-        }
+        if (has_recovery_started_ || !lost_sites_.contains(site)) restart_leader(site);
         return;
     }
     quiet_time_ = cluster_.get_network().get_quiet_time();
@@ -224,8 +234,10 @@ class SiteLossRun {
       // One participant then hears no decision for longer than the others need to settle theirs.
       if (random_.draw_chance(0.4)) {
         scripted_.isolate_site(survivors_[random_.draw_below(survivors_.size())], 8s);
-        quiet_time_ = cluster_.get_network().get_quiet_time();
+      } else if (random_.draw_chance(0.4)) {  // It then gets them through other sites.
+        scripted_.add_link_fault(site, survivors_.front(), {.loss_probability = 1}, 8s);
       }
+      quiet_time_ = cluster_.get_network().get_quiet_time();
       for (const Node* node : cluster_.get_site_nodes(site)) {
         surviving_disks_[node->machine.address] = node->machine.disk;
         const LogIndex index = node->process->get_status().raft.applied_index;
@@ -236,6 +248,10 @@ class SiteLossRun {
     stop_lost_sites();
     lost_disks_ = copy_disks();
     context_.trace_event("sites {} are lost", fmt::join(lost_sites_, ","));
+    // The participants then cannot tell each other the decisions that they have.
+    for (const SiteId site : survivors_) {
+      if (random_.draw_chance(0.4)) restart_leader(site);
+    }
   }
 
   void force_recovery() {

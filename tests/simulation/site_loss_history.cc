@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "site/loss_finder.h"
+#include "site/recovery_state.h"
 
 namespace interlock::simulation {
 namespace {
@@ -12,7 +13,9 @@ class SiteLossChecker {
   explicit SiteLossChecker(const SiteLossHistory& history) : history_(history) {
     for (const auto& [site, log] : history.logs) {
       for (const auto& [recovered_site, point] : history.points) {
-        if (recovered_site != site) find_losses(site, recovered_site);
+        if (recovered_site == site) continue;
+        for (const proto::RecoveryPoint& each_point : site::list_recovery_points(point))
+          find_losses(site, recovered_site, each_point);
       }
       for (const proto::EntryPayload& entry : log) add_records(site, entry);
     }
@@ -72,9 +75,9 @@ class SiteLossChecker {
     }
   }
 
-  void find_losses(SiteId source, SiteId recovered_site) {
+  void find_losses(SiteId source, SiteId recovered_site, const proto::RecoveryPoint& point) {
     const auto& points = history_.points;
-    site::LossFinder finder(recovered_site, points.at(recovered_site),
+    site::LossFinder finder(recovered_site, point,
                             points.contains(source) ? points.at(source) : proto::RecoveryPoint());
     for (const proto::EntryPayload& entry : history_.logs.at(source))
       finder.add_entry(entry, false);

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/serialization.h"
@@ -91,16 +92,18 @@ void ClusterLogs::check_archived_site(SiteId site, const proto::EntryPayload& en
 
 proto::LogPosition ClusterLogs::visit_archive(SiteId site, Visitor visitor) const {
   const std::optional<proto::SiteHistory>& history = histories_[site - 1];
-  const proto::RecoveryPoint& point =
-      history ? history->point() : proto::RecoveryPoint::default_instance();
+  const std::vector<proto::RecoveryPoint> points =
+      site::list_recovery_points(history ? history->point() : proto::RecoveryPoint());
   proto::LogPosition end;
   bool follows_gap = false;
   visit_readable_pages(*archive_directory_, site, [&](const proto::LogPage& page) {
     const proto::LogPosition* previous = &page.start();
     for (const proto::LogPage::Entry& entry : page.entries()) {
       const proto::LogPosition& position = entry.position();
-      const bool is_lost = point.last_index() != 0 && position.term() < point.recovery_term() &&
-                           position.index() > point.last_index();
+      const bool is_lost = std::ranges::any_of(points, [&](const proto::RecoveryPoint& point) {
+        return point.last_index() != 0 && position.term() < point.recovery_term() &&
+               position.index() > point.last_index();
+      });
       if (!is_lost) {
         if (history && position.index() > oldest_positions_[site - 1].index()) continue;
         follows_gap = follows_gap || !is_at_position(*previous, end);

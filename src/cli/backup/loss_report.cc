@@ -14,6 +14,7 @@
 #include "cli/common/parallel.h"
 #include "kv/site_calls.h"
 #include "site/loss_finder.h"
+#include "site/recovery_state.h"
 #include "txn/protocol.h"
 
 namespace interlock::cli {
@@ -108,7 +109,7 @@ class LossReport {
 
   void print_limits() const {
     for (const SiteId site : options_.recovered_sites) {
-      const proto::RecoveryPoint& point = get_point(site);
+      const proto::RecoveryPoint point = site::list_recovery_points(get_point(site)).front();
       fmt::print(
           "Site {0} continues from index {1} of its log{2}. Of what it committed later, this "
           "cannot be known: the transactions that wrote only at site {0}, the rows that the "
@@ -152,8 +153,9 @@ class LossReport {
   void find_transactions(SiteId source) {
     std::vector<std::pair<SiteId, site::LossFinder>> finders;
     for (const SiteId site : options_.recovered_sites) {
-      if (site != source)
-        finders.emplace_back(site, site::LossFinder(site, get_point(site), get_point(source)));
+      if (site == source) continue;
+      for (const proto::RecoveryPoint& point : site::list_recovery_points(get_point(site)))
+        finders.emplace_back(site, site::LossFinder(site, point, get_point(source)));
     }
     logs_.visit_entries(source, [&](const LoggedEntry& entry) {
       if (entry.is_lost) return add_archived_losses(source, entry.payload);

@@ -284,6 +284,36 @@ def test_restored_prepare_commits_if_any_log_has_the_decision(start_cluster, tmp
         (site,) for site in (1, 2, 3) if site != 1 or 1 not in lost_sites]
 
 
+def test_schema_and_nodes_that_changed_after_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(2, 3)
+    create_backup(cluster, tmp_path)
+    create_tables(cluster, is_mirrored=True)
+    cluster.execute("CREATE TABLE fares (id serial PRIMARY KEY) WITH (replicated = true);"
+                    "CREATE USER clerk PASSWORD 'secret'")
+    cluster.execute("INSERT INTO fares DEFAULT VALUES")
+    cluster.run_command("add-node", "--replace", 1, site=1)
+    for fare_count in (2, 3):  # The second restore uses a backup from before the first.
+        cluster.run_command("kill", site=1)
+        restore_sites(cluster, tmp_path, [1], has_archive=False)
+        assert {node["node"] for node in cluster.get_nodes(1) if node["is_serving"]} == {2, 3, 4}
+        cluster.connect(1, user="clerk", password="secret").execute("SELECT 1")
+        commit_statement(cluster.connect(1), "INSERT INTO fares DEFAULT VALUES")
+        assert fetch_rows(cluster, "SELECT count(*) FROM fares") == [(fare_count,)]
+        assert fetch_rows(cluster, "SELECT site, count(*) FROM slots GROUP BY 1") == [
+            (2, SLOT_COUNT)]
+
+
+def test_site_is_lost_while_the_only_other_awaits_its_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    create_tables(cluster)
+    cluster.execute(make_booking(1, [1, 2]))
+    create_backup(cluster, tmp_path)
+    destroy_site(cluster, 2)
+    cluster.run_command("restart", "--force-recovery", site=1)
+    restore_sites(cluster, tmp_path, [2], has_archive=False)
+    assert read_legs(cluster) == {1: {1, 2}}
+
+
 def test_old_disks_never_serve_again(start_cluster, tmp_path):
     cluster = start_cluster(2, 3)
     create_tables(cluster)
