@@ -176,3 +176,46 @@ def test_acknowledged_writes_survive(start_cluster, is_mirrored):
     cluster.start()
     with cluster.connect() as connection:
         check_tables(connection, load)
+
+
+def test_sequences_repeat_no_value_while_both_releases_move_them(start_cluster):
+    cluster = start_cluster(2, is_started=False)
+    cluster.executable = PREVIOUS_EXECUTABLE
+    cluster.start()
+    cluster.execute(f"CREATE SEQUENCE blocked; CREATE SEQUENCE single MAXVALUE 999999; "
+                    f"CREATE TABLE tickets (site integer, id bigserial) {BY_SITE}")
+    values = {name: [] for name in ("blocked", "single", "tickets_id_seq")}
+
+    def execute_until_success(sql, site):
+        def try_query():
+            try:
+                return cluster.execute(sql, site=site)
+            except RETRYABLE_ERRORS:
+                return None
+
+        return [row[0] for row in wait_until(try_query)]
+
+    def take_values(name):
+        for site in cluster.sites:
+            values[name] += execute_until_success(
+                f"SELECT nextval('{name}') FROM generate_series(1, {20 * site})", site)
+
+    def move_sequences(upgraded_sites):
+        for name, site in itertools.product(values, cluster.sites):
+            take_values(name)
+            if site in upgraded_sites:
+                [last] = execute_until_success(
+                    f"SELECT setval('{name}', nextval('{name}') + 9)", site)
+                values[name] += range(last - 9, last + 1)
+                take_values(name)
+            execute_until_success(f"SELECT setval('{name}', {max(values[name])})", site)
+
+    move_sequences([])
+    for node in sorted(cluster.get_nodes(), key=lambda each: each["site"]):
+        Injector(cluster).upgrade_node(node)
+        move_sequences(range(1, node["site"] + 1))
+    cluster.executable = EXECUTABLE
+    wait_for_latest_version(cluster)
+    move_sequences(cluster.sites)
+    for name, taken in values.items():
+        assert len(set(taken)) == len(taken), name
