@@ -39,6 +39,7 @@ std::vector<std::string> SequenceClients::get_setup_statements() const {
 
 std::vector<Task<>> SequenceClients::create_tasks(TimePoint end_time) {
   std::vector<Task<>> tasks;
+  tasks.reserve(clients_.size());
   for (SqlClient& client : clients_) tasks.push_back(run_calls(client, end_time));
   return tasks;
 }

@@ -75,7 +75,7 @@ void SequenceClient::update_counters(std::vector<Counter> counters, CommandFacto
                                      Callback on_result) {
   constexpr RoundOptions locking{.may_write = true, .is_commit = false};
   const std::uint64_t handle = begin_transaction();
-  const Callback write_counters = [=, this](auto states) {
+  const Callback write_counters = [=, this, make_commands = std::move(make_commands)](auto states) {
     if (!states.has_value()) return on_result(std::move(states));
     run_commands(handle, make_commands(*states), {.may_write = true}, on_result);
   };

@@ -170,3 +170,14 @@ def test_every_site_has_values_near_the_end_of_a_serial(cluster, connections, ta
                     f"SELECT setval('{table_name}_id_seq', 2147000000)")
     for connection in connections:
         assert try_statement(connection, f"INSERT INTO {table_name} DEFAULT VALUES") == SUCCESS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="setval() cannot tell such a range from a constant, which it must accept")
+def test_range_of_two_transactions_has_no_value_of_other_site(cluster, connections, table_name):
+    create_sequence(cluster, table_name, "strided")
+    reserver, inserter = connections[:2]
+    values = insert_rows(inserter, table_name, 50)
+    first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
+    if try_statement(reserver, f"SELECT setval('{table_name}', {first + 9})") == SUCCESS:
+        assert_distinct([*values, *range(first, first + 10)])
