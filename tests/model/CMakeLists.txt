@@ -21,3 +21,5 @@ foreach(variant IN ITEMS FOUR_NODES TWO_FOUNDING_VOTERS)
   add_test(NAME model_membership_${name}
            COMMAND ${check_model} ${CMAKE_CURRENT_SOURCE_DIR}/membership.pml 0 -D${variant})
 endforeach()
+
+add_subdirectory(survival)
