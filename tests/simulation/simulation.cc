@@ -127,6 +127,7 @@ class Simulation {
 
     wait_until("unfinished change: the topology is still changing", 60s,
                [this] { return cluster_.get_topology().find_changing_site() == 0; });
+    stop_removed_nodes();
     wait_for_convergence();
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
@@ -231,6 +232,16 @@ class Simulation {
       } else {
         throw Violation("unexpected error: \"{}\" received {} {}", *statement, response.error_code,
                         response.error_message);
+      }
+    }
+  }
+
+  // One that has returned on an old disk, and knows only other removed nodes, never learns of its
+  // removal. It has no leader, so the final checks must not connect to it.
+  void stop_removed_nodes() {
+    for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
+      for (Node* node : cluster_.get_site_nodes(site)) {
+        if (cluster_.get_topology().is_removed(node->machine.address)) cluster_.stop_node(*node);
       }
     }
   }
