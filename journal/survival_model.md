@@ -32,7 +32,7 @@ sequence value repeats; and that in the end every site serves, with nothing in d
 
 `defects.inc` lists all 53 defects, each with a seed that shows it, and CTest runs them. The rarest took over 2,000 seeds, and four need a directed schedule. So an unknown defect of that rarity could remain.
 
-RESULTS
+CTest also runs 300 seeds with all rules, and 40 of each other schedule.
 
 ## What the extension found
 
