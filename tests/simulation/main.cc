@@ -141,6 +141,9 @@ int main(int argument_count, char** arguments) {
                        "Run scripted races with changes of nodes instead of random faults");
   application.add_flag("--sequence-clients", options.has_sequence_clients,
                        "Add clients that call nextval() and setval()");
+  application.add_flag(
+      "--integrity-clients", options.has_integrity_clients,
+      "Add clients that check foreign keys, global keys, triggers and replicated tables");
   application.add_flag("--limit-clients", options.has_limit_clients,
                        "Add clients that check scans with LIMIT");
   application.add_flag(

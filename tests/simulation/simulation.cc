@@ -12,6 +12,7 @@
 #include "simulation/column_clients.h"
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
+#include "simulation/integrity_clients.h"
 #include "simulation/job_clients.h"
 #include "simulation/limit_client.h"
 #include "simulation/mirror_checker.h"
@@ -32,7 +33,7 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   Scenario scenario =
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
   scenario.has_upgrade = options.has_upgrade;
-  scenario.has_job_runner = options.has_node_changes;
+  scenario.has_job_runner = options.has_node_changes || options.has_integrity_clients;
   if (options.has_job_clients) {
     scenario.has_job_runner = true;
     scenario.list_other_job_types = std::bind_front(&CountingJobs::list_types, &counting_jobs);
@@ -63,6 +64,7 @@ class Simulation {
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
     if (options.has_sequence_clients) sequence_clients_.emplace(context, scenario_, cluster_);
+    if (options.has_integrity_clients) integrity_clients_.emplace(context, scenario_, cluster_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       probe_clients_.emplace_back(context, cluster_, site, fmt::format("probe {}", site));
@@ -83,7 +85,7 @@ class Simulation {
   void run_phases() {
     wait_for_convergence();
     start_task(create_schema());
-    wait_for_tasks("unavailable: the schema is not created", 20s);
+    wait_for_tasks("unavailable: the schema is not created", integrity_clients_ ? 60s : 20s);
     context_.loop.run_for(1500ms);  // Until then a stale read may precede the first rows.
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
@@ -116,6 +118,9 @@ class Simulation {
     if (sequence_clients_) {
       for (Task<>& task : sequence_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
+    if (integrity_clients_) {
+      for (Task<>& task : integrity_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     if (node_operator_) {
       for (Task<>& task : node_operator_->create_tasks(end_time)) start_task(std::move(task));
     }
@@ -146,6 +151,10 @@ class Simulation {
       start_task(column_clients_->read_final_state());
       wait_for_tasks("unavailable: the final rows of cells cannot be read", 10s);
       column_clients_->check_history();
+    }
+    if (integrity_clients_) {
+      start_task(integrity_clients_->check_final_state());
+      wait_for_tasks("unavailable: the final audit does not commit", 60s);
     }
     wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
                [this] { return mirror_checker_.have_mirrors_converged(); });
@@ -213,6 +222,9 @@ class Simulation {
     if (sequence_clients_) {
       std::ranges::move(sequence_clients_->get_setup_statements(), std::back_inserter(statements));
     }
+    if (integrity_clients_) {
+      std::ranges::move(integrity_clients_->draw_setup_statements(), std::back_inserter(statements));
+    }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -279,6 +291,7 @@ class Simulation {
   std::optional<ProgressClients> progress_clients_;
   std::optional<JobClients> job_clients_;
   std::optional<SequenceClients> sequence_clients_;
+  std::optional<IntegrityClients> integrity_clients_;
   std::optional<NodeOperator> node_operator_;
   std::vector<Task<>> tasks_;
 };
