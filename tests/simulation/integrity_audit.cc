@@ -21,7 +21,7 @@ const std::array<AuditedTable, 6> audited_tables = {{
     {"tariffs", {"id", "code"}, {"code"}},
     {"owners", {"id", "site", "tariff_id"}, {"id"}},
     {"orders",
-     {"id", "site", "request_id", "owner_site", "owner_id", "tariff_id"},
+     {"id", "site", "request_id", "owner_site", "owner_id", "tariff_id", "parent_id"},
      {"id", "request_id", "owner_id"}},
     {"items", {"site", "order_id", "owner_id"}, {"order_id"}},
     {"wagons",
@@ -76,6 +76,7 @@ class AuditedState {
       check_unique(table, "id");
     if (has_constraint("order_request")) check_unique("orders", "request_id");
     check_parents("owners", {"tariff_id"}, "tariffs", {"id"});
+    check_parents("orders", {"parent_id"}, "orders", {"id"});
     check_parents("items", {"order_id"}, "orders", {"id"});
     check_parents("items", {"owner_id"}, "owners", {"id"});
     check_parents("seats", {"site", "wagon_id"}, "wagons", {"site", "id"});

@@ -1,6 +1,7 @@
 #include "simulation/integrity_clients.h"
 
 #include <algorithm>
+#include <iterator>
 #include <numeric>
 #include <utility>
 
@@ -18,7 +19,7 @@ constexpr std::size_t integrity_clients_per_site = 2;
 IntegrityClients::IntegrityClients(Context& context, const Scenario& scenario, Cluster& cluster)
     : context_(context),
       scenario_(scenario),
-      mean_think_time_(scenario.load_duration / draw_choice(context.random, {10, 30, 60})) {
+      mean_think_time_(scenario.load_duration / draw_choice(context.random, {20, 60, 200})) {
   for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
     schema_clients_.emplace_back(context, cluster, site, fmt::format("integrity schema {}", site));
     for (std::size_t index = 1; index <= integrity_clients_per_site; ++index)
@@ -32,9 +33,11 @@ std::vector<std::string> IntegrityClients::draw_setup_statements() {
 
 std::vector<Task<>> IntegrityClients::create_tasks(TimePoint end_time) {
   std::vector<Task<>> tasks;
-  tasks.reserve(clients_.size() + 1);
+  tasks.reserve(clients_.size() + schema_clients_.size());
   for (SqlClient& client : clients_) tasks.push_back(run_client(client, end_time));
-  if (context_.random.draw_chance(0.7)) tasks.push_back(change_schema(end_time));
+  for (SqlClient& client : schema_clients_) {
+    if (context_.random.draw_chance(0.4)) tasks.push_back(change_schema(client, end_time));
+  }
   return tasks;
 }
 
@@ -54,7 +57,7 @@ Task<> IntegrityClients::run_client(SqlClient& client, TimePoint end_time) {
   }
 }
 
-Task<> IntegrityClients::change_schema(TimePoint end_time) {
+Task<> IntegrityClients::change_schema(SqlClient& client, TimePoint end_time) {
   Random& random = context_.random;
   while (true) {
     const Duration interval = context_.draw_exponential(scenario_.load_duration / 15);
@@ -70,10 +73,8 @@ Task<> IntegrityClients::change_schema(TimePoint end_time) {
     ErrorCodes expected_errors = {error_code::unique_violation, error_code::foreign_key_violation,
                                   error_code::duplicate_object, error_code::duplicate_table,
                                   error_code::object_in_use};
-    SqlClient& client = schema_clients_[random.draw_below(schema_clients_.size())];
-    std::string begin_statement = statements.size() > 1 || random.draw_chance(0.3) ? "BEGIN" : "";
-    const Response response = co_await run_transaction(
-        client, std::move(begin_statement), std::move(statements), std::move(expected_errors));
+    const Response response =
+        co_await run_changes(client, std::move(statements), std::move(expected_errors));
     if (response.is_success()) ++context_.statistics[change.kind];
   }
 }
@@ -88,12 +89,31 @@ Task<> IntegrityClients::run_writes(SqlClient& client) {
     statements.insert(statements.begin() + index + 1, {"ROLLBACK TO SAVEPOINT s"});
     statements.insert(statements.begin() + index, {"SAVEPOINT s"});
   }
-  std::string begin_statement = statements.size() > 1 || random.draw_chance(0.5) ? "BEGIN" : "";
   ErrorCodes expected_errors = {error_code::unique_violation, error_code::foreign_key_violation};
-  const Response response = co_await run_transaction(
-      client, std::move(begin_statement), std::move(statements), std::move(expected_errors));
+  const Response response =
+      co_await run_changes(client, std::move(statements), std::move(expected_errors));
   if (response.is_success()) ++context_.statistics["constrained writes committed"];
   if (response.error_code.starts_with("23")) ++context_.statistics["constraint violations"];
+}
+
+Task<Response> IntegrityClients::run_changes(SqlClient& client, std::vector<Statement> statements,
+                                             ErrorCodes expected_errors) {
+  Random& random = context_.random;
+  std::optional<IntegrityAudit> audit;
+  if (random.draw_chance(0.08)) {
+    audit.emplace(std::vector<std::uint64_t>(1, random.draw_below(integrity_key_count)));
+    statements.push_back({"SET CONSTRAINTS ALL IMMEDIATE"});
+  }
+  const std::size_t first_audit_index = statements.size();
+  if (audit) std::ranges::move(audit->list_statements(), std::back_inserter(statements));
+  std::string begin_statement = statements.size() > 1 || random.draw_chance(0.4) ? "BEGIN" : "";
+  Response response = co_await run_transaction(client, std::move(begin_statement),
+                                               std::move(statements), std::move(expected_errors));
+  if (audit && response.is_success()) {
+    audit->check_results(std::span(response.results).subspan(first_audit_index));
+    ++context_.statistics["integrity audits of own writes"];
+  }
+  co_return response;
 }
 
 Task<> IntegrityClients::move_wagon(SqlClient& client) {

@@ -33,8 +33,11 @@ class IntegrityClients {
   using ErrorCodes = std::vector<std::string_view>;
 
   Task<> run_client(SqlClient& client, TimePoint end_time);
-  Task<> change_schema(TimePoint end_time);
+  Task<> change_schema(SqlClient& client, TimePoint end_time);
   Task<> run_writes(SqlClient& client);
+  // Runs `statements` as one transaction, which sometimes audits its own result before it commits.
+  Task<Response> run_changes(SqlClient& client, std::vector<Statement> statements,
+                             ErrorCodes expected_errors);
   Task<> move_wagon(SqlClient& client);
   // Returns the results of an IntegrityAudit of `keys`, unless its transaction did not commit.
   Task<std::optional<std::vector<StatementResult>>> run_audit(SqlClient& client,

@@ -46,7 +46,7 @@ OrderConstraint draw_order_constraint(Random& random, std::uint64_t index) {
 
 std::string format_trigger_function(std::string_view name, std::string_view body) {
   return fmt::format(
-      "CREATE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {} RETURN NEW; END'", name,
+      "CREATE OR REPLACE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {} RETURN NEW; END'", name,
       body);
 }
 
@@ -105,8 +105,26 @@ IntegritySchemaChange draw_constraint_change(Random& random) {
   return {"constraints added", std::move(statements)};
 }
 
+// Each call of the function counts `weight` moves.
+std::string format_wagon_function(std::string_view timing, int weight) {
+  return format_trigger_function(
+      fmt::format("count_{}", timing),
+      timing == "before"
+          ? fmt::format("NEW.before_count = OLD.before_count + {};", weight)
+          : fmt::format(
+                "INSERT INTO wagon_events SELECT OLD.site, NEW.id FROM generate_series(1, {});",
+                weight));
+}
+
 IntegritySchemaChange draw_trigger_change(Random& random) {
   const std::string_view timing = draw_choice(random, {"before", "after"});
+  if (random.draw_chance(0.4)) {
+    const int weight = draw_choice(random, {1, 2, 3});
+    return {"triggers changed",
+            {{format_wagon_function(timing, weight)},
+             {fmt::format("UPDATE settings SET value = {} WHERE name = '{}_weight'", weight,
+                          timing)}}};
+  }
   const bool is_created = random.draw_chance(0.6);
   std::vector<Statement> statements = {
       {fmt::format("DROP TRIGGER IF EXISTS count_{} ON wagons", timing)},
@@ -129,9 +147,10 @@ IntegritySchemaChange draw_index_change(Random& random) {
                 : fmt::format("DROP INDEX IF EXISTS {}_{}", table, column)}}};
 }
 
-IntegritySchemaChange draw_rewrite(Random& random, const Scenario& scenario) {
-  // A mirrored table cannot lose its site column in all states of the option.
-  if (!scenario.has_mirrors && random.draw_chance(0.25)) {
+IntegritySchemaChange draw_rewrite(Random& random) {
+  if (random.draw_chance(0.1))
+    return {"tables truncated", {{draw_choice(random, {"TRUNCATE items", "TRUNCATE orders CASCADE"})}}};
+  if (random.draw_chance(0.25)) {
     return {"tables rewritten",
             {{draw_choice(random, {"ALTER TABLE orders RESET (site_column)",
                                    "ALTER TABLE orders SET (site_column = 'site')"})}}};
@@ -156,6 +175,7 @@ IntegritySchemaChange draw_rewrite(Random& random, const Scenario& scenario) {
 std::vector<std::string> draw_integrity_schema(Random& random) {
   const std::string partitioned = " WITH (site_column = 'site')";
   const std::string replicated = " WITH (replicated = true)";
+  const std::string order_parent_actions = draw_key_actions(random);
   const std::string item_order_actions = draw_key_actions(random);
   const std::string item_owner_actions = draw_key_actions(random);
   const std::string item_placement = random.draw_chance(0.3) ? replicated : partitioned;
@@ -166,8 +186,8 @@ std::vector<std::string> draw_integrity_schema(Random& random) {
       "CREATE TABLE owners (site integer, id integer UNIQUE, tariff_id integer REFERENCES tariffs " +
           owner_tariff_timing + ", PRIMARY KEY (site, id))" + partitioned,
       "CREATE TABLE orders (id integer PRIMARY KEY, site integer NOT NULL, request_id integer, "
-      "owner_site integer, owner_id integer, tariff_id integer)" +
-          partitioned,
+      "owner_site integer, owner_id integer, tariff_id integer, parent_id integer REFERENCES orders " +
+          order_parent_actions + ")" + partitioned,
       fmt::format("CREATE TABLE items (site integer NOT NULL, order_id integer REFERENCES orders "
                   "{}, owner_id integer REFERENCES owners (id) {}){}",
                   item_order_actions, item_owner_actions, item_placement),
@@ -185,8 +205,8 @@ std::vector<std::string> draw_integrity_schema(Random& random) {
           partitioned,
       format_event_function("tariffs", "code"),
       format_event_function("owners", "site"),
-      format_trigger_function("count_before", "NEW.before_count = OLD.before_count + 1;"),
-      format_trigger_function("count_after", "INSERT INTO wagon_events VALUES (OLD.site, NEW.id);"),
+      format_wagon_function("before", 1),
+      format_wagon_function("after", 1),
       format_trigger_function("count_moves",
                               "UPDATE settings SET value = value + 1 WHERE name = ''moves'';"),
       format_wagon_trigger("before"),
@@ -209,6 +229,7 @@ std::vector<std::string> draw_integrity_schema(Random& random) {
   statements.insert(
       statements.end(),
       {"INSERT INTO settings VALUES ('before', 1), ('after', 1), ('moves', 0)",
+       "INSERT INTO settings VALUES ('before_weight', 1), ('after_weight', 1)",
        "INSERT INTO tariffs VALUES (0, 0), (1, 1)", "INSERT INTO owners VALUES (1, 0), (1, 1)",
        "INSERT INTO orders VALUES (0, 1, 0, 1, 0, 0), (1, 1, 1, 1, 1, 1)",
        "INSERT INTO items VALUES (1, 0, 0), (1, 1, 0)",
@@ -241,6 +262,8 @@ Statement draw_integrity_write(Random& random, SiteId site_count) {
        "UPDATE orders SET id = {order}, site = {site} WHERE request_id = {request}",
        "UPDATE orders SET tariff_id = {tariff} WHERE request_id = {request}",
        "UPDATE orders SET owner_site = {owner_site}, owner_id = {owner} WHERE id = {order}",
+       "UPDATE orders SET parent_id = {order} WHERE owner_id = {owner} OR request_id = {request}",
+       "UPDATE orders SET parent_id = {order}, site = {site} WHERE id = {request}",
        "INSERT INTO items VALUES ({site}, {order}, {owner})",
        "INSERT INTO items SELECT {site}, id, owner_id FROM orders WHERE id <= {order}",
        "UPDATE items SET site = {site}, owner_id = {owner} WHERE order_id = {order}",
@@ -251,6 +274,7 @@ Statement draw_integrity_write(Random& random, SiteId site_count) {
        "DELETE FROM owners WHERE id = {owner}",
        "DELETE FROM owners WHERE site = {owner_site} AND id = {owner}",
        "UPDATE owners SET site = {owner_site} WHERE id = {owner}",
+       "UPDATE owners SET site = {owner_site}, tariff_id = {tariff}",
        "UPDATE owners SET id = {other_owner} WHERE id = {owner}",
        std::string("WITH removed AS (DELETE FROM owners WHERE id = {owner} RETURNING id) "
                    "INSERT INTO items SELECT {site}, NULL, {other_owner} FROM removed"),
@@ -274,9 +298,11 @@ Statement draw_wagon_move(Random& random, SiteId site_count, std::uint64_t id) {
       random, site_count,
       fmt::format("UPDATE wagons SET site = {{site}}, move_count = move_count + 1, "
                   "expected_before_count = expected_before_count + "
-                  "(SELECT value FROM settings WHERE name = 'before'), "
+                  "(SELECT value FROM settings WHERE name = 'before') * "
+                  "(SELECT value FROM settings WHERE name = 'before_weight'), "
                   "expected_after_count = expected_after_count + "
-                  "(SELECT value FROM settings WHERE name = 'after') WHERE id = {}",
+                  "(SELECT value FROM settings WHERE name = 'after') * "
+                  "(SELECT value FROM settings WHERE name = 'after_weight') WHERE id = {}",
                   id),
       random.draw_chance(0.6));
 }
@@ -292,7 +318,7 @@ IntegritySchemaChange draw_integrity_schema_change(Random& random, const Scenari
       return draw_index_change(random);
     case 4:
     case 5:
-      return draw_rewrite(random, scenario);
+      return draw_rewrite(random);
     default:
       const std::string_view table = draw_choice(random, {"owners", "orders", "wagons", "seats"});
       return {"mirrors switched",

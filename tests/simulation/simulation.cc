@@ -34,6 +34,12 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
   scenario.has_upgrade = options.has_upgrade;
   scenario.has_job_runner = options.has_node_changes || options.has_integrity_clients;
+  if (options.has_integrity_clients) {
+    // Their statements take several rounds each, so they get more time and most of the CPU.
+    scenario.load_duration = std::max<Duration>(scenario.load_duration, 12s);
+    scenario.clients_per_site = 1;
+    scenario.mean_think_time = scenario.load_duration / 10;
+  }
   if (options.has_job_clients) {
     scenario.has_job_runner = true;
     scenario.list_other_job_types = std::bind_front(&CountingJobs::list_types, &counting_jobs);
