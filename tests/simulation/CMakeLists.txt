@@ -53,6 +53,18 @@ add_test(NAME simulation_with_mirrors_and_job_clients
          COMMAND simulate --job-clients --mirrors --seeds 1:30 --require "jobs succeeded=25")
 add_test(NAME simulation_of_upgrades_with_job_clients
          COMMAND simulate --job-clients --upgrade --seeds 1:30 --require "jobs succeeded=25")
+add_test(NAME simulation_with_integrity_clients
+         COMMAND simulate --integrity-clients --seeds 1:50 --require "constrained writes committed=400"
+                 --require "constraint violations=200" --require "wagons moved=130" --require "integrity audits=180"
+                 --require "integrity audits of own writes=20" --require "constraints added=6"
+                 --require "constraints dropped=6" --require "triggers changed=8" --require "indexes changed=12"
+                 --require "tables rewritten=18")
+add_test(NAME simulation_with_mirrors_and_integrity_clients
+         COMMAND simulate --integrity-clients --mirrors --seeds 1:16 --require "constrained writes committed=120"
+                 --require "integrity audits=50" --require "wagons moved=40")
+add_test(NAME simulation_of_upgrades_with_node_changes_and_integrity_clients
+         COMMAND simulate --integrity-clients --upgrade --node-changes --seeds 1:20 --require "integrity audits=50"
+                 --require "upgrades under load=4" --require "node changes finished=4")
 add_test(NAME simulation_of_generated_transactions
          COMMAND simulate --generated --seeds 1:200 --require "statements answered at home=5000"
                  --require "generated commits=1000" --require "generated aborts=500")
