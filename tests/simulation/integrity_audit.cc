@@ -64,7 +64,8 @@ class AuditedState {
     for (const Row& row : results_[table - audited_tables.begin()].rows) {
       Row& values = rows.emplace_back();
       for (const std::string_view column : columns)
-        values.push_back(row.at(std::ranges::find(table->columns, column) - table->columns.begin()));
+        values.push_back(
+            row.at(std::ranges::find(table->columns, column) - table->columns.begin()));
     }
     return rows;
   }

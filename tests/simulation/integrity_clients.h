@@ -12,8 +12,8 @@
 
 namespace interlock::simulation {
 
-// Checks foreign keys, global keys, row moves, triggers and replicated tables in combination, beside
-// schema changes. integrity_statements.h describes the tables. Throws Violation.
+// Checks foreign keys, global keys, row moves, triggers and replicated tables in combination,
+// beside schema changes. integrity_statements.h describes the tables. Throws Violation.
 class IntegrityClients {
  public:
   IntegrityClients(Context& context, const Scenario& scenario, Cluster& cluster);

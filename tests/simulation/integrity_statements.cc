@@ -27,8 +27,9 @@ struct OrderConstraint {
 OrderConstraint draw_order_constraint(Random& random, std::uint64_t index) {
   switch (index) {
     case 0:
-      return {"order_request", "UNIQUE (request_id)",
-              "DELETE FROM orders WHERE id NOT IN (SELECT min(id) FROM orders GROUP BY request_id)"};
+      return {
+          "order_request", "UNIQUE (request_id)",
+          "DELETE FROM orders WHERE id NOT IN (SELECT min(id) FROM orders GROUP BY request_id)"};
     case 1:
       return {"order_tariff",
               "FOREIGN KEY (tariff_id) REFERENCES tariffs " + draw_key_actions(random),
@@ -46,8 +47,9 @@ OrderConstraint draw_order_constraint(Random& random, std::uint64_t index) {
 
 std::string format_trigger_function(std::string_view name, std::string_view body) {
   return fmt::format(
-      "CREATE OR REPLACE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {} RETURN NEW; END'", name,
-      body);
+      "CREATE OR REPLACE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {} RETURN NEW; "
+      "END'",
+      name, body);
 }
 
 // For each table, the sum of `delta` of a row's events is 1 if the row exists, and otherwise 0.
@@ -92,8 +94,8 @@ IntegritySchemaChange draw_constraint_change(Random& random) {
   const OrderConstraint constraint = draw_order_constraint(random, random.draw_below(4));
   const Statement drop{"ALTER TABLE orders DROP CONSTRAINT IF EXISTS " + constraint.name};
   if (random.draw_chance(0.3)) return {"constraints dropped", {drop}};
-  Statement add{
-      fmt::format("ALTER TABLE orders ADD CONSTRAINT {} {}", constraint.name, constraint.definition)};
+  Statement add{fmt::format("ALTER TABLE orders ADD CONSTRAINT {} {}", constraint.name,
+                            constraint.definition)};
   if (random.draw_chance(0.3)) return {"constraints added", {add}};
   std::vector<Statement> statements = {drop};
   if (random.draw_chance(0.7)) statements.push_back({constraint.repair_statement});
@@ -120,10 +122,10 @@ IntegritySchemaChange draw_trigger_change(Random& random) {
   const std::string_view timing = draw_choice(random, {"before", "after"});
   if (random.draw_chance(0.4)) {
     const int weight = draw_choice(random, {1, 2, 3});
-    return {"triggers changed",
-            {{format_wagon_function(timing, weight)},
-             {fmt::format("UPDATE settings SET value = {} WHERE name = '{}_weight'", weight,
-                          timing)}}};
+    return {
+        "triggers changed",
+        {{format_wagon_function(timing, weight)},
+         {fmt::format("UPDATE settings SET value = {} WHERE name = '{}_weight'", weight, timing)}}};
   }
   const bool is_created = random.draw_chance(0.6);
   std::vector<Statement> statements = {
@@ -134,13 +136,13 @@ IntegritySchemaChange draw_trigger_change(Random& random) {
 }
 
 IntegritySchemaChange draw_index_change(Random& random) {
-  const auto [table, column] = draw_choice<std::pair<std::string_view, std::string_view>>(
-      random, {{"orders", "owner_id"},
-               {"orders", "tariff_id"},
-               {"items", "order_id"},
-               {"items", "owner_id"},
-               {"seats", "wagon_id"},
-               {"owners", "tariff_id"}});
+  const auto [table, column] =
+      draw_choice<std::pair<std::string_view, std::string_view>>(random, {{"orders", "owner_id"},
+                                                                          {"orders", "tariff_id"},
+                                                                          {"items", "order_id"},
+                                                                          {"items", "owner_id"},
+                                                                          {"seats", "wagon_id"},
+                                                                          {"owners", "tariff_id"}});
   return {"indexes changed",
           {{random.draw_chance(0.7)
                 ? fmt::format("CREATE INDEX IF NOT EXISTS {0}_{1} ON {0} ({1})", table, column)
@@ -149,22 +151,23 @@ IntegritySchemaChange draw_index_change(Random& random) {
 
 IntegritySchemaChange draw_rewrite(Random& random) {
   if (random.draw_chance(0.1))
-    return {"tables truncated", {{draw_choice(random, {"TRUNCATE items", "TRUNCATE orders CASCADE"})}}};
+    return {"tables truncated",
+            {{draw_choice(random, {"TRUNCATE items", "TRUNCATE orders CASCADE"})}}};
   if (random.draw_chance(0.25)) {
     return {"tables rewritten",
             {{draw_choice(random, {"ALTER TABLE orders RESET (site_column)",
                                    "ALTER TABLE orders SET (site_column = 'site')"})}}};
   }
-  const auto [table, column] = draw_choice<std::pair<std::string_view, std::string_view>>(
-      random, {{"orders", "id"},
-               {"orders", "request_id"},
-               {"orders", "owner_id"},
-               {"owners", "id"},
-               {"tariffs", "code"},
-               {"tariffs", "id"},
-               {"items", "order_id"},
-               {"wagons", "move_count"},
-               {"seats", "id"}});
+  const auto [table, column] =
+      draw_choice<std::pair<std::string_view, std::string_view>>(random, {{"orders", "id"},
+                                                                          {"orders", "request_id"},
+                                                                          {"orders", "owner_id"},
+                                                                          {"owners", "id"},
+                                                                          {"tariffs", "code"},
+                                                                          {"tariffs", "id"},
+                                                                          {"items", "order_id"},
+                                                                          {"wagons", "move_count"},
+                                                                          {"seats", "id"}});
   return {"tables rewritten",
           {{fmt::format("ALTER TABLE {0} ALTER COLUMN {1} TYPE {2} USING {1} + 0", table, column,
                         draw_choice(random, {"integer", "bigint"}))}}};
@@ -183,10 +186,12 @@ std::vector<std::string> draw_integrity_schema(Random& random) {
   std::vector<std::string> statements = {
       "CREATE TABLE settings (name text PRIMARY KEY, value integer)" + replicated,
       "CREATE TABLE tariffs (id integer PRIMARY KEY, code integer UNIQUE)" + replicated,
-      "CREATE TABLE owners (site integer, id integer UNIQUE, tariff_id integer REFERENCES tariffs " +
+      "CREATE TABLE owners (site integer, id integer UNIQUE, tariff_id integer REFERENCES "
+      "tariffs " +
           owner_tariff_timing + ", PRIMARY KEY (site, id))" + partitioned,
       "CREATE TABLE orders (id integer PRIMARY KEY, site integer NOT NULL, request_id integer, "
-      "owner_site integer, owner_id integer, tariff_id integer, parent_id integer REFERENCES orders " +
+      "owner_site integer, owner_id integer, tariff_id integer, parent_id integer REFERENCES "
+      "orders " +
           order_parent_actions + ")" + partitioned,
       fmt::format("CREATE TABLE items (site integer NOT NULL, order_id integer REFERENCES orders "
                   "{}, owner_id integer REFERENCES owners (id) {}){}",
@@ -244,8 +249,9 @@ Statement draw_integrity_write(Random& random, SiteId site_count) {
   const std::string order_insert =
       "INSERT INTO orders VALUES ({order}, {site}, {request}, " +
       draw_choice<std::string>(
-          random, {"{owner_site}, {owner}, {tariff})", "NULL, {owner}, NULL)", "NULL, NULL, {tariff})",
-                   "(SELECT site FROM owners WHERE id = {owner}), {owner}, NULL)"});
+          random,
+          {"{owner_site}, {owner}, {tariff})", "NULL, {owner}, NULL)", "NULL, NULL, {tariff})",
+           "(SELECT site FROM owners WHERE id = {owner}), {owner}, NULL)"});
   auto pattern = draw_choice<std::string>(
       random,
       {order_insert,
@@ -321,8 +327,9 @@ IntegritySchemaChange draw_integrity_schema_change(Random& random, const Scenari
       return draw_rewrite(random);
     default:
       const std::string_view table = draw_choice(random, {"owners", "orders", "wagons", "seats"});
-      return {"mirrors switched",
-              {{fmt::format("ALTER TABLE {} SET (mirrored = {})", table, random.draw_chance(0.6))}}};
+      return {
+          "mirrors switched",
+          {{fmt::format("ALTER TABLE {} SET (mirrored = {})", table, random.draw_chance(0.6))}}};
   }
 }
 

@@ -13,10 +13,11 @@ namespace interlock::simulation {
 //   tariffs   Replicated, with a unique key. A trigger records its changes in `row_events`.
 //   owners    Has a global key, the same trigger, and a foreign key to `tariffs`.
 //   orders    Has global keys, and refers to itself. Its other foreign keys are added and dropped.
-//   items     A child of `orders` and `owners`, so two actions can reach one row. May be replicated.
-//   wagons    Its rows only move. Triggers count the moves, in `wagon_events` and `settings` too.
-//   seats     Has a global key. Its rows move with their wagon, by ON UPDATE CASCADE.
-//   settings  Replicated. Describes the triggers of `wagons`, and counts the moves of wagon 0.
+//   items     A child of `orders` and `owners`, so two actions can reach one row. May be
+//   replicated. wagons    Its rows only move. Triggers count the moves, in `wagon_events` and
+//   `settings` too. seats     Has a global key. Its rows move with their wagon, by ON UPDATE
+//   CASCADE. settings  Replicated. Describes the triggers of `wagons`, and counts the moves of
+//   wagon 0.
 
 // Each key has the values from 0 to integrity_key_count - 1.
 inline constexpr std::uint64_t integrity_key_count = 5;

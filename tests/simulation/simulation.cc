@@ -229,7 +229,8 @@ class Simulation {
       std::ranges::move(sequence_clients_->get_setup_statements(), std::back_inserter(statements));
     }
     if (integrity_clients_) {
-      std::ranges::move(integrity_clients_->draw_setup_statements(), std::back_inserter(statements));
+      std::ranges::move(integrity_clients_->draw_setup_statements(),
+                        std::back_inserter(statements));
     }
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
