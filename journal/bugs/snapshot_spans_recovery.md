@@ -10,4 +10,4 @@ Any long read that began before the end had the same view.
 restarts above it, and a longer transaction gets 40001.
 
 **How it was found.** By accident: the search for a planted defect stopped at a seed that also failed without it. The first 400 seeds had passed. The simulation's client now also splits
-the two reads over a transaction of up to 4 s, and `recovery_keeps_earlier_snapshots` plants the bug.
+the two reads over a transaction of up to 4 s. Even so a search of several minutes did not find the bug again when it was planted, so a scripted case in `tests/unit/simulation/recovery_test.cc` holds it.

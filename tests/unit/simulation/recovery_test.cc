@@ -1,4 +1,4 @@
-// Releases before 0.3.1 let a site serve after it had lost a schema change, and recorded no loss.
+// Cases of the recovery job that the seeds of --forced-recovery seldom or never reach.
 #include <gtest/gtest.h>
 
 #include <string>
@@ -11,7 +11,38 @@
 namespace interlock::simulation {
 namespace {
 
-TEST(UnrecordedLossTest, NewLeaderRecoversASiteThatServesWithAnEarlierCatalog) {
+TEST(RecoveryTest, SnapshotFromBeforeTheLossDoesNotSeeRestoredRows) {
+  Scenario scenario = make_healthy_scenario(2, 1, 20ms);
+  scenario.has_job_runner = true;
+  ScriptedCluster script(/*seed=*/1, scenario);
+  Cluster& cluster = script.get_cluster();
+  support::EventLoop& loop = script.get_context().loop;
+  script.run_setup(
+      "CREATE TABLE wagons (site int NOT NULL, code int UNIQUE) WITH (site_column = 'site')");
+  script.run_setup("INSERT INTO wagons VALUES (2, 7)");
+  loop.run_for(1s);
+  Node& node = *cluster.get_site_nodes(2).front();
+  Disk old_disk = node.machine.disk;
+  script.run_setup("DELETE FROM wagons");
+  SqlClient& reader = script.add_client(1);
+  ASSERT_TRUE(script.run_query(reader, "BEGIN READ ONLY DEFERRABLE").is_success());
+  EXPECT_EQ(script.run_query(reader, "SELECT site FROM wagons WHERE code = 7").results.at(0).rows,
+            std::vector<Row>());
+
+  node.process.reset();
+  node.machine.disk = std::move(old_disk);
+  node.machine.is_recovery_forced = true;
+  cluster.forget_site_history(2);
+  loop.run_for(300ms);
+  cluster.start_node(node);
+  loop.run_for(4s);
+  EXPECT_EQ(script.run_query(script.add_client(1), "SELECT code FROM wagons").results.at(0).rows,
+            std::vector<Row>{{"7"}});
+  EXPECT_EQ(script.run_query(reader, "SELECT code FROM wagons").error_code, "40001");
+}
+
+// Releases before 0.3.1 let a site serve after it had lost a schema change, and recorded no loss.
+TEST(RecoveryTest, NewLeaderRecoversASiteThatServesWithAnEarlierCatalog) {
   Scenario scenario = make_healthy_scenario(2, 1, 20ms);
   scenario.has_job_runner = true;
   ScriptedCluster script(/*seed=*/1, scenario);
