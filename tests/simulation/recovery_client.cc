@@ -159,7 +159,7 @@ Task<> RecoveryClient::use_sequence() {
   const bool is_shared = context_.random.draw_chance(0.5);
   const std::string name = is_shared ? "shared_numbers" : "single_numbers";
   RecoveryHistory::Sequence& sequence = history_.sequences[name];
-  if (is_shared && client_.get_site() == history_.intact_site && context_.random.draw_chance(0.2)) {
+  if (client_.get_site() == history_.intact_site && context_.random.draw_chance(0.2)) {
     const std::int64_t value =
         ++sequence.jump_count * (is_shared ? std::int64_t{1} << 44 : 20'000'000);
     const bool is_advance = !is_shared || context_.random.draw_chance(0.5);
