@@ -38,6 +38,8 @@ These were decided by reasoning, unless a number is given.
 ## Wrong guesses, and what was nearly missed
 
 - The work that follows a catalog's installation was first planned in the job's progress. A second loss restarts the job, and the earlier definitions are gone by then. So the stale site stores them, in the installing transaction.
+- That row was first keyed by the table alone, on the argument that no schema change commits during a recovery. Seed 111 of the simulation took a site back to the middle of a finished recovery, after later changes.
+  The second installation overwrote the pending definition, and a NULL stayed in a `NOT NULL` column. The key now starts with the catalog's version, and the oldest definition is checked first.
 - A second installation would have given a key space to a second `recovered_*` table. Tables are matched by key space for that reason.
 - Copying an unfinished index of a replicated table from the source erases what the destination's backfill has done, while its marker stays. Such an index gets a writer's changes instead.
 - The old repair compared catalogs at every election. Dropping that would have left clusters of 0.3.0 with a lost schema change, and no recorded loss, unable to change their schema. The comparison stays, at one site.

@@ -10,11 +10,11 @@
 namespace interlock::simulation {
 
 std::vector<std::string> list_recovery_setup_statements(const Scenario& scenario) {
+  const std::string replication = "WITH (replicated = true)";
   const std::string placement =
       fmt::format("WITH (site_column = 'site', mirrored = {})", scenario.has_mirrors);
   return {
-      "CREATE TABLE fares (id bigint PRIMARY KEY, price bigint UNIQUE, token text) "
-      "WITH (replicated = true)",
+      "CREATE TABLE fares (id bigint PRIMARY KEY, price bigint UNIQUE, token text) " + replication,
       "INSERT INTO fares SELECT n, n FROM generate_series(1, 8) n",
       "CREATE TABLE wagons (site int, id bigint, code int UNIQUE, PRIMARY KEY (site, id)) " +
           placement,

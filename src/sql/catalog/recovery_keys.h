@@ -12,7 +12,7 @@ namespace interlock::sql {
 enum class RecoveryRowKind : char {
   report_entry = 'P',   // Then the epoch's number and the entry's.
   sequence_skip = 'Q',  // Then the counter's key and site.
-  stale_table = 'T',    // Then the table's id.
+  stale_table = 'T',    // Then the version of the stale catalog, and the table's id.
   epoch = 'e',          // A number and random bits, of 8 bytes each.
   recorded_term = 'l',  // The last forced recovery for which the site has changed its epoch.
   completed_term = 'r',

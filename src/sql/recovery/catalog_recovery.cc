@@ -230,10 +230,12 @@ Task<bool> install_newest_catalog(RecoveryStep& step) {
       keep_dropped_rows(step, newest.catalog, stale, additions);
       continue;
     }
-    // The site stores this, and not the job, because a later recovery must find it too.
-    const KeyValue row{
-        make_recovery_key(RecoveryRowKind::stale_table) + encode_version(stale.definition->id),
-        encode_table(*stale.definition)};
+    // The site stores this, and not the job, because a later recovery must find it too. That may
+    // add a later definition of the same table.
+    const KeyValue row{make_recovery_key(RecoveryRowKind::stale_table) +
+                           encode_version(catalogs.versions.at(stale.site)) +
+                           encode_version(stale.definition->id),
+                       encode_table(*stale.definition)};
     step.add_operation(stale.site, make_put_operation({row}));
     if (!step.is_recovering(stale.site))
       unpublish_incomplete_indexes(stale, environment, additions);

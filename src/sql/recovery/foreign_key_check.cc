@@ -46,7 +46,7 @@ std::string format_child_columns(std::span<const std::uint32_t> columns,
 // One page of the child's rows at the cursor's site.
 class ChildPage {
  public:
-  ChildPage(RecoveryStep& step, ChildKey child_key)
+  ChildPage(RecoveryStep& step, const ChildKey& child_key)
       : step_(step), child_(*child_key.child), key_(*child_key.key) {
     // The queries name the columns by position, and those of a hidden key too.
     Table table = child_;
@@ -92,6 +92,7 @@ class ChildPage {
   std::string format_orphan_query(const std::string& condition) const {
     const std::shared_ptr<const Table> parent = catalog_->find_table_by_id(key_.parent_id);
     std::vector<std::string> equalities;
+    equalities.reserve(key_.columns.size());
     for (std::size_t index = 0; index < key_.columns.size(); ++index) {
       equalities.push_back(fmt::format(
           "parent.{} = child.c{}",

@@ -80,6 +80,7 @@ proto::RecoveryProgress RecoveryStep::get_final_progress() const {
 
 Task<> RecoveryStep::send_final_operations() {
   std::vector<KeyValue> report_rows;
+  report_rows.reserve(report_entries_.size());
   for (const ReportEntry& entry : report_entries_) {
     report_rows.push_back(encode_report_entry(
         progress_.epoch(), progress_.report_entry_count() + report_rows.size() + 1,

@@ -46,6 +46,7 @@ class StalePage {
 
   Task<> recover_rows(std::vector<KeyValue> stored_rows) {
     std::vector<CheckedRow> rows;
+    rows.reserve(stored_rows.size());
     IndexEntryBuilder builder(table_);
     for (const KeyValue& stored_row : stored_rows) rows.push_back(check_row(builder, stored_row));
     co_await read_unique_entries(rows);

@@ -39,6 +39,7 @@ Task<std::vector<Row>> read_recovery_report(Session& session, const VirtualTable
       entries.try_emplace(row.key, decode_report_entry(row));
   }
   std::vector<Row> rows;
+  rows.reserve(entries.size());
   for (auto& [key, entry] : entries) rows.push_back(std::move(entry));
   co_return rows;
 }
