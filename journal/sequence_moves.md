@@ -58,8 +58,16 @@ The first version failed 5 of 40 seeds of `simulate --sequence-clients`, and non
 - A later seed had an advance between the two calls of `setval(s, nextval(s), false)`, which then returned the value that the advance had passed.
   PostgreSQL has that race too, but `move_count` shows it, so the value is no longer returned.
 
+An independent tester (a model) then found three more repeats, each with a call that moves forward on PostgreSQL.
+
+- A value below the session's own counted as a backward move. But a constant can be below it, above all after a spare range. Now only the count decides.
+- After a new origin all positions are 0, so no other site seemed to have passed any value.
+- The positions that a failover or a recovery skips counted as handed out. An exact count needs a new field in each counter's row, and a failover does not know how much of
+  the lease was used. So the planner subtracts an allowance, which is enough for 11 failovers of each site.
+
 ## Left open
 
+- After more failovers than that since the last new origin, a constant just past PostgreSQL's position can move the sites back.
 - A range whose two calls are in different transactions moves no other site back, but can contain its values.
 - `setval(s, max(id))` beside inserts races as on PostgreSQL, but for round trips instead of microseconds.
 - Blocks shrink only from cluster version 5, and a node of 0.3.1 keeps its old `setval()`.

@@ -19,6 +19,14 @@ std::uint64_t to_count(__int128 count) {
   return static_cast<std::uint64_t>(std::clamp<__int128>(count, 0, UINT64_MAX));
 }
 
+// Returns how many positions of a counter may have been skipped without a record. A new leader
+// skips up to a sixteenth, and at most 4,096. This allows for 11 of them, beyond the 32 values that
+// PostgreSQL skips too. A forced recovery skips at least 2^22.
+std::uint64_t count_uncertain_positions(std::uint64_t position) {
+  if (position >= std::uint64_t{1} << 22) return position;
+  return position > 512 ? std::min<std::uint64_t>(position / 2, 65'536) : 0;
+}
+
 }  // namespace
 
 void limit_block_size(const Sequence& sequence, std::uint64_t block_size,
@@ -46,17 +54,27 @@ SequenceMovePlanner::SequenceMovePlanner(Sequence sequence,
       end_(to_point(sequence_.increment > 0 ? sequence_.max_value : sequence_.min_value)),
       origin_(counters_.front().has_origin() ? counters_.front().origin() : sequence_.origin) {
   Point passed_count = 0;
+  Point uncertain_count = 0;
   for (proto::CounterState& counter : counters_) {
     stored_positions_.push_back(counter.position());
     if (counter.position() >= suspended_position) counter.set_position(0);
     passed_count += counter.position();
+    uncertain_count += count_uncertain_positions(counter.position());
   }
   last_ = sequence_.find_last_value(counters_);
   // Calls of nextval() past the end take positions too.
   dense_next_ = get_next_point(origin_) +
                 std::min(passed_count, (end_ - to_point(origin_.value())) / step_ + 1) * step_;
-  single_next_ =
-      dense_next_ - std::min<Point>(origin_.skipped_count(), (Point{1} << 65) / step_) * step_;
+  const auto step_back = [this](Point point, Point count) {
+    return point - std::min(count, (Point{1} << 65) / step_) * step_;
+  };
+  single_next_ = step_back(dense_next_, origin_.skipped_count());
+  // Too high an estimate would take a forward move for a backward one. A move to the start, with
+  // either is_called, is always a backward one.
+  if (get_next_point(last_) > dense_next_) {
+    single_next_ = std::max(step_back(single_next_, uncertain_count),
+                            std::min(single_next_, to_point(sequence_.start) + 2 * step_));
+  }
 }
 
 CounterPlan SequenceMovePlanner::plan_setval(const SequenceMove& move) const {
@@ -149,6 +167,10 @@ std::optional<SequenceMovePlanner::Point> SequenceMovePlanner::find_last_home_po
 }
 
 bool SequenceMovePlanner::has_other_site_passed(Point point) const {
+  // The values before the origin are those of one site only if no move has passed another's.
+  const bool may_have_mixed_values =
+      sequence_.block_size == 1 || origin_.block_size() != 0 || origin_.skipped_count() != 0;
+  if (counters_.size() > 1 && may_have_mixed_values && point < get_next_point(origin_)) return true;
   for (std::size_t index = 0; index < counters_.size(); ++index) {
     if (index != home_index_ && counters_[index].position() > find_position(index, point))
       return true;
@@ -172,21 +194,26 @@ bool SequenceMovePlanner::has_conflict(Point received, Point next) const {
 }
 
 bool SequenceMovePlanner::moves_home_site_back(const SequenceMove& move, Point next) const {
-  if (!move.is_relative)
-    return next < single_next_ || (move.received_value && next <= to_point(*move.received_value));
-  // A caller cannot return its own value once another has taken a later one, or has moved past it.
-  const Point received = to_point(move.received_value.value());
-  return next < received || (next == received && find_last_home_point() == received &&
-                             origin_.move_count() == move.move_count);
+  if (!move.received_value) return next < single_next_;
+  // A caller can return its own value until another has taken a later one, or has moved past it.
+  const Point received = to_point(*move.received_value);
+  if (next == received && find_last_home_point() == received &&
+      origin_.move_count() == move.move_count)
+    return true;
+  return next < single_next_ && (!move.is_relative || next < received);
 }
 
 bool SequenceMovePlanner::moves_all_sites_back(const SequenceMove& move, Point next) const {
-  if (sequence_.is_cycling) return !move.is_relative || moves_home_site_back(move, next);
+  if (sequence_.is_cycling) {
+    return !move.is_relative || next < to_point(move.received_value.value()) ||
+           moves_home_site_back(move, next);
+  }
   if (moves_home_site_back(move, next) && !has_other_site_passed(next)) return true;
   // A value that the session or its site has not passed may have been computed from its last one.
   if (move.received_value && next >= to_point(*move.received_value)) return false;
   const std::optional<Point> last_home_point = find_last_home_point();
-  return !move.is_relative && next < single_next_ && (!last_home_point || next < *last_home_point);
+  return (!move.is_relative || next < get_next_point(origin_)) && next < single_next_ &&
+         (!last_home_point || next < *last_home_point);
 }
 
 CounterPlan SequenceMovePlanner::restart_at(std::int64_t value, bool is_called,

@@ -113,11 +113,13 @@ def test_later_setval_applies_to_session_whose_reservation_failed(cluster, conne
     ["SELECT setval('{0}', greatest(max(id), nextval('{0}'))) FROM {0}_rows"],
     ["SELECT nextval('{0}')", "SELECT setval('{0}', {1} + 9)"],
     ["SELECT nextval('{0}')", "ALTER SEQUENCE {0} RESTART {1}"],
+    ["SELECT nextval('{0}')", "ALTER SEQUENCE {0} CACHE 1", "SELECT setval('{0}', {1} + 9)"],
+    ["SELECT nextval('{0}'), setval('{0}', 60)"],
     ["SELECT setval('{0}', 60)"],
     ["ALTER SEQUENCE {0} RESTART 60"],
     ["ALTER SEQUENCE {0} START 60 RESTART"],
-], ids=["peek", "peek_before", "greatest", "two_transactions", "restart_at_own_value", "constant",
-        "restart", "start"])
+], ids=["peek", "peek_before", "greatest", "two_transactions", "restart_at_own_value",
+        "altered_between", "constant_after_nextval", "constant", "restart", "start"])
 def test_forward_move_repeats_no_value_of_other_site(cluster, connections, table_name, kind,
                                                      statements):
     create_sequence(cluster, table_name, kind)
@@ -126,7 +128,7 @@ def test_forward_move_repeats_no_value_of_other_site(cluster, connections, table
     result = None
     for statement in statements:
         cursor = mover.execute(statement.format(table_name, result))
-        result = cursor.fetchone()[0] if cursor.description else None
+        result = cursor.fetchone()[0] if cursor.description else result
     for connection in connections:
         values += insert_rows(connection, table_name, 50)
     assert_distinct(values)

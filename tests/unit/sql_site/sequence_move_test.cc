@@ -28,6 +28,10 @@ class CounterModel {
     return sequence_.get_value(site, counter, counter.position() - 1);
   }
 
+  void skip_positions(SiteId site, std::uint64_t count) {
+    counters_[site - 1].set_position(counters_[site - 1].position() + count);
+  }
+
   CounterPlan set_value(SiteId site, const SequenceMove& move) {
     return store_plan(make_planner(site).plan_setval(move));
   }
@@ -111,7 +115,10 @@ TEST(SequenceMoveTest, ForwardCallsRepeatNoValue) {
         model.set_value(site, {.value = to_value(set_step)});
       } else if (kind == 2) {
         single_step += distance;
-        model.set_value(site, {.value = to_value(single_step + 1), .is_called = false});
+        SequenceMove move{.value = to_value(single_step + 1), .is_called = false};
+        // Its own value would be returned.
+        if (own_step != single_step + 1) move.received_value = to_value(own_step);
+        model.set_value(site, move);
       } else if (kind == 3) {
         single_step += distance;
         model.alter_sequence(site, to_value(single_step + 1));
@@ -123,6 +130,19 @@ TEST(SequenceMoveTest, ForwardCallsRepeatNoValue) {
       }
       if (kind >= 2 && kind <= 3) set_step = std::max(set_step, single_step);
     }
+  }
+}
+
+TEST(SequenceMoveTest, PositionsThatFailoversAndRecoveriesSkipDoNotCount) {
+  for (const auto& [site, skipped_count] : {std::pair(1, 625), std::pair(2, 1 << 22)}) {
+    CounterModel model(make_test_sequence(1, 3, 1), true);
+    std::int64_t last_value = 0;
+    for (int index = 0; index < 10'000; ++index) last_value = model.take_value(1);
+    model.skip_positions(site, skipped_count);
+    model.set_value(3, {.value = 10'100});
+    EXPECT_GT(model.take_value(1), last_value);
+    model.set_value(1, {.value = 1});
+    EXPECT_EQ(model.take_value(2), 2);
   }
 }
 
