@@ -65,3 +65,5 @@ right; the values read were not checked. The machine had a load of 55 on 32 core
 20 minutes found no seed that shows it, probably because the catalog check has just confirmed that leadership. Planting it in `LeaderLog` instead found none in 100 s.
 The last two cases of `tests/unit/protocol/cases/leases.txt` replace it, and fail with the same patch. `race_unconfirmed_clock` and
 `race_deposed_leader_speculates` still show that the simulation detects a deposed leader's answer.
+
+**Since 0.4.0** [the transaction's catalog](../transaction_catalog.md) replaces this fix, and closes what it left open.

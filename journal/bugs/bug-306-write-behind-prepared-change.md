@@ -12,3 +12,5 @@ so that it misses no other change. That needs cluster version 4.
 **Failed attempt.** The first version read the cluster version only before the check, so a restarted node's first statement used an unmarked catalog. `test_in_doubt_search_path.py` caught that.
 
 **Tests.** `tests/unit/simulation/prepared_schema_change_test.cc`. Seed 203 also failed without the fix and passed with it, on one commit.
+
+**Since 0.4.0** [the transaction's catalog](../transaction_catalog.md) replaces this fix, and closes what it left open.

@@ -11,3 +11,5 @@
 **Cost.** Such a block also gets 40001 after an unrelated schema change.
 
 **Test.** `test_migration_with_long_timeout_runs_once` in `tests/cluster/schema/test_conditional_migrations.py`.
+
+**Since 0.4.0** [the transaction's catalog](../transaction_catalog.md) replaces this fix, and closes what it left open.

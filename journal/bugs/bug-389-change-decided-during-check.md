@@ -1,4 +1,4 @@
-# BUG-389 (open): an unrelated write gets 40001 while an in-doubt schema change is decided
+# BUG-389: an unrelated write gets 40001 while an in-doubt schema change is decided
 
 **Found by** the simulation's availability probe, at seed 960010694. It was the only failure in 69,200 fresh seeds over all modes at 099d0e31.
 
@@ -7,6 +7,7 @@ Nothing is lost or wrong, and the error is retryable.
 
 **Likely cause,** from the trace's times and the code. `CatalogChecker::mark_in_doubt_change()` finds no prepared writes if the change has just been decided, and then reports the earlier error.
 
-**No fix was built.** The check should start again in that case.
+**Fix.** `CatalogCache` reads the prepared change first and the committed version second, so a change that is decided in between is in the second read. A statement that the change does not concern
+[no longer waits for it](../transaction_catalog.md), and so has no earlier error to report.
 
-**Test.** `tests/cluster/schema/test_decided_schema_change.py`, expected to fail.
+**Test.** `DecisionAbortsNoStatementOnOtherTables` in `tests/unit/simulation/prepared_schema_change_test.cc`. It replaces the seed, whose run changed with the messages.

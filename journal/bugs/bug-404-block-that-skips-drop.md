@@ -14,3 +14,5 @@
 Reading the version for each skipped change would make two migrations deadlock when both go on to change the schema. It was not tried.
 
 **Tests.** `test_block_that_skips_drop_is_serializable` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_statement_semantics.py` shows the remainder.
+
+**Since 0.4.0** [the transaction's catalog](../transaction_catalog.md) replaces this fix, and closes what it left open.

@@ -13,3 +13,5 @@
 **Cost.** In a longer transaction, a block has the anomaly of BUG-404 again, as in 0.3.0 and like a plain `DROP ... IF EXISTS`.
 
 **Tests.** `test_skipping_block_does_not_block_other_migration` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_statement_semantics.py` shows the remainder.
+
+**Since 0.4.0** [the transaction's catalog](../transaction_catalog.md) replaces this fix, and closes what it left open.

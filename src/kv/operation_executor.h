@@ -157,8 +157,12 @@ class OperationExecutor {
     return {};
   }
 
-  // Returns a value that changes whenever list_mirrored_tables() may. It reads one row.
-  virtual std::string read_catalog_version(const RowReader& /*rows*/) const { return {}; }
+  // Returns a value that changes whenever the catalog does. It reads one row.
+  virtual std::uint64_t read_catalog_version(const RowReader& /*rows*/) const { return 0; }
+  // Returns the version that `writes`, a transaction's write batch, gives the catalog, if any.
+  virtual std::optional<std::uint64_t> find_catalog_version(std::string_view /*writes*/) const {
+    return std::nullopt;
+  }
   virtual std::vector<MirroredTable> list_mirrored_tables(const RowReader& /*rows*/) const {
     return {};
   }

@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/cluster_version.h"
 #include "base/error.h"
 #include "base/ids.h"
+#include "base/task.h"
 #include "base/time.h"
 #include "kv/round_trips.h"
 #include "proto/operation.pb.h"
@@ -60,6 +62,12 @@ class Transaction {
   // Requires has_fixed_snapshot(). A later write will not validate the next round's results.
   virtual void exempt_next_read() {}
 
+  // `listener` runs, possibly more than once, while a commit round waits because the home site has
+  // another catalog version than the round. The round continues after accept_catalog() with the
+  // site's version, or fails after cancel().
+  virtual void set_catalog_listener(std::function<void()> /*listener*/) {}
+  virtual void accept_catalog(std::uint64_t /*version*/) {}
+
   // True if it ended because a result that it had given without locks was no longer true.
   virtual bool has_failed_validation() const { return false; }
   // Returns the round trips to other sites since the last call.
@@ -82,6 +90,11 @@ class TransactionService {
   // Runs `call` (kv/site_calls.h) at its site's leader. `on_result` runs later, within 5 s.
   virtual void call_site(proto::SiteCall call,
                          std::function<void(Result<proto::TextTable>)> on_result) = 0;
+
+  // Returns the home site's catalog version at some time after this call: that of its last
+  // committed change, or of one that is prepared. Returns nullopt if its leader runs release 0.3.1.
+  // Throws Error (40001) if there is no answer within `timeout`.
+  virtual Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) = 0;
 
   virtual SiteId get_home_site() const = 0;
   virtual SiteId get_site_count() const = 0;

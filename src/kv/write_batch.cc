@@ -75,6 +75,17 @@ std::string_view get_leading_updates(std::string_view batch) {
   return batch.substr(0, batch.size() - rest.size());
 }
 
+std::optional<std::string_view> find_put_row(std::string_view batch, std::string_view key) {
+  while (!batch.empty()) {
+    const bool is_put = consume_varint(batch) == static_cast<std::uint64_t>(WriteKind::put);
+    const std::string_view written_key = consume_field(batch);
+    const std::string_view value = consume_field(batch);
+    if (is_put && written_key >= key)
+      return written_key == key ? std::optional(value) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
   visit_writes(batch, [&](const Write& write) {
     if (write.kind == WriteKind::updated_row) {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -42,6 +43,10 @@ void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Wr
 // Returns the updates with which `batch` begins, without reading the rest. A transaction's batch
 // has no others.
 std::string_view get_leading_updates(std::string_view batch);
+
+// Returns the row that a transaction's `batch` puts at `key`. Its puts are sorted, so this reads
+// none after `key`.
+std::optional<std::string_view> find_put_row(std::string_view batch, std::string_view key);
 
 // Return the row after and before `write`, an updated_row, in log order.
 std::string_view get_updated_row(const Write& write);

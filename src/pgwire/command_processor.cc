@@ -49,8 +49,7 @@ bool CommandProcessor::has_commands() const {
 Task<> CommandProcessor::process_batch() {
   // A batch that was already buffered is read without an interruption.
   if (termination_error_) throw ConnectionEnd{*termination_error_};
-  session_.get_activity().begin_batch();
-  session_.expire_catalog_check();
+  session_.begin_batch();
   is_client_batch_open_ = is_client_batch_open_ || has_commands();
   const bool was_skipping = is_skipping_until_sync_;
   bool is_sync_ignored = false;
@@ -130,17 +129,6 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
 void CommandProcessor::begin_step() {
   session_.get_scheduler().begin_client_step();
   session_.get_sequence_history().begin_step(next_step_);
-}
-
-Task<> CommandProcessor::check_catalog() {
-  // The check counts toward the deadline. A client that only prepares may be idle afterwards.
-  if (std::ranges::any_of(stream_.get_batch(), [](const Message& message) {
-        return message.type == frontend::execute || message.type == frontend::query;
-      })) {
-    session_.begin_transaction();
-    session_.get_scheduler().start_deadline();
-  }
-  return session_.check_catalog();
 }
 
 std::shared_ptr<const sql::Statement> CommandProcessor::describe_statement(

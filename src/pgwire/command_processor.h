@@ -155,7 +155,6 @@ class CommandProcessor final : private sql::SessionClient {
   // Returns false after reporting an error.
   Task<bool> run_steps(Task<> (CommandProcessor::*run_remaining_steps)());
   void begin_step();
-  Task<> check_catalog();
   std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
   Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
                            ResultHandler write_result);
@@ -182,8 +181,9 @@ class CommandProcessor final : private sql::SessionClient {
 
   // Defined in extended_query.cc.
   Task<> run_messages();
-  bool uses_catalog(const Message& message);
+  Task<> prepare_catalog(const Message& message);
   bool can_defer_planning(const Error& error);
+  bool is_lone_parse() const;
   void parse_statement(MessageReader reader, const std::optional<Error>& catalog_error);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement,

@@ -99,7 +99,7 @@ Task<std::shared_ptr<const sql::Statement>> CommandProcessor::plan_copy(
   const PgQuery__CopyStmt& copy = *parsed.node->copy_stmt;
   const auto prepare = [&] {
     return (copy.is_from ? sql::prepare_copy_from : sql::prepare_copy_to)(
-        copy, parsed, sql::make_prepare_environment(catalog));
+        copy, parsed, sql::make_query_environment(catalog));
   };
   std::shared_ptr<const sql::Statement> plan;
   const auto step = [&] { run_with_batch_memory([&] { plan = session_.make_plan(prepare); }); };
@@ -117,11 +117,13 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       guard.begin_statement(session_)) {
     co_await guard.acquire_lock(session_);
   }
-  if (session_.needs_catalog_check()) co_await check_catalog();
-  session_.get_transaction().suspend_pin(!session_.get_settings().is_read_only());
-  const std::shared_ptr<const sql::Catalog> catalog = session_.get_planning_catalog();
+  co_await session_.prepare_catalog();
+  const std::shared_ptr<const sql::Catalog> catalog = session_.get_settings().is_read_only()
+                                                          ? session_.get_planning_catalog()
+                                                          : session_.get_catalog();
   Task<std::shared_ptr<const sql::Statement>> planning = plan_copy(parsed, catalog);
   const std::shared_ptr<const sql::Statement> plan = co_await planning;
+  co_await session_.flush_results();
   const sql::StatementDescription& description = plan->get_description();
   session_.check_writable(description);
   session_.get_authorization().check_plan(description);

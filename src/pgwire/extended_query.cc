@@ -148,9 +148,11 @@ Task<> CommandProcessor::run_messages() {
     if (message.type == frontend::parse || message.type == frontend::bind)
       stream_.check_message(message);
     std::optional<Error> catalog_error;
-    if (session_.needs_catalog_check() && uses_catalog(message)) {
+    if (Task<> preparation = prepare_catalog(message)) {
       try {
-        co_await check_catalog();
+        co_await preparation;
+        // Otherwise an in-doubt change would fail it after its planning.
+        if (is_lone_parse()) co_await session_.get_transaction_catalog().wait_for_prepared_change();
       } catch (const Error& error) {
         if (!can_defer_planning(error)) throw;
         catalog_error = error;
@@ -202,43 +204,69 @@ Task<> CommandProcessor::run_messages() {
   co_await session_.flush_results();
 }
 
-bool CommandProcessor::uses_catalog(const Message& message) {
-  MessageReader reader(message.body);
-  const auto is_used_by = [this](std::string_view statement_name) {
-    const PreparedStatement& prepared = *get_statement(statement_name);
+// Returns an empty task if there is nothing to wait for.
+Task<> CommandProcessor::prepare_catalog(const Message& message) {
+  const auto will_execute = [this] {
+    return std::ranges::any_of(stream_.get_batch(), [](const Message& member) {
+      return member.type == frontend::execute || member.type == frontend::query;
+    });
+  };
+  const auto prepare_for = [&](sql::CatalogUse use, bool uses_catalog) {
+    return session_.prepare_catalog(use, [uses_catalog] { return uses_catalog; }, will_execute);
+  };
+  const auto is_used_by = [](const PreparedStatement& prepared) {
     return prepared.source || prepared.statement->uses_catalog();
   };
+  MessageReader reader(message.body);
   try {
     switch (message.type) {
       case frontend::parse: {
         const ParseMessage parse = read_parse_message(reader);
-        return message.body.size() > max_unsliced_bytes ||
-               std::ranges::any_of(parse.type_oids, is_user_type_oid) ||
-               get_cached_statement(session_, parse)->uses_catalog();
+        const bool has_user_type = std::ranges::any_of(parse.type_oids, is_user_type_oid);
+        // The client keeps the parameter types of a named statement.
+        const bool is_transient = parse.name.empty() && !has_user_type && !is_lone_parse();
+        const auto uses_catalog = [&] {
+          return message.body.size() > max_unsliced_bytes || has_user_type ||
+                 get_cached_statement(session_, parse)->uses_catalog();
+        };
+        return session_.prepare_catalog(
+            is_transient ? sql::CatalogUse::execution : sql::CatalogUse::description, uses_catalog,
+            will_execute);
       }
-      case frontend::bind:
+      case frontend::bind: {
         reader.read_string();
-        return is_used_by(reader.read_string());
+        const PreparedStatement& prepared = *get_statement(reader.read_string());
+        // A statement that could not be planned at its Parse gets its parameter types now.
+        return prepare_for(prepared.plan && !prepared.source ? prepared.statement->get_catalog_use()
+                                                             : sql::CatalogUse::description,
+                           is_used_by(prepared));
+      }
       case frontend::describe:
-        return reader.read_byte() == statement_object && is_used_by(reader.read_string());
+        if (reader.read_byte() != statement_object) return {};
+        return prepare_for(sql::CatalogUse::description,
+                           is_used_by(*get_statement(reader.read_string())));
       case frontend::execute: {
         const Portal& portal = get_portal(reader.read_string());
-        return !portal.has_result && portal.prepared->statement->uses_catalog();
+        const sql::CachedStatement& statement = *portal.prepared->statement;
+        return prepare_for(statement.get_catalog_use(),
+                           !portal.has_result && statement.uses_catalog());
       }
       default:
-        return false;
+        return {};
     }
   } catch (const Error&) {
-    return false;  // The message's step reports it.
+    return {};  // The message's step reports it.
   }
 }
 
 // A client of PQprepare(), such as pgbench, retries transactions but not their preparation. So a
 // Parse that is alone in its batch survives an unreadable catalog, and its first use plans it.
 bool CommandProcessor::can_defer_planning(const Error& error) {
-  const auto& batch = stream_.get_batch();
-  return error.is_retryable() && !session_.get_scheduler().has_thrown() && batch.size() == 2 &&
-         batch.front().type == frontend::parse;
+  return error.is_retryable() && !session_.get_scheduler().has_thrown() && is_lone_parse();
+}
+
+bool CommandProcessor::is_lone_parse() const {
+  return stream_.get_batch().size() == 2 && stream_.get_batch().front().type == frontend::parse;
 }
 
 void CommandProcessor::parse_statement(MessageReader reader,
@@ -251,11 +279,7 @@ void CommandProcessor::parse_statement(MessageReader reader,
     throw Error(*catalog_error);
   std::shared_ptr<sql::CachedStatement> statement = get_cached_statement(session_, message);
   std::shared_ptr<const sql::Statement> plan;
-  try {
-    if (!catalog_error) plan = describe_statement(*statement);
-  } catch (const Error& error) {
-    if (!can_defer_planning(error)) throw;  // It names an object whose change is in doubt.
-  }
+  if (!catalog_error) plan = describe_statement(*statement);
   add_statement(name, std::move(statement), std::move(plan));
   write_empty_message(deferred_output_, Backend::parse_complete);
 }
@@ -492,8 +516,7 @@ void CommandProcessor::write_portal_page(Portal& portal, ResultPage& page) {
 Task<> CommandProcessor::open_portal_cursor(Portal& portal, std::string_view name,
                                             std::uint64_t first_fetch_count) {
   if (portal.prepared->statement->get_kind() == sql::StatementKind::planned && !portal.has_result) {
-    if (session_.needs_catalog_check() && portal.prepared->statement->uses_catalog())
-      co_await check_catalog();
+    if (portal.prepared->statement->uses_catalog()) co_await session_.prepare_catalog();
     const auto revalidate = [&] { revalidate_portal(portal); };
     if (Task<> planning = session_.run_planning_step(revalidate)) co_await planning;
     // A query that locks rows calls start_queries() too. After an error, the step may be repeated.

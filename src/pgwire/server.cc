@@ -11,6 +11,7 @@
 #include "pgwire/message_writer.h"
 #include "pgwire/scram.h"
 #include "pgwire/startup.h"
+#include "sql/session/cluster_sessions.h"
 #include "sql/session/engine.h"
 #include "sql/session/user_watcher.h"
 
@@ -303,9 +304,10 @@ void GatewayServer::set_isolated(bool is_isolated) {
 void GatewayServer::serve_session_request(const proto::SessionRequest& request,
                                           std::function<void(proto::SessionReport)> on_report) {
   proto::SessionReport report;
-  if (request.kind() == proto::SessionRequest::RELOAD_CATALOG) {
-    return engine_.catalog_cache.request_load(
-        [on_report = std::move(on_report)](const sql::CatalogLoad&) { on_report({}); });
+  if (request.kind() == proto::SessionRequest::RELOAD_CATALOG ||
+      request.kind() == proto::SessionRequest::EXPIRE_CATALOG_LEASE) {
+    return sql::serve_catalog_request(engine_, request.kind(),
+                                      [on_report = std::move(on_report)] { on_report({}); });
   }
   if (request.kind() == proto::SessionRequest::LIST_STATEMENTS) {
     engine_.statement_statistics.append_rows(report);

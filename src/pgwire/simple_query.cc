@@ -76,7 +76,10 @@ Task<> CommandProcessor::run_query() {
     begin_step();
     const sql::CachedStatement& next =
         query_.cached.empty() ? query_.original[index] : *query_.cached[index];
-    if (session_.needs_catalog_check() && next.uses_catalog()) co_await check_catalog();
+    const auto uses_catalog = [&next] { return next.uses_catalog(); };
+    if (Task<> preparation =
+            session_.prepare_catalog(next.get_catalog_use(), uses_catalog, [] { return true; }))
+      co_await preparation;
     const auto step = [&] {
       parameters.clear();
       run_with_batch_memory([&] { bound = &bind_query_statement(index, parameters); });

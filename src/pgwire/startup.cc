@@ -166,10 +166,11 @@ Task<Account> look_up_user(const std::string& name, const StartupContext& contex
 
 // Only a user who may have the privilege through a role waits for the whole catalog.
 Task<> check_inherited_connect_privilege(const std::string& name, sql::Engine& engine) {
-  const sql::CatalogLoad load = co_await sql::reload_catalog(engine);
-  if (!load.is_usable) {
+  try {
+    co_await sql::reload_catalog(engine);
+  } catch (const Error& error) {
     throw_error(error_code::cannot_connect_now, "could not read the list of roles: {}",
-                load.error->message);
+                error.message);
   }
   if (can_connect(*engine.catalog_cache.get_catalog(), name)) co_return;
   Error error(error_code::insufficient_privilege,

@@ -301,6 +301,8 @@ void Leader::answer_position_request(const proto::GatewayRequest& request) {
     position.mutable_vote_times()->Add(context_.vote_times.begin(), context_.vote_times.end());
     // A prepare that is not applied has not voted yet, and will do so with a later clock.
     const LogicalTime closed_timestamp = close_timestamp();
+    position.set_catalog_version(context_.catalog.get_version());
+    position.set_catalog_timestamp(closed_timestamp);
     if (!log_.has_unapplied_commit(closed_timestamp))
       position.set_closed_timestamp(closed_timestamp);
     return reply;

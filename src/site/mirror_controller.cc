@@ -19,10 +19,10 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader,
                                       bool has_mirrors_on_followers) {
   if (resources_.views.take_demand()) demand_end_time_ = now + demand_duration;
   next_update_time_ = now + mirror::configuration_interval;
-  std::string version = resources_.executor.read_catalog_version(resources_.rows);
+  const std::uint64_t version = resources_.executor.read_catalog_version(resources_.rows);
   if (version == catalog_version_ && key_spaces_.empty()) return;
   if (version != catalog_version_) {
-    catalog_version_ = std::move(version);
+    catalog_version_ = version;
     key_spaces_.clear();
     tables_ = resources_.executor.list_mirrored_tables(resources_.rows);
     for (const kv::MirroredTable& table : tables_) {

@@ -45,7 +45,7 @@ class MirrorController {
   TimePoint next_update_time_;
   TimePoint demand_end_time_;
   bool follows_sources_ = false;
-  std::optional<std::string> catalog_version_;
+  std::optional<std::uint64_t> catalog_version_;
   std::vector<kv::MirroredTable> tables_;
   kv::KeySpaceSet key_spaces_;  // Of all the tables.
 };

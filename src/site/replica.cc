@@ -379,8 +379,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       return early_requests_.push_back(std::move(request));
     }
     const bool is_refused = lineage_guard_.is_site_refused() || is_fenced;
-    if (is_refused && request.has_position_request_number()) return;
-    if (!is_refused || !starts_data_access(request))
+    if (!is_refused || !(starts_data_access(request) || request.has_position_request_number()))
       return leader_->receive_gateway_request(std::move(request));
     const proto::Error error = kv::encode_error(
         lineage_guard_.is_site_refused()
@@ -394,7 +393,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       send_to_gateway(request.gateway(), reply);
     }
     if (request.has_snapshot()) return;
-    if (request.has_call()) {
+    if (request.has_position_request_number()) {
+      *reply.mutable_position_error() = error;
+    } else if (request.has_call()) {
       reply.mutable_call()->set_call_id(request.call().call_id());
       *reply.mutable_call()->mutable_error() = error;
     } else {

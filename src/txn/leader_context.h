@@ -17,6 +17,7 @@
 #include "txn/logical_clock.h"
 #include "txn/outbox.h"
 #include "txn/round_trip_times.h"
+#include "txn/site_catalog_version.h"
 #include "txn/site_log.h"
 #include "txn/work_kind.h"
 
@@ -48,6 +49,7 @@ struct LeaderContext {
   TimePoint now;  // The start of the current event.
   LogicalClock clock;
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
+  SiteCatalogVersion catalog;
   const TimePoint term_start_time = now;
   MemoryBudget waiting_result_memory{std::size_t{1} << 30};  // See WaitingResults.
 

@@ -78,6 +78,9 @@ class Cluster final : public kv::TransactionService, public ServerEnvironment {
                                          : sites.begin_transaction(session_id);
   }
   void call_site(proto::SiteCall, std::function<void(Result<proto::TextTable>)>) override {}
+  Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) override {
+    return sites.confirm_catalog_version(timeout);
+  }
   SiteId get_home_site() const override { return sites.get_home_site(); }
   SiteId get_site_count() const override { return sites.get_site_count(); }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
@@ -93,6 +96,7 @@ class Cluster final : public kv::TransactionService, public ServerEnvironment {
     for (auto& [round, on_result] : std::exchange(rounds_, {})) {
       commit_count += round.commit() ? 1 : 0;
       proto::RoundResult result;
+      result.set_catalog_status(proto::CATALOG_CONFIRMED);
       for (const proto::Part& part : round.parts()) {
         proto::PartResult& part_result = *result.add_parts();
         for (const proto::Operation& operation : part.operations()) {

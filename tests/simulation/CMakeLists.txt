@@ -21,6 +21,14 @@ add_test(NAME simulation_with_sequence_clients
                  --require "sequences set=500")
 add_test(NAME simulation_of_upgrades_with_sequence_clients
          COMMAND simulate --upgrade --sequence-clients --seeds 1:40 --require "ranges reserved=100")
+add_test(NAME simulation_with_catalog_clients
+         COMMAND simulate --catalog-clients --seeds 1:100 --require "migrations committed=100"
+                 --require "catalog transactions committed=3000")
+add_test(NAME simulation_with_mirrors_and_catalog_clients
+         COMMAND simulate --catalog-clients --mirrors --seeds 1:100 --require "migrations committed=100"
+                 --require "catalog transactions committed=3000")
+add_test(NAME simulation_of_upgrades_with_catalog_clients
+         COMMAND simulate --upgrade --catalog-clients --mirrors --seeds 1:40 --require "upgrades under load=8")
 add_test(NAME simulation_with_limit_clients COMMAND simulate --limit-clients --seeds 1:500)
 add_test(NAME simulation_with_statement_clients
          COMMAND simulate --statement-clients --seeds 1:60

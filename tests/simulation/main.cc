@@ -133,6 +133,8 @@ int main(int argument_count, char** arguments) {
                          "Start no more seeds after this many failures");
   application.add_flag("--mirrors", options.has_mirrors,
                        "Mirror the tables, and check the mirrors");
+  application.add_flag("--catalog-clients", options.has_catalog_clients,
+                       "Add migrations, and clients that check their reads of the catalog");
   application.add_flag("--job-clients", options.has_job_clients,
                        "Add the job runner, and clients that check jobs");
   application.add_flag("--node-changes", options.has_node_changes,

@@ -105,6 +105,7 @@ Process::~Process() {
 
 void Process::receive_message(NodeAddress source, proto::PeerMessage message) {
   schedule_task(Duration(0), [this, source, message = std::move(message)]() mutable {
+    if (message.has_session()) return receive_session_message(source, message.session());
     if (!message.stream().has_batch() && !message.stream().has_copy_reply()) {
       return replica_->receive_message(source, std::move(message));
     }
@@ -260,6 +261,47 @@ WallTime Process::get_wall_time() const {
 
 void Process::fill_secure_random(std::span<char> bytes) {
   for (char& byte : bytes) byte = static_cast<char>(context_.random.draw_bits());
+}
+
+// Only the announcements of a changed catalog reach other nodes.
+void Process::survey_sessions(const proto::SessionRequest& request,
+                              kv::SessionSurvey::Callback on_survey) {
+  if (request.kind() != proto::SessionRequest::RELOAD_CATALOG &&
+      request.kind() != proto::SessionRequest::EXPIRE_CATALOG_LEASE)
+    return on_survey({});
+  const std::uint64_t call_id = context_.random.draw_bits();
+  proto::PeerMessage message;
+  message.mutable_session()->set_call_id(call_id);
+  *message.mutable_session()->mutable_request() = request;
+  surveys_[call_id] = {{.silent_nodes = topology_->list_nodes()}, std::move(on_survey)};
+  for (const NodeAddress node : topology_->list_nodes()) {
+    if (context_.random.draw_chance(scenario_.survey_loss_probability)) continue;
+    node == machine_.address ? receive_message(node, message)
+                             : send_message(node, site::StreamKind::control, message);
+  }
+  schedule_task(2s, [this, call_id] { finish_survey(call_id); });
+}
+
+void Process::receive_session_message(NodeAddress source, const proto::SessionMessage& message) {
+  if (message.has_request()) {
+    return server_->serve_session_request(
+        message.request(),
+        [this, source, call_id = message.call_id()](const proto::SessionReport&) {
+          proto::PeerMessage answer;
+          answer.mutable_session()->set_call_id(call_id);
+          source == machine_.address ? receive_message(source, answer)
+                                     : send_message(source, site::StreamKind::control, answer);
+        });
+  }
+  const auto survey = surveys_.find(message.call_id());
+  if (survey == surveys_.end()) return;
+  std::vector<NodeAddress>& silent_nodes = survey->second.first.silent_nodes;
+  std::erase(silent_nodes, source);
+  if (silent_nodes.empty()) finish_survey(message.call_id());
+}
+
+void Process::finish_survey(std::uint64_t call_id) {
+  if (auto survey = surveys_.extract(call_id)) survey.mapped().second(survey.mapped().first);
 }
 
 void Process::broadcast_cancel(pgwire::CancelKey key) {

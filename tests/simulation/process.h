@@ -89,6 +89,10 @@ class Process final : site::ReplicaEnvironment,
   WallTime get_wall_time() const override;
   void fill_secure_random(std::span<char> bytes) override;
   void broadcast_cancel(pgwire::CancelKey key) override;
+  void survey_sessions(const proto::SessionRequest& request,
+                       kv::SessionSurvey::Callback on_survey) override;
+  void receive_session_message(NodeAddress source, const proto::SessionMessage& message);
+  void finish_survey(std::uint64_t call_id);
   void post_task(std::function<void()> task) override {
     schedule_task(thread_latency_, std::move(task));
   }
@@ -140,6 +144,7 @@ class Process final : site::ReplicaEnvironment,
   std::unique_ptr<mirror::MirrorService> mirrors_;
   std::unique_ptr<site::Replica> replica_;
   std::unique_ptr<txn::Gateway> gateway_;
+  std::map<std::uint64_t, std::pair<kv::SessionSurvey, kv::SessionSurvey::Callback>> surveys_;
   std::unique_ptr<pgwire::Server> server_;
   std::unique_ptr<MaintenanceService> maintenance_;  // If Scenario::has_job_runner.
   std::map<ConnectionId, std::unique_ptr<ClientTransport>> transports_;

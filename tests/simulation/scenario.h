@@ -76,7 +76,8 @@ struct Scenario {
   // Unlike the others, these two are rarely blocked, so they stay active during a fault.
   SiteId audited_site_count = 0;
   bool has_schema_changes = false;
-  bool has_job_runner = false;  // Each leader runs sql::SchemaMaintenance.
+  double survey_loss_probability = 0;  // That a node is not told of a changed catalog.
+  bool has_job_runner = false;         // Each leader runs sql::SchemaMaintenance.
   sql::SchemaMaintenance::TypeFactory list_other_job_types;
   std::uint32_t recovery_step_row_count = sql::max_step_row_count;
   bool has_upgrade = false;  // The nodes start at the previous cluster version.

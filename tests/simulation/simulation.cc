@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "simulation/availability_probe.h"
+#include "simulation/catalog_clients.h"
 #include "simulation/column_clients.h"
 #include "simulation/fault_injector.h"
 #include "simulation/generation_client.h"
@@ -40,6 +41,8 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
     scenario.clients_per_site = 1;
     scenario.mean_think_time = scenario.load_duration / 10;
   }
+  if (options.has_catalog_clients)
+    scenario.survey_loss_probability = draw_choice(random, {0.0, 0.5, 1.0});
   if (options.has_job_clients) {
     scenario.has_job_runner = true;
     scenario.list_other_job_types = std::bind_front(&CountingJobs::list_types, &counting_jobs);
@@ -68,6 +71,7 @@ class Simulation {
     if (options.has_node_changes) node_operator_.emplace(context, scenario_, cluster_);
     if (options.has_statement_clients) statement_clients_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
+    if (options.has_catalog_clients) catalog_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
     if (options.has_sequence_clients) sequence_clients_.emplace(context, scenario_, cluster_);
     if (options.has_integrity_clients) integrity_clients_.emplace(context, scenario_, cluster_);
@@ -118,6 +122,9 @@ class Simulation {
     if (progress_clients_) {
       for (Task<>& task : progress_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
+    if (catalog_clients_) {
+      for (Task<>& task : catalog_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     if (job_clients_) {
       for (Task<>& task : job_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
@@ -148,6 +155,7 @@ class Simulation {
     for (TransactionClient& client : clients_) start_task(client.resolve_outcomes());
     wait_for_tasks("in doubt: pg_xact_status() gives no definite answer", 30s);
     start_task(schema_client_.check_schema());
+    if (catalog_clients_) start_task(catalog_clients_->check_copies());
     wait_for_tasks("unavailable: the schema cannot be read", 30s);
     start_task(clients_.front().read_final_state());
     wait_for_tasks("unavailable: the final state cannot be read", 10s);
@@ -219,6 +227,9 @@ class Simulation {
     }
     if (column_clients_) {
       std::ranges::move(column_clients_->get_setup_statements(), std::back_inserter(statements));
+    }
+    if (catalog_clients_) {
+      std::ranges::move(catalog_clients_->get_setup_statements(), std::back_inserter(statements));
     }
     if (job_clients_) {
       std::ranges::move(job_clients_->get_setup_statements(), std::back_inserter(statements));
@@ -296,6 +307,7 @@ class Simulation {
   std::optional<ColumnClients> column_clients_;
   std::optional<StatementClients> statement_clients_;
   std::optional<ProgressClients> progress_clients_;
+  std::optional<CatalogClients> catalog_clients_;
   std::optional<JobClients> job_clients_;
   std::optional<SequenceClients> sequence_clients_;
   std::optional<IntegrityClients> integrity_clients_;

@@ -100,7 +100,8 @@ Task<> SqlClient::connect_to_node(Node& node, Protocol protocol) {
     if (socket == socket_.get()) disconnect();
   };
   connection_id_ = node_->process->accept_connection(socket_);
-  uses_extended_protocol_ = protocol == Protocol::extended || context_.random.draw_chance(0.6);
+  uses_extended_protocol_ = protocol == Protocol::random ? context_.random.draw_chance(0.6)
+                                                         : protocol == Protocol::extended;
   has_requested_cancel_ = false;
   prepared_names_.clear();
   input_.clear();

@@ -34,7 +34,7 @@ struct Response {
   bool is_success() const { return error_code.empty(); }
 };
 
-enum class Protocol { random, extended };
+enum class Protocol { random, simple, extended };
 
 // A PostgreSQL client for one site. Each connection uses a random node, and either the simple or
 // the extended protocol.

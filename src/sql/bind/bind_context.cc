@@ -166,14 +166,31 @@ const SearchPath& BindContext::get_unfiltered_search_path() const {
 
 namespace {
 
+void record_name_read(const BindContext& context, NameKind kind, QualifiedName name,
+                      std::string_view stored_name) {
+  if (context.stored_bindings != nullptr) name = context.catalog.split_name(stored_name);
+  NameRead read{kind, std::string(name.schema), std::string(name.name)};
+  if (name.schema.empty()) {
+    read.search_path = context.shared->scopes.get_setting(context.path_frame);
+    read.definer_role = context.definer_role;
+  }
+  context.shared->names->add_read(std::move(read));
+}
+
 // Makes the plan stale once an earlier schema of the search path has an object that hides `found`.
+// A leader of release 0.3.1 validates no read set, so cluster version 4 needs these checks.
 void require_unhidden_name(const BindContext& context, NameKind kind, QualifiedName found) {
   const Catalog& catalog = context.catalog;
+  const auto require_row = [&checks = context.get_plan().name_checks](std::string key,
+                                                                      std::string row) {
+    if (std::ranges::count(checks, key, &KeyValue::key) == 0)
+      checks.push_back({std::move(key), std::move(row)});
+  };
   const std::optional<std::string> setting = context.shared->scopes.get_setting(context.path_frame);
   for (const std::string& schema : setting ? parse_identifier_list(*setting).value_or(SearchPath())
                                            : catalog.get_role_schemas().declared_path) {
     if (schema == found.schema) break;
-    if (catalog.is_missing_schema(schema)) context.require_definition(make_schema_key(schema), "");
+    if (catalog.is_missing_schema(schema)) require_row(make_schema_key(schema), "");
   }
   for (const std::string& schema : context.get_unfiltered_search_path()) {
     if (schema == found.schema) return;
@@ -183,14 +200,14 @@ void require_unhidden_name(const BindContext& context, NameKind kind, QualifiedN
       // Only USAGE is lacking, and a grant, a membership or a new owner can each give it. A catalog
       // without a version is that of a schema change, which has locked it.
       if (const std::uint64_t version = catalog.get_version(); version != 0)
-        context.require_definition(make_catalog_version_key(), encode_version(version));
+        require_row(make_catalog_version_key(), encode_version(version));
       continue;
     }
-    if (kind == NameKind::routine) context.require_definition(make_routine_key(name), "");
-    if (kind == NameKind::type) context.require_definition(make_type_key(name), "");
+    if (kind == NameKind::routine) require_row(make_routine_key(name), "");
+    if (kind == NameKind::type) require_row(make_type_key(name), "");
     if (kind != NameKind::relation) continue;
-    context.require_definition(make_table_name_key(name), "");
-    context.require_definition(make_view_key(name), "");
+    require_row(make_table_name_key(name), "");
+    require_row(make_view_key(name), "");
   }
 }
 
@@ -200,6 +217,7 @@ std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
   std::string stored_name = stored_bindings != nullptr
                                 ? catalog.resolve_bound_name(kind, name, *stored_bindings)
                                 : catalog.resolve_name(kind, name, get_search_path());
+  if (shared->names) record_name_read(*this, kind, name, stored_name);
   if (stored_bindings == nullptr && name.schema.empty() && catalog.has_object(kind, stored_name))
     require_unhidden_name(*this, kind, catalog.split_name(stored_name));
   if (kind == NameKind::relation && recorded_bindings != nullptr &&

@@ -16,6 +16,7 @@
 #include "sql/bind/scope_predictor.h"
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/name_reads.h"
 #include "sql/logical/node_builder.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/environment.h"
@@ -108,6 +109,7 @@ struct PlanUnderConstruction {
   bool traces_types = false;  // Those of a query outside a routine are needed. See restore_casts().
   PrivilegeCollector privileges;
   ScopePredictor scopes;
+  std::shared_ptr<PlanNames> names;  // Receives each look-up, unless it is null.
 };
 
 // The state that the binders of one SQL text share: a statement, or a routine or view in it.

@@ -157,11 +157,6 @@ std::string Catalog::resolve_name(NameKind kind, QualifiedName name, const Searc
   for (const std::string& schema :
        own_schema.empty() ? std::span(path) : std::span(&own_schema, 1)) {
     std::string stored_name = make_stored_name(schema, name.name);
-    if (!in_doubt_names_.empty() && in_doubt_names_.contains({kind, stored_name})) {
-      throw_error(error_code::serialization_failure,
-                  "a schema change of \"{}\" is in doubt, because its site is unreachable",
-                  stored_name);
-    }
     if (split_name(stored_name).schema == schema && has_object(kind, stored_name))
       return stored_name;
   }

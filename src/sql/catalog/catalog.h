@@ -90,11 +90,6 @@ class Catalog {
 
   // Returns the catalog as it is after `change`.
   Catalog apply_change(const CatalogChange& change) const;
-  // Returns the catalog to use while `change` may or may not have committed. Its resolve_name()
-  // throws Error (40001) for each name whose meaning depends on that.
-  Catalog mark_in_doubt(const CatalogChange& change) const;
-  // The version of that change, or 0.
-  std::uint64_t get_in_doubt_version() const { return in_doubt_version_; }
 
   // Throws Error if `change` enlarges the catalog, and leaves it above max_catalog_bytes.
   void check_size(const CatalogChange& change) const;
@@ -169,8 +164,6 @@ class Catalog {
   void remove_row(std::string_view key);
 
   std::uint64_t version_ = 0;
-  std::uint64_t in_doubt_version_ = 0;
-  absl::btree_set<std::pair<NameKind, std::string>> in_doubt_names_;  // Stored names.
   SequenceSet sequences_;
   ByName<Table> tables_;
   ByName<Routine> routines_;

@@ -53,8 +53,9 @@ std::string make_standalone_marker_key();
 std::string make_truncation_marker_key(std::uint64_t table_id);
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
-// From cluster version 4, it has a row once a table, an index or a sequence gets `name`, and until
-// none has it. So a plan can check that no such relation has appeared.
+// At cluster version 4, it has a row once a table, an index or a sequence gets `name`, and until
+// none has it. So a plan can check that no such relation has appeared. Later versions only erase
+// it.
 std::string make_table_name_key(std::string_view name);
 std::string make_routine_key(std::string_view name);
 std::string make_view_key(std::string_view name);

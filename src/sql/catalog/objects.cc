@@ -168,12 +168,13 @@ void update_object_records(const Catalog& catalog, CatalogChange& change, bool i
   }
 }
 
-void update_relation_names(const Catalog& catalog, CatalogChange& change) {
+void update_relation_names(const Catalog& catalog, ClusterVersion version, CatalogChange& change) {
   const std::set<std::string> old_names = list_relation_names(catalog);
   const std::set<std::string> new_names = list_relation_names(catalog.apply_change(change));
   for (const std::string& name : old_names) {
     if (!new_names.contains(name)) change.writes[make_table_name_key(name)] = std::nullopt;
   }
+  if (version >= ClusterVersion::v5) return;
   for (const std::string& name : new_names) {
     if (!old_names.contains(name)) change.writes[make_table_name_key(name)] = "1";
   }

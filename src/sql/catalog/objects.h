@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog.h"
 
@@ -69,6 +70,6 @@ std::uint32_t reserve_type_oid(const Catalog& catalog, std::string_view name,
                                CatalogChange& change);
 
 // Adds to `change` the rows of make_table_name_key() that it affects.
-void update_relation_names(const Catalog& catalog, CatalogChange& change);
+void update_relation_names(const Catalog& catalog, ClusterVersion version, CatalogChange& change);
 
 }  // namespace interlock::sql

@@ -72,6 +72,7 @@ IndexBuild::IndexBuild(JobContext& context, std::optional<Catalog> catalog)
 
 Task<> IndexBuild::run(JobSteps& steps) {
   const bool is_first_attempt = is_catalog_current_;
+  std::shared_ptr<void> schema_lock = co_await lock_if_outdated();
   const Index* index = co_await load_state(steps);
   if (index == nullptr) {
     throw JobFailure{
@@ -83,12 +84,14 @@ Task<> IndexBuild::run(JobSteps& steps) {
   if (job_.is_rolling_back())
     throw JobFailure{Error(error_code::object_not_in_prerequisite_state, "its statement failed")};
   if (!is_first_attempt) co_await restart_sites_without_markers();
+  if (!job_.spans().empty()) schema_lock.reset();
   if (!job_.is_validated()) co_await validate_rows(steps, *index);
   while (!job_.spans().empty()) co_await backfill_next_chunks(steps);
-  co_await finish_build(steps);
+  co_await finish_build(steps, std::move(schema_lock));
 }
 
 Task<> IndexBuild::roll_back(JobSteps& steps) {
+  std::shared_ptr<void> schema_lock = co_await lock_if_outdated();
   const Index* index = co_await load_state(steps);
   if (index == nullptr) co_return co_await steps.commit_last_step(SiteOperations());
   if (index->state == IndexState::ready) co_return co_await steps.commit_success();
@@ -97,7 +100,12 @@ Task<> IndexBuild::roll_back(JobSteps& steps) {
   const bool is_heartbeat = job_.is_rolling_back();
   job_.set_is_rolling_back(true);
   co_await commit_progress(steps, {}, is_heartbeat);
-  co_await finish_build(steps);
+  co_await finish_build(steps, std::move(schema_lock));
+}
+
+Task<std::shared_ptr<void>> IndexBuild::lock_if_outdated() {
+  if (!std::exchange(was_outdated_, false)) co_return nullptr;
+  co_return co_await context_.share_schema_lock();
 }
 
 Task<const Index*> IndexBuild::load_state(JobSteps& steps) {
@@ -239,8 +247,15 @@ Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
   if (failure) throw *failure;
 }
 
-// Publishes or removes the index at every site.
-Task<> IndexBuild::finish_build(JobSteps& steps) {
+// Publishes or removes the index at every site. Without the schema lock, it and the change that has
+// that lock would keep outdating each other.
+Task<> IndexBuild::finish_build(JobSteps& steps, std::shared_ptr<void> schema_lock) {
+  if (!schema_lock) {
+    schema_lock = co_await context_.share_schema_lock();
+    Catalog catalog = co_await context_.read_home_catalog();
+    const std::shared_ptr<const Table> current = find_indexed_table(catalog, key_space_);
+    if (current && current->version == table_->version) catalog_ = std::move(catalog);
+  }
   Table table = *table_;
   const std::uint32_t position = find_index_position(table, key_space_);
   CatalogChange change;
@@ -258,7 +273,7 @@ Task<> IndexBuild::finish_build(JobSteps& steps) {
   Environment& environment = context_.get_environment();
   table.version = environment.draw_random_bits();
   change.put_table(table);
-  update_relation_names(catalog_, change);
+  update_relation_names(catalog_, context_.get_cluster_version(), change);
   change.version = catalog_.make_next_version(environment.draw_random_bits());
   add_history_row(catalog_, change);
   change.writes[make_standalone_marker_key()] = std::nullopt;
@@ -267,7 +282,13 @@ Task<> IndexBuild::finish_build(JobSteps& steps) {
     if (!job_.is_rolling_back()) append_marker_checks(site, operations);
     operations.push_back({site, operation});
   }
-  co_await steps.commit_last_step(std::move(operations));
+  try {
+    co_await steps.commit_last_step(std::move(operations));
+  } catch (const Error& error) {
+    was_outdated_ =
+        error.code == error_code::stale_catalog || error.code == error_code::deadlock_detected;
+    throw;
+  }
 }
 
 Task<OperationResults> IndexBuild::commit_progress(JobSteps& steps, SiteOperations operations,

@@ -34,16 +34,19 @@ class IndexBuild final : public Job {
  private:
   // Returns the index, or null if it is gone.
   Task<const Index*> load_state(JobSteps& steps);
+  // Returns null unless a change of the table has failed finish_build().
+  Task<std::shared_ptr<void>> lock_if_outdated();
   Task<> restart_sites_without_markers();
   Task<> validate_rows(JobSteps& steps, const Index& index);
   Task<> backfill_next_chunks(JobSteps& steps);
-  Task<> finish_build(JobSteps& steps);
+  Task<> finish_build(JobSteps& steps, std::shared_ptr<void> schema_lock);
   Task<OperationResults> commit_progress(JobSteps& steps, SiteOperations operations = {},
                                          bool is_heartbeat = false);
   void append_marker_checks(SiteId site, SiteOperations& operations) const;
 
   JobContext& context_;
   bool is_catalog_current_;
+  bool was_outdated_ = false;
   Catalog catalog_;
   KeySpace key_space_{};
   std::shared_ptr<const Table> table_;  // In `catalog_`. Null once the index is gone.

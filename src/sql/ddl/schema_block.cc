@@ -185,11 +185,6 @@ bool is_schema_block(const Node& node) {
   }
 }
 
-bool has_data_statement(const Node& node) {
-  return contains_statement(parse_block(*node.do_stmt).block,
-                            [](const Node& statement) { return !is_schema_change(statement); });
-}
-
 Task<> run_schema_block(SchemaContext& context) {
   const plpgsql::Program program = parse_block(*context.get_node().do_stmt);
   check_supported(program.block);

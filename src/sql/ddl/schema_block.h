@@ -11,9 +11,6 @@ namespace interlock::sql {
 // True if `node` is such a block.
 bool is_schema_block(const Node& node);
 
-// True if the schema block `node` contains a query or a write.
-bool has_data_statement(const Node& node);
-
 // Executes the statement of `context`. Throws Error.
 Task<> run_schema_block(SchemaContext& context);
 

@@ -188,7 +188,7 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
   update_object_records(*catalog_, change,
                         get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   update_access(*this, change);
-  update_relation_names(*catalog_, change);
+  update_relation_names(*catalog_, session_.get_cluster_version(), change);
   catalog_->check_size(change);
   change.version = catalog_->make_next_version(draw_id());
   add_history_row(*catalog_, change);

@@ -11,6 +11,7 @@
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "kv/query_meter.h"
+#include "kv/write_batch.h"
 #include "proto/catalog.pb.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
@@ -167,9 +168,15 @@ class Executor final : public kv::OperationExecutor {
             status.empty() ? "starting" : status};
   }
 
-  std::string read_catalog_version(const kv::RowReader& rows) const override {
-    std::string version;
-    return rows.read_row(make_catalog_version_key(), version) ? version : std::string();
+  std::uint64_t read_catalog_version(const kv::RowReader& rows) const override {
+    std::string row;
+    return rows.read_row(make_catalog_version_key(), row) ? load_big_endian(row) : 0;
+  }
+
+  std::optional<std::uint64_t> find_catalog_version(std::string_view writes) const override {
+    static const std::string key = make_catalog_version_key();
+    const std::optional<std::string_view> row = kv::find_put_row(writes, key);
+    return row ? std::optional(load_big_endian(*row)) : std::nullopt;
   }
 
   std::vector<kv::MirroredTable> list_mirrored_tables(const kv::RowReader& rows) const override {

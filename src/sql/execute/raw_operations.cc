@@ -219,6 +219,12 @@ proto::Operation make_schema_lock_operation(proto::Precedence precedence) {
   return operation;
 }
 
+proto::Operation make_shared_schema_lock_operation() {
+  proto::Operation operation = make_schema_lock_operation(proto::PRECEDENCE_UNPRIVILEGED);
+  operation.mutable_locks(0)->set_is_exclusive(false);
+  return operation;
+}
+
 proto::OperationResult run_raw_operation(const proto::Operation& operation,
                                          kv::TransactionView& view) {
   std::string_view program = operation.program();

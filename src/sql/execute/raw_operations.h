@@ -48,6 +48,8 @@ proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change);
 inline constexpr SiteId schema_lock_site = 1;
 proto::Operation make_schema_lock_operation(proto::Precedence precedence);
+// It queues with the schema changes, and they can take it away.
+proto::Operation make_shared_schema_lock_operation();
 
 // Runs one of these operations at its site. Throws Error.
 proto::OperationResult run_raw_operation(const proto::Operation& operation,

@@ -46,6 +46,16 @@ Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange
   co_return rows;
 }
 
+Task<std::shared_ptr<void>> LeaderJobContext::share_schema_lock() {
+  const std::shared_ptr<JobTransaction> holder = begin_transaction();
+  try {
+    co_await holder->run_operation(schema_lock_site, make_shared_schema_lock_operation());
+    co_return holder;
+  } catch (const Error&) {
+    co_return nullptr;
+  }
+}
+
 bool is_transient_failure(const Error& error) {
   return error.is_retryable() || error.code == error_code::stale_catalog ||
          error.code == error_code::statement_completion_unknown;

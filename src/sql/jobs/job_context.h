@@ -46,10 +46,13 @@ class JobContext {
   // Sends `message` to whoever waits for the job: a client, or the log.
   virtual void report_progress(std::string message) = 0;
 
-  // These two throw Error (57014) if the client cancels its statement.
+  // These throw Error (57014) if the client cancels its statement.
   // Runs each of `rounds` as a transaction of its own, concurrently.
   virtual Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) = 0;
   virtual Task<> sleep_for(Duration duration) = 0;
+  // Delays clients' schema changes for as long as the result exists, so that a step can read the
+  // catalog and change it. Returns null if it gets no lock. The step must check the version anyway.
+  virtual Task<std::shared_ptr<void>> share_schema_lock() = 0;
 
   // These throw Error.
   Task<OperationResults> run_transaction(SiteOperations operations);
@@ -68,6 +71,7 @@ class LeaderJobContext : public JobContext {
   virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
   virtual void log_event(std::string_view message) = 0;
   void report_progress(std::string message) final { log_event(message); }
+  Task<std::shared_ptr<void>> share_schema_lock() final;
 };
 
 // True if the same transaction may succeed later. That includes an unknown outcome.

@@ -20,6 +20,7 @@ class StatementJobContext final : public JobContext {
   double estimate_row_count(const Table& table) override {
     return session_.estimate_row_count(table);
   }
+  Task<std::shared_ptr<void>> share_schema_lock() override { return session_.share_schema_lock(); }
   double estimate_commit_rate() override { return session_.estimate_commit_rate(); }
   void report_progress(std::string message) override {
     session_.send_progress_notice(std::move(message));

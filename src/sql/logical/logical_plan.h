@@ -362,6 +362,8 @@ struct LogicalPlan {
   std::vector<Subquery> subqueries;
   // The catalog rows of the routines and views that it uses. It is stale if one has changed.
   std::vector<KeyValue> definitions;
+  // Likewise at cluster version 4, for the names that its search path has passed over.
+  std::vector<KeyValue> name_checks;
   std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const ScopeChanges> scope_changes;  // Null if no routine can run after one.

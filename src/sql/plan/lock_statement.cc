@@ -80,6 +80,7 @@ std::shared_ptr<const Statement> prepare_lock_statement(BindContext& context,
       .effect = StatementEffect::write,
       .writes_only_in_routines = !locks_rows};  // A weak lock lets it keep reading a snapshot.
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
+  description.names = context.shared->names;
   return std::make_shared<LockStatement>(std::move(description), std::move(tables), node.mode,
                                          node.nowait != 0);
 }

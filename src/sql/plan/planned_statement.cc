@@ -243,9 +243,11 @@ class PlannedStatement final : public Statement {
     auto plan = std::make_shared<ExecutablePlan>(
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
                        logical.result_columns});
-    for (const auto& [key, row] : logical.definitions) {
-      // A schema change checks the whole catalog, and may itself have created an absent row.
-      if (!row.empty() || !logical.is_nested)
+    for (const auto& [key, row] : logical.definitions)
+      plan->definition_checks.push_back(make_check_operation(key, row));
+    // A schema change checks the whole catalog, and may itself have created a name.
+    if (version < ClusterVersion::v5 && !logical.is_nested) {
+      for (const auto& [key, row] : logical.name_checks)
         plan->definition_checks.push_back(make_check_operation(key, row));
     }
     plan->scope_changes = logical.scope_changes;

@@ -107,6 +107,10 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
                                              ExplainMode mode = ExplainMode::none,
                                              Rebinder rebind = {}) {
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
+  description.names = environment.names;
+  if (environment.names && has_scope_changes(context)) {
+    for (NameRead& read : environment.names->reads) read.has_dynamic_path = true;
+  }
   LogicalPlan plan = std::move(context.get_plan());
   plan.root = std::move(query.node);
   plan.catalog = environment.catalog;
@@ -126,6 +130,7 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
                                                    ColumnSet untyped_call_locations = {}) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
+  context.shared->names = environment.names;
   context.shared->privileges.set_role(environment.role);
   context.shared->scopes.get_changes().observed = std::move(observed);
   if (environment.literal_environment != nullptr)
@@ -192,6 +197,7 @@ std::shared_ptr<const Statement> prepare_copy_from(const PgQuery__CopyStmt& copy
                                                    const PrepareEnvironment& environment) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
+  context.shared->names = environment.names;
   BoundQuery query = bind_copy_from(context, copy);
   StatementDescription description{.command = "COPY",
                                    .has_row_count = true,
@@ -208,6 +214,7 @@ std::shared_ptr<const Statement> prepare_copy_to(const PgQuery__CopyStmt& copy,
                                                  const PrepareEnvironment& environment) {
   BindBudget budget;
   BindContext context{*environment.catalog, *environment.system_objects, budget, parsed.query};
+  context.shared->names = environment.names;
   BoundQuery query = bind_copy_to(context, copy);
   StatementDescription description = describe_statement(context, *parsed.node, query);
   description.returns_rows = true;

@@ -18,6 +18,7 @@
 
 namespace interlock::sql {
 
+struct PlanNames;
 struct PlanPrivileges;
 
 enum class StatementEffect {
@@ -38,6 +39,7 @@ struct StatementDescription {
   std::vector<ResultColumn> columns;
   std::vector<ColumnOrigin> column_origins;    // Empty, or one for each of `columns`.
   std::shared_ptr<PlanPrivileges> privileges;  // Null if it needs none.
+  std::shared_ptr<const PlanNames> names;      // PrepareEnvironment::names.
   std::vector<std::uint64_t> read_table_ids;   // Of a SELECT.
   std::vector<IndexConstant> index_constants;
 
@@ -103,11 +105,12 @@ struct PrepareEnvironment {
   bool checks_function_bodies = true;  // The setting check_function_bodies.
   // If not null, literals that depend on the time zone or the time are converted once, with this.
   const Environment* literal_environment = nullptr;
+  // If not null, it receives the look-ups of the plan, even if planning fails.
+  std::shared_ptr<PlanNames> names;
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type
-// that is unknown or missing is inferred. Throws Error: 0A000 for an unsupported construct. After
-// 42P01, 42703 or 42883 the caller should reload the catalog and try once more.
+// that is unknown or missing is inferred. Throws Error: 0A000 for an unsupported construct.
 std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment,
                                                    std::span<const Type> declared_types);

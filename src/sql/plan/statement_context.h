@@ -152,6 +152,8 @@ class StatementContext : public RoundRunner {
   }
   // Requires is_whole_transaction(), and that the statement has only written autonomously.
   virtual void release_schema_lock() {}
+  // As JobContext::share_schema_lock().
+  virtual Task<std::shared_ptr<void>> share_schema_lock() { co_return nullptr; }
 
   // Replaces the catalog with which the rest of this transaction is prepared. When the transaction
   // commits, the session must reload its shared catalog.

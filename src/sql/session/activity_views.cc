@@ -82,7 +82,7 @@ std::string_view get_postgres_mode_name(const LockRow& lock, bool is_on_schema) 
 }
 
 Task<Rows> read_locks(Session& session, const VirtualTable& view) {
-  co_await session.refresh_catalog(InDoubtChange::ignore);
+  co_await session.get_transaction_catalog().refresh(/*checks_privileges=*/false);
   const std::vector<LockRow> locks = co_await list_cluster_locks(session);
   const std::shared_ptr<const ClusterActivity> activity = co_await get_cluster_activity(session);
   const WallTime now = session.get_engine().environment.get_wall_time();
@@ -106,7 +106,7 @@ Task<Rows> read_locks(Session& session, const VirtualTable& view) {
 
 Task<Rows> read_statements(Session& session, const VirtualTable&) {
   namespace counter = statement_counter;
-  co_await session.refresh_catalog(InDoubtChange::ignore);
+  co_await session.get_transaction_catalog().refresh(/*checks_privileges=*/false);
   proto::SessionRequest request;
   request.set_kind(proto::SessionRequest::LIST_STATEMENTS);
   const proto::SessionReport report = co_await survey_sessions(session, request);

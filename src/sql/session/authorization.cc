@@ -116,13 +116,12 @@ std::string Authorization::to_role_name(std::string_view role) const {
 const Authorization::Identity& Authorization::get_identity() {
   if (!identity_ || identity_->catalog_version != session_.get_catalog()->get_version() ||
       identity_->settings_version != session_.get_settings().get_identity_version()) {
-    identity_ = resolve_identity();
+    identity_ = resolve_identity(*session_.get_catalog());
   }
   return *identity_;
 }
 
-Authorization::Identity Authorization::resolve_identity() const {
-  const Catalog& catalog = *session_.get_catalog();
+Authorization::Identity Authorization::resolve_identity(const Catalog& catalog) const {
   const Settings& settings = session_.get_settings();
   Identity identity{catalog.get_version(), settings.get_identity_version(),
                     settings.get_value("session_authorization"), user_name_, to_role(user_name_)};
@@ -169,7 +168,37 @@ RolePrivileges Authorization::get_privileges() {
   return {*session_.get_catalog(), get_current_role()};
 }
 
-const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& plan) {
+bool Authorization::has_same_privileges(const PlanPrivileges* plan, const Catalog& before,
+                                        const Catalog& after) const {
+  const auto find_role_in = [this](const Catalog& catalog) -> std::optional<std::string> {
+    try {
+      return resolve_identity(catalog).current_role;
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  };
+  const std::optional<std::string> role = find_role_in(before);
+  if (role != find_role_in(after)) return false;
+  if (!role || plan == nullptr) return true;
+  return std::ranges::all_of(plan->required, [&](const RequiredPrivilege& required) {
+    const std::string holder = required.role.value_or(*role);
+    return RolePrivileges(before, holder).has_privilege(required) ==
+           RolePrivileges(after, holder).has_privilege(required);
+  });
+}
+
+// Returns null unless the plan of `description` was made with the catalog of a snapshot.
+const Catalog* Authorization::find_pinned_catalog(const StatementDescription& description) const {
+  const Catalog* pinned = session_.get_transaction_catalog().get_pinned().get();
+  const bool is_planned = pinned != nullptr && description.names &&
+                          description.names->catalog_version == pinned->get_version();
+  return is_planned ? pinned : nullptr;
+}
+
+const RequiredPrivilege* Authorization::find_missing_privilege(
+    const StatementDescription& description) {
+  if (!description.privileges) return nullptr;
+  PlanPrivileges& plan = *description.privileges;
   const Identity& identity = get_identity();
   if (plan.checked_version != identity.catalog_version ||
       plan.checked_role != identity.current_role) {
@@ -177,7 +206,7 @@ const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& p
     plan.checked_version = identity.catalog_version;
     plan.checked_role = identity.current_role;
   }
-  const Catalog* pinned = session_.get_transaction().get_pinned_catalog().get();
+  const Catalog* pinned = find_pinned_catalog(description);
   if (plan.missing != nullptr || pinned == nullptr ||
       pinned->get_version() == identity.catalog_version) {
     return plan.missing;
@@ -186,10 +215,9 @@ const RequiredPrivilege* Authorization::find_missing_privilege(PlanPrivileges& p
 }
 
 void Authorization::check_plan(const StatementDescription& description) {
-  if (!description.privileges) return;
-  const RequiredPrivilege* missing = find_missing_privilege(*description.privileges);
+  const RequiredPrivilege* missing = find_missing_privilege(description);
   if (missing == nullptr) return;
-  const Catalog* pinned = session_.get_transaction().get_pinned_catalog().get();
+  const Catalog* pinned = find_pinned_catalog(description);
   if (pinned == nullptr) throw make_requirement_error(*missing);
   throw make_outdated_plan_error(*missing, *pinned, *session_.get_catalog(), get_current_role(),
                                  *description.privileges);
@@ -228,7 +256,8 @@ void Authorization::hide_row(Error& error) {
 
 Task<> Authorization::refresh_privileges() {
   co_await check_identity();
-  if (get_current_role() != bootstrap_role) co_await session_.refresh_catalog_once();
+  if (get_current_role() != bootstrap_role)
+    co_await session_.refresh_catalog_once(/*checks_privileges=*/true);
 }
 
 Task<> Authorization::check_identity() {
@@ -239,7 +268,7 @@ Task<> Authorization::check_identity() {
     is_refused = true;
   }
   if (!is_refused) co_return;
-  co_await session_.refresh_catalog(InDoubtChange::ignore);
+  co_await session_.get_transaction_catalog().refresh(/*checks_privileges=*/true);
   get_identity();
 }
 

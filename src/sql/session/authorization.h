@@ -40,7 +40,11 @@ class Authorization {
   RolePrivileges get_privileges();
 
   // Returns nullptr if there is none.
-  const RequiredPrivilege* find_missing_privilege(PlanPrivileges& plan);
+  const RequiredPrivilege* find_missing_privilege(const StatementDescription& description);
+  // True if the session has the same role in both catalogs, and the same of the privileges that
+  // `plan` needs. `plan` may be null.
+  bool has_same_privileges(const PlanPrivileges* plan, const Catalog& before,
+                           const Catalog& after) const;
   // These throw Error (42501).
   void check_plan(const StatementDescription& description);
   // For a running plan, which `role` could use with `planned`. Also throws 40001.
@@ -65,7 +69,8 @@ class Authorization {
   };
 
   const Identity& get_identity();
-  Identity resolve_identity() const;
+  Identity resolve_identity(const Catalog& catalog) const;
+  const Catalog* find_pinned_catalog(const StatementDescription& description) const;
 
   Session& session_;
   const std::string user_name_;

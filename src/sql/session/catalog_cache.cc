@@ -1,133 +1,317 @@
 #include "sql/session/catalog_cache.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <string>
+#include <string_view>
 #include <utility>
 
+#include "base/big_endian.h"
 #include "base/future.h"
 #include "kv/error_conversion.h"
+#include "kv/site_calls.h"
+#include "kv/write_batch.h"
+#include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/engine.h"
 
 namespace interlock::sql {
+namespace {
 
-void CatalogCache::request_load(LoadCallback on_loaded) {
-  queued_callbacks_.push_back(std::move(on_loaded));
-  if (!transaction_) start_load();
+// A schema change is prepared for one round trip, unless the links to its site drop messages.
+constexpr Duration prepared_change_timeout = 1s;
+
+enum class CatalogReadMode { snapshot, leader };
+
+Error make_catalog_timeout_error(Duration timeout) {
+  return {error_code::serialization_failure,
+          fmt::format("could not read the catalog at the home site within {} ms",
+                      to_milliseconds(timeout))};
 }
 
-void CatalogCache::start_load() {
-  running_callbacks_ = std::exchange(queued_callbacks_, {});
-  if (catalog_->get_version() == 0) return read_whole_catalog();
-  // Usually nothing has changed, and this check needs no worker, however many tables there are.
-  run_read(
-      make_check_operation(make_catalog_version_key(), encode_version(catalog_->get_version())),
-      [this](std::optional<Error> error) {
-        if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
-        if (error) return read_whole_catalog();
-        finish_load({.is_usable = true});
-      });
-}
-
-void CatalogCache::read_whole_catalog() {
-  run_read(make_catalog_read_operation(), [this](std::optional<Error> error) {
-    if (!error || error->code != error_code::program_limit_exceeded)
-      return finish_read(std::move(error));
-    transaction_ = transactions_.begin_transaction(0);
-    read_catalog_pages(get_catalog_range().begin, {});
-  });
-}
-
-// Releases before 0.3.1 had no max_catalog_bytes. The lock of the first page covers the later ones.
-void CatalogCache::read_catalog_pages(const std::string& start_key, proto::OperationResult rows) {
-  const std::string end_key = get_catalog_range().end;
-  const bool is_commit = start_key.empty();
-  proto::Operation operation = make_scan_operation({is_commit ? end_key : start_key, end_key});
-  operation.set_page_bytes(max_catalog_bytes);
-  proto::Round round = make_round(std::move(operation));
-  round.set_commit(is_commit);
-  transaction_->run_round(std::move(round), [this, is_commit, rows = std::move(rows)](
-                                                Result<proto::RoundResult> result) mutable {
-    if (result.has_value() && !result->parts(0).has_error()) {
-      proto::OperationResult& page = *result->mutable_parts(0)->mutable_results(0);
-      rows.mutable_data()->append(page.data());
-      if (!is_commit) return read_catalog_pages(page.resume_key(), std::move(rows));
-      page = std::move(rows);
-    }
-    finish_read(install_catalog(std::move(result)));
-  });
-}
-
-void CatalogCache::finish_read(std::optional<Error> error) {
-  if (error && error->is_retryable()) return read_past_schema_change(std::move(*error));
-  finish_load({.error = error, .is_usable = !error});
-}
-
-// A schema change that is in doubt keeps its locks until its site is reachable again. Without this
-// read, a restarted node could run no statement until then.
-void CatalogCache::read_past_schema_change(Error conflict) {
-  run_read(make_unlocked_catalog_read_operation(),
-           [this, conflict = std::move(conflict)](const std::optional<Error>& error) {
-             finish_load({.error = conflict, .is_usable = !error});
-           });
-}
-
-proto::Round CatalogCache::make_round(proto::Operation operation) const {
-  proto::Round round;
-  round.set_lock_timeout_us(catalog_lock_timeout.count());
+// Runs one round of `transaction` at the home site. Throws Error.
+Task<proto::OperationResult> run_catalog_round(Engine& engine, kv::Transaction& transaction,
+                                               proto::Round round, proto::Operation operation,
+                                               std::optional<Duration> timeout = {}) {
   proto::Part& part = *round.add_parts();
-  part.set_site(transactions_.get_home_site());
+  part.set_site(engine.transactions.get_home_site());
   *part.add_operations() = std::move(operation);
-  return round;
-}
-
-void CatalogCache::run_read(proto::Operation operation,
-                            std::function<void(std::optional<Error>)> on_installed) {
-  proto::Round round = make_round(std::move(operation));
-  round.set_commit(true);
-  transaction_ = transactions_.begin_transaction(0);
-  transaction_->run_round(std::move(round), [this, on_installed = std::move(on_installed)](
-                                                Result<proto::RoundResult> result) {
-    on_installed(install_catalog(std::move(result)));
-  });
-}
-
-void CatalogCache::finish_load(const CatalogLoad& load) {
-  const std::vector<LoadCallback> callbacks = std::exchange(running_callbacks_, {});
-  transaction_.reset();
-  if (!queued_callbacks_.empty()) start_load();
-  for (const LoadCallback& callback : callbacks) callback(load);
-}
-
-std::optional<Error> CatalogCache::install_catalog(Result<proto::RoundResult> result) {
+  const Future<Result<proto::RoundResult>> finished;
+  transaction.run_round(std::move(round), finished.get_resolver());
+  TimerQueue::Timer timer;
+  if (timeout) {
+    timer = engine.start_timer(*timeout, [resolve = finished.get_resolver()] {
+      resolve(Error(error_code::serialization_failure,
+                    "a schema change is in doubt: the home site has not learned its outcome"));
+    });
+  }
+  Result<proto::RoundResult> result = co_await finished;
   if (!result.has_value()) {
     // The read wrote nothing, so an unknown outcome is as retryable as an abort.
     if (!result.error().is_retryable()) result.error().code = error_code::serialization_failure;
-    return result.error();
+    throw Error(result.error());
   }
-  const proto::PartResult& part = result->parts(0);
-  if (part.has_error()) return kv::decode_error(part.error());
-  const proto::OperationResult& rows = part.results(0);
-  // A version check returns no rows.
-  if (rows.data().empty() || rows.data() == encoded_catalog_) return std::nullopt;
-  try {
-    catalog_ = std::make_shared<Catalog>(decode_catalog(rows));
-  } catch (const Error& error) {
-    return error;
-  }
-  encoded_catalog_ = rows.data();
-  return std::nullopt;
+  if (result->parts(0).has_error()) throw kv::decode_error(result->parts(0).error());
+  co_return std::move(*result->mutable_parts(0)->mutable_results(0));
 }
 
-Task<CatalogLoad> reload_catalog(Engine& engine, Duration timeout) {
-  Future<CatalogLoad> loaded;
+Task<Catalog> run_catalog_read(Engine& engine, CatalogReadMode mode, proto::Operation operation,
+                               std::optional<Duration> timeout = {}) {
+  proto::Round round;
+  round.set_commit(true);
+  if (mode == CatalogReadMode::snapshot) round.mutable_read_options()->set_is_read_only(true);
+  const std::unique_ptr<kv::Transaction> transaction = engine.transactions.begin_transaction(0);
+  Task<proto::OperationResult> read =
+      run_catalog_round(engine, *transaction, std::move(round), std::move(operation), timeout);
+  const proto::OperationResult rows = co_await read;
+  co_return decode_catalog(rows);
+}
+
+// Releases before 0.3.1 had no max_catalog_bytes. The lock of the first page covers the later ones.
+Task<Catalog> read_catalog_pages(Engine& engine) {
+  const std::unique_ptr<kv::Transaction> transaction = engine.transactions.begin_transaction(0);
+  proto::OperationResult rows;
+  for (kv::KeyRange range = get_catalog_range();;) {
+    const bool is_commit = range.begin.empty();
+    proto::Operation operation =
+        make_scan_operation({is_commit ? range.end : range.begin, range.end});
+    operation.set_page_bytes(max_catalog_bytes);
+    proto::Round round;
+    round.set_commit(is_commit);
+    round.set_lock_timeout_us(catalog_decision_timeout.count());
+    Task<proto::OperationResult> read =
+        run_catalog_round(engine, *transaction, std::move(round), std::move(operation));
+    const proto::OperationResult page = co_await read;
+    rows.mutable_data()->append(page.data());
+    if (is_commit) co_return decode_catalog(rows);
+    range.begin = page.resume_key();
+  }
+}
+
+Task<Catalog> read_snapshot_catalog(Engine& engine) {
+  try {
+    Task<Catalog> read =
+        run_catalog_read(engine, CatalogReadMode::snapshot, make_catalog_read_operation());
+    co_return co_await read;
+  } catch (const Error& error) {
+    if (error.code != error_code::program_limit_exceeded) throw;
+  }
+  co_return co_await read_catalog_pages(engine);
+}
+
+// The read of a snapshot waits for a prepared change, and fails if that is in doubt.
+Task<std::uint64_t> read_decided_version(Engine& engine, Duration timeout) {
+  Task<Catalog> read = run_catalog_read(engine, CatalogReadMode::snapshot,
+                                        make_get_operation(make_catalog_version_key()), timeout);
+  const Catalog row = co_await read;
+  co_return row.get_version();
+}
+
+// Returns the version of the last change that the leader knows to have committed, without a wait.
+Task<std::uint64_t> read_leader_version(Engine& engine) {
+  Task<Catalog> read = run_catalog_read(
+      engine, CatalogReadMode::leader,
+      make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::catalog_version)));
+  const Catalog row = co_await read;
+  co_return row.get_version();
+}
+
+CatalogChange decode_prepared_change(std::string_view writes) {
+  CatalogChange change;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.key == make_catalog_version_key()) {
+      change.version = load_big_endian(write.value);
+    } else {
+      std::optional<std::string>& row = change.writes[std::string(write.key)];
+      row =
+          write.kind == kv::WriteKind::put ? std::optional(std::string(write.value)) : std::nullopt;
+    }
+  });
+  return change;
+}
+
+bool changes_access(const Catalog& before, const Catalog& after, const CatalogChange& change) {
+  const auto list_access_keys = [](const Catalog& source) {
+    absl::flat_hash_set<std::string> keys;
+    for (OwnedObject& object : list_owned_objects(source))
+      keys.insert(std::move(object.access_key));
+    return keys;
+  };
+  const auto earlier_keys = list_access_keys(before);
+  const auto later_keys = list_access_keys(after);
+  return std::ranges::any_of(change.writes, [&](const auto& write) {
+    const std::optional<CatalogRowKind> kind = get_catalog_row_kind(write.first);
+    return kind == CatalogRowKind::user ||
+           (kind == CatalogRowKind::access &&
+            earlier_keys.contains(write.first) == later_keys.contains(write.first));
+  });
+}
+
+}  // namespace
+
+void CatalogCache::request_load(LoadCallback on_loaded) {
+  queued_callbacks_.push_back(std::move(on_loaded));
+  if (task_ && !task_.is_done()) return;
+  task_ = serve_requests();
+  task_.start();
+}
+
+bool CatalogCache::has_lease() const {
+  return !may_be_outdated_ &&
+         engine_.environment.get_time() < lease_start_time_ + catalog_lease_duration &&
+         engine_.transactions.get_cluster_version() >= ClusterVersion::v5;
+}
+
+CatalogCache::Stamp CatalogCache::take_stamp() const {
+  return {engine_.environment.get_time(), expiry_count_};
+}
+
+void CatalogCache::renew_lease(std::uint64_t version, Stamp request) {
+  if (version != catalog_->get_version() || prepared_catalog_ ||
+      request.expiry_count != expiry_count_)
+    return;
+  lease_start_time_ = std::max(lease_start_time_, request.time);
+  may_be_outdated_ = false;
+}
+
+void CatalogCache::expire_lease() {
+  may_be_outdated_ = true;
+  ++expiry_count_;
+}
+
+Task<> CatalogCache::serve_requests() {
+  while (!queued_callbacks_.empty()) {
+    const std::vector<LoadCallback> callbacks = std::exchange(queued_callbacks_, {});
+    std::optional<Error> failure;
+    try {
+      co_await confirm_and_load();
+    } catch (const Error& error) {
+      failure = error;
+    }
+    for (const LoadCallback& callback : callbacks) callback(failure);
+  }
+}
+
+Task<> CatalogCache::confirm_and_load() {
+  const TimePoint deadline = engine_.environment.get_time() + catalog_load_timeout;
+  for (Stamp request = take_stamp(); request.time < deadline; request = take_stamp()) {
+    Task<std::optional<std::uint64_t>> confirmation =
+        engine_.transactions.confirm_catalog_version(deadline - request.time);
+    const std::optional<std::uint64_t> version = co_await confirmation;
+    if (!version) {
+      co_await load_decided_catalog(/*may_be_prepared=*/true);
+      co_return;
+    }
+    if (*version == catalog_->get_version()) {
+      set_prepared_change(std::nullopt);
+      co_return renew_lease(*version, request);
+    }
+    expire_lease();
+    // Only the sessions that a prepared change concerns wait for its decision.
+    const std::optional<CatalogChange> change = co_await read_prepared_change();
+    bool has_base = change && change->version == get_site_version() && prepared_catalog_;
+    if (change && !has_base) {
+      const std::uint64_t committed_version = co_await read_leader_version(engine_);
+      has_base = committed_version == catalog_->get_version();
+    }
+    if (has_base) {
+      set_prepared_change(change);
+    } else {
+      co_await load_decided_catalog(/*may_be_prepared=*/change.has_value());
+    }
+    if (*version == get_site_version() ||
+        !Catalog::is_later_version(*version, catalog_->get_version())) {
+      co_return;
+    }
+  }
+  throw make_catalog_timeout_error(catalog_load_timeout);
+}
+
+// Only the read of the version has a short timeout, because a large catalog takes long to read.
+Task<> CatalogCache::load_decided_catalog(bool may_be_prepared) {
+  try {
+    std::optional<std::uint64_t> version;
+    if (may_be_prepared) version = co_await read_decided_version(engine_, prepared_change_timeout);
+    if (version != catalog_->get_version()) {
+      Catalog catalog = co_await read_snapshot_catalog(engine_);
+      if (catalog.get_version() != catalog_->get_version())
+        catalog_ = std::make_shared<Catalog>(std::move(catalog));
+    }
+    co_return set_prepared_change(std::nullopt);
+  } catch (const Error& error) {
+    if (!error.is_retryable()) throw;
+  }
+  co_await load_undecided_catalog();
+}
+
+// A change that is decided between the reads is in the second one.
+Task<> CatalogCache::load_undecided_catalog() {
+  const std::optional<CatalogChange> change = co_await read_prepared_change();
+  const std::uint64_t version = co_await read_leader_version(engine_);
+  if (version != catalog_->get_version()) {
+    Task<Catalog> read =
+        run_catalog_read(engine_, CatalogReadMode::leader, make_unlocked_catalog_read_operation());
+    Catalog catalog = co_await read;
+    catalog_ = std::make_shared<Catalog>(std::move(catalog));
+  }
+  set_prepared_change(change);
+}
+
+Task<std::optional<CatalogChange>> CatalogCache::read_prepared_change() {
+  proto::SiteCall call;
+  call.set_site(engine_.transactions.get_home_site());
+  call.set_name(std::string(kv::site_call::read_prepared_writes));
+  call.add_arguments(get_catalog_range().begin);
+  call.add_arguments(get_catalog_range().end);
+  const Future<Result<proto::TextTable>> answered;
+  engine_.transactions.call_site(std::move(call), answered.get_resolver());
+  const Result<proto::TextTable> answer = co_await answered;
+  if (!answer.has_value()) throw Error(answer.error());
+  CatalogChange change = decode_prepared_change(answer->rows(0).values(0));
+  if (change.version == 0) co_return std::nullopt;
+  co_return change;
+}
+
+// The cached version was read after `change`. So it is the one that the change starts from, unless
+// the change has been decided.
+void CatalogCache::set_prepared_change(const std::optional<CatalogChange>& change) {
+  if (!change || !Catalog::is_later_version(change->version, catalog_->get_version())) {
+    prepared_catalog_.reset();
+    has_prepared_access_change_ = false;
+  } else if (!prepared_catalog_ || prepared_catalog_->get_version() != change->version) {
+    prepared_catalog_ = std::make_shared<Catalog>(catalog_->apply_change(*change));
+    has_prepared_access_change_ = changes_access(*catalog_, *prepared_catalog_, *change);
+    expire_lease();
+  }
+}
+
+Task<> load_catalog(Engine& engine, Duration timeout) {
+  const Future<std::optional<Error>> loaded;
   engine.catalog_cache.request_load(loaded.get_resolver());
   const auto timer = engine.start_timer(timeout, [timeout, resolve = loaded.get_resolver()] {
-    resolve(
-        CatalogLoad{Error(error_code::serialization_failure,
-                          fmt::format("could not read the catalog at the home site within {} ms",
-                                      to_milliseconds(timeout)))});
+    resolve(make_catalog_timeout_error(timeout));
   });
-  co_return co_await loaded;
+  std::optional<Error> error = co_await loaded;
+  if (error) throw std::move(*error);
+}
+
+Task<std::optional<Error>> wait_for_catalog_decision(Engine& engine, Duration timeout) {
+  try {
+    co_await read_decided_version(engine, timeout);
+    co_return std::nullopt;
+  } catch (const Error& error) {
+    co_return error;
+  }
+}
+
+Task<std::optional<Error>> reload_catalog(Engine& engine, Duration decision_timeout) {
+  co_await load_catalog(engine);
+  if (!engine.catalog_cache.get_prepared_catalog()) co_return std::nullopt;
+  std::optional<Error> error = co_await wait_for_catalog_decision(engine, decision_timeout);
+  if (!error) co_await load_catalog(engine);
+  co_return error;
 }
 
 }  // namespace interlock::sql

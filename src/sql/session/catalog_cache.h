@@ -1,13 +1,14 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "kv/transaction_service.h"
 #include "sql/catalog/catalog.h"
 
@@ -16,54 +17,78 @@ namespace interlock::sql {
 struct Engine;
 
 // Long enough for the decision on an acknowledged schema change to arrive from another site.
-inline constexpr Duration catalog_lock_timeout = 500ms;
+inline constexpr Duration catalog_decision_timeout = 500ms;
+// It may follow a round that ends at the transaction's deadline of 25 s.
+inline constexpr Duration catalog_load_timeout = 4s;
+// For this long after a confirmation was requested, a gateway may assume that no later change has
+// been acknowledged. See publish_catalog().
+inline constexpr Duration catalog_lease_duration = 200ms;
 
-struct CatalogLoad {
-  // Set unless the cache now has every schema change that was acknowledged before the load.
-  std::optional<Error> error;
-  // Also true despite `error` if the cache lacks only a running or in-doubt schema change. Sites
-  // then refuse statements on the tables that the change has locked.
-  bool is_usable = false;
-  // From CatalogChecker only. See Catalog::mark_in_doubt().
-  std::shared_ptr<const Catalog> marked_catalog;
-};
-
-// A gateway thread's copy of the catalog. It may be out of date, and starts empty: sites check the
-// table versions of every operation, and sessions reload it when a statement fails.
+// A gateway thread's copy of its site's catalog. It starts empty, and may be out of date. It is
+// read without locks, so an open schema change delays no load. Not thread-safe.
 class CatalogCache {
  public:
-  using LoadCallback = std::function<void(CatalogLoad)>;
+  using LoadCallback = std::function<void(std::optional<Error>)>;
+  // When a confirmation was requested.
+  struct Stamp {
+    TimePoint time;
+    std::uint64_t expiry_count = 0;
+  };
 
-  explicit CatalogCache(kv::TransactionService& transactions) : transactions_(transactions) {}
+  explicit CatalogCache(Engine& engine) : engine_(engine) {}
 
-  // The pointer changes only when the contents do.
+  // The pointers change only when the contents do.
   const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
+  // Returns the result of the change that was prepared at the last load, or null. That change may
+  // have been acknowledged, or may abort.
+  const std::shared_ptr<const Catalog>& get_prepared_catalog() const { return prepared_catalog_; }
+  // True if that change alters a role, or the privileges on an object that both catalogs have.
+  bool has_prepared_access_change() const { return has_prepared_access_change_; }
+  // As in kv::TransactionService::confirm_catalog_version().
+  std::uint64_t get_site_version() const {
+    return (prepared_catalog_ ? prepared_catalog_ : catalog_)->get_version();
+  }
 
-  // Runs `on_loaded` after a read of the home site's catalog that starts after this call.
-  // Concurrent requests share one read.
+  // Runs `on_loaded` later, once the cache has every change that was committed or prepared at the
+  // home site before this call. Concurrent requests share one confirmation.
   void request_load(LoadCallback on_loaded);
 
- private:
-  void start_load();
-  void read_whole_catalog();
-  void read_catalog_pages(const std::string& start_key, proto::OperationResult rows);
-  void finish_read(std::optional<Error> error);
-  void read_past_schema_change(Error conflict);
-  void run_read(proto::Operation operation, std::function<void(std::optional<Error>)> on_installed);
-  proto::Round make_round(proto::Operation operation) const;
-  void finish_load(const CatalogLoad& load);
-  std::optional<Error> install_catalog(Result<proto::RoundResult> result);
+  // True if there is a sign of a change since the last load.
+  bool may_be_outdated() const { return may_be_outdated_; }
+  bool has_lease() const;
+  Stamp take_stamp() const;
+  // A leader had `version` after `request`.
+  void renew_lease(std::uint64_t version, Stamp request);
+  // The catalog may have changed. Only a confirmation that is requested later renews the lease.
+  void expire_lease();
 
-  kv::TransactionService& transactions_;
+ private:
+  Task<> serve_requests();
+  Task<> confirm_and_load();
+  Task<> load_decided_catalog(bool may_be_prepared);
+  Task<> load_undecided_catalog();
+  Task<std::optional<CatalogChange>> read_prepared_change();
+  void set_prepared_change(const std::optional<CatalogChange>& change);
+
+  Engine& engine_;
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
-  std::string encoded_catalog_;
-  std::unique_ptr<kv::Transaction> transaction_;  // The running read.
-  std::vector<LoadCallback> running_callbacks_;
+  std::shared_ptr<const Catalog> prepared_catalog_;
+  bool has_prepared_access_change_ = false;
+  bool may_be_outdated_ = true;
+  TimePoint lease_start_time_;
+  std::uint64_t expiry_count_ = 0;
   std::vector<LoadCallback> queued_callbacks_;
+  Task<> task_;
 };
 
-// Brings the catalog of `engine` up to date. The default `timeout` may follow a round that ends at
-// the transaction's deadline of 25 s.
-Task<CatalogLoad> reload_catalog(Engine& engine, Duration timeout = 4s);
+// As CatalogCache::request_load(). Throws Error (40001).
+Task<> load_catalog(Engine& engine, Duration timeout = catalog_load_timeout);
+// Returns once no schema change that was prepared before this call is undecided at the home site.
+// Returns an Error (40001) if one is in doubt, or after `timeout`.
+Task<std::optional<Error>> wait_for_catalog_decision(Engine& engine, Duration timeout);
+// Combines the two, for a caller that uses only the committed catalog. Returns the error of the
+// wait. Throws that of a load.
+Task<std::optional<Error>> reload_catalog(Engine& engine,
+                                          Duration decision_timeout = catalog_decision_timeout);
 
 }  // namespace interlock::sql

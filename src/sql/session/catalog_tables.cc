@@ -9,9 +9,7 @@
 #include <vector>
 
 #include "sql/bind/object_literals.h"
-#include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
-#include "sql/execute/raw_operations.h"
 #include "sql/parse/quoting.h"
 #include "sql/session/role_tables.h"
 #include "sql/session/session.h"
@@ -22,21 +20,16 @@
 namespace interlock::sql {
 namespace {
 
-// A statement has checked its catalog, which may only lack a change that is in doubt.
-Task<> refresh_once(Session& session) {
-  TransactionState& transaction = session.get_transaction();
-  if (session.is_catalog_in_doubt() && !transaction.get_catalog_snapshot() &&
-      !transaction.get_read_catalog()) {
-    co_await session.refresh_catalog(InDoubtChange::fail);
+// Makes the statement's first look at the catalog follow the changes that it has waited for, and
+// agree with the rows that the transaction has seen.
+Task<> confirm_first_look(Session& session) {
+  TransactionCatalog& catalog = session.get_transaction_catalog();
+  if (catalog.get_statement_snapshot() || catalog.get_listed() || catalog.get_pinned() ||
+      session.get_scheduler().has_committed()) {
+    co_return;
   }
-}
-
-Task<Catalog> read_catalog_rows(SiteId site, RoundRunner& runner, proto::Operation operation) {
-  SiteOperations operations;
-  operations.push_back({site, std::move(operation)});
-  const OperationResults results =
-      co_await runner.run_operations(std::move(operations), Continuation::more_rounds);
-  co_return decode_catalog(results.front());
+  if (!catalog.is_confirmed()) co_await catalog.confirm();
+  if (catalog.has_advanced()) co_await session.get_scheduler().lock_speculative_results();
 }
 
 // Sets the owners and the access control lists, which name roles as only a session can.
@@ -69,7 +62,7 @@ void add_access(Session& session, const VirtualTable& table, std::vector<Row>& r
 }
 
 Task<std::vector<Row>> read_table(Session& session, const VirtualTable& table) {
-  co_await refresh_once(session);
+  co_await confirm_first_look(session);
   std::vector<Row> rows = read_system_table(get_catalog_snapshot(session), table.oid);
   add_access(session, table, rows);
   co_return rows;
@@ -85,7 +78,7 @@ Task<std::vector<Row>> read_settings(Session& session, const VirtualTable&) {
 
 Task<Value> call_function(const SystemFunction* function, Session& session, Row arguments) {
   if (function->is_strict && std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
-  co_await refresh_once(session);
+  co_await confirm_first_look(session);
   if (is_name_lookup(*function) &&
       session.get_routine_scope().sequence_check == SequenceCheck::schema_and_sequence) {
     for (const std::string& schema : list_named_schemas(*function, arguments[0])) {
@@ -96,7 +89,16 @@ Task<Value> call_function(const SystemFunction* function, Session& session, Row 
   }
   if (function->takes_interval_style)
     arguments.emplace_back(session.get_environment().output_style.has_iso_intervals);
-  co_return function->call(get_catalog_snapshot(session), arguments);
+  const CatalogSnapshot& snapshot = get_catalog_snapshot(session);
+  TransactionCatalog& catalog = session.get_transaction_catalog();
+  try {
+    Value result = function->call(snapshot, arguments);
+    catalog.record_call(snapshot, *function, arguments, &result);
+    co_return result;
+  } catch (const Error&) {
+    catalog.record_call(snapshot, *function, arguments, nullptr);
+    throw;
+  }
 }
 
 // Returns the list that NULL stands for, given the letter of a kind of object and the owner's OID.
@@ -163,42 +165,15 @@ std::span<const SessionFunctionDefinition> get_catalog_functions() {
 }
 
 const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session) {
-  TransactionState& transaction = session.get_transaction();
-  if (transaction.get_read_catalog() && !transaction.get_catalog())
-    return session.apply_search_path(transaction.get_read_catalog());
-  if (const std::shared_ptr<const Catalog>& pinned = transaction.get_pinned_catalog())
-    transaction.get_shown_version() = pinned->get_version();
+  const TransactionCatalog& catalog = session.get_transaction_catalog();
+  if (catalog.get_listed() && !catalog.get_changed())
+    return session.apply_search_path(catalog.get_listed());
   return session.get_planning_catalog();
 }
 
 bool has_seen_other_catalog(Session& session, std::uint64_t version) {
-  const auto& snapshot = session.get_transaction().get_catalog_snapshot();
+  const auto& snapshot = session.get_transaction_catalog().get_statement_snapshot();
   return snapshot && snapshot->get_catalog().get_version() != version;
-}
-
-Task<std::shared_ptr<const Catalog>> read_home_catalog(Session& session, RoundRunner& runner) {
-  const SiteId site = session.get_engine().transactions.get_home_site();
-  Task<Catalog> read =
-      read_catalog_rows(site, runner, make_get_operation(make_catalog_version_key()));
-  const Catalog version_only = co_await read;
-  const std::array known_catalogs = {session.get_engine().catalog_cache.get_catalog(),
-                                     session.get_transaction().get_first_catalog()};
-  for (const std::shared_ptr<const Catalog>& known : known_catalogs) {
-    if (known && known->get_version() == version_only.get_version() &&
-        known->get_in_doubt_version() == 0)
-      co_return known;
-  }
-  read = read_catalog_rows(site, runner, make_catalog_read_operation());
-  Catalog whole = co_await read;
-  co_return std::make_shared<Catalog>(std::move(whole));
-}
-
-Task<> read_transaction_catalog(Session& session, RoundRunner& runner) {
-  TransactionState& transaction = session.get_transaction();
-  if (transaction.get_catalog() || transaction.get_read_catalog()) co_return;
-  std::shared_ptr<const Catalog> catalog = co_await read_home_catalog(session, runner);
-  transaction.get_read_catalog() = std::move(catalog);
-  transaction.get_catalog_snapshot().reset();
 }
 
 Type find_user_type_by_oid(Session& session, std::uint32_t oid) {
@@ -216,18 +191,10 @@ Type find_user_type_by_oid(Session& session, std::uint32_t oid) {
                                                                 : TypeId::unknown;
 }
 
-std::shared_ptr<const CatalogSnapshot> make_catalog_snapshot(Session& session,
-                                                             const Catalog& catalog,
-                                                             const SearchPath& path) {
-  const auto copy = std::make_shared<Catalog>(catalog);
-  copy->set_search_path(path);
-  return make_snapshot(session, copy);
-}
-
 const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   constexpr std::size_t max_variant_count = 8;
   std::shared_ptr<const CatalogSnapshot>& snapshot =
-      session.get_transaction().get_catalog_snapshot();
+      session.get_transaction_catalog().get_statement_snapshot();
   if (!snapshot) snapshot = make_snapshot(session, get_visible_catalog(session));
   const SearchPath& path = session.get_catalog()->get_search_path();
   if (snapshot->get_catalog().get_search_path() == path) return *snapshot;
@@ -235,8 +202,11 @@ const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   auto& variants = session.get_statement_memo().catalog_snapshots;
   if (variants.size() == max_variant_count && !variants.contains(path)) variants.clear();
   std::shared_ptr<const CatalogSnapshot>& variant = variants[path];
-  if (!variant || variant->get_catalog().get_version() != snapshot->get_catalog().get_version())
-    variant = make_catalog_snapshot(session, snapshot->get_catalog(), path);
+  if (!variant || variant->get_catalog().get_version() != snapshot->get_catalog().get_version()) {
+    const auto copy = std::make_shared<Catalog>(snapshot->get_catalog());
+    copy->set_search_path(path);
+    variant = make_snapshot(session, copy);
+  }
   return *variant;
 }
 

@@ -19,18 +19,8 @@ std::span<const SessionFunctionDefinition> get_catalog_functions();
 const std::shared_ptr<const Catalog>& get_visible_catalog(Session& session);
 // Returns the catalog as the running statement first saw it.
 const CatalogSnapshot& get_catalog_snapshot(Session& session);
-// Returns a snapshot of `catalog` that resolves names with `path`.
-std::shared_ptr<const CatalogSnapshot> make_catalog_snapshot(Session& session,
-                                                             const Catalog& catalog,
-                                                             const SearchPath& path);
 // True if the running statement has seen a catalog that does not have `version`.
 bool has_seen_other_catalog(Session& session, std::uint64_t version);
-
-// Returns the catalog that `runner` reads at the home site.
-Task<std::shared_ptr<const Catalog>> read_home_catalog(Session& session, RoundRunner& runner);
-// Sets TransactionState::get_read_catalog() by a read in the transaction, through `runner`. So the
-// objects that pg_catalog lists and the rows that the transaction reads are of the same commits.
-Task<> read_transaction_catalog(Session& session, RoundRunner& runner);
 
 // Returns an enum, an array of one or a domain's base type, or TypeId::unknown if none has `oid`.
 Type find_user_type_by_oid(Session& session, std::uint32_t oid);

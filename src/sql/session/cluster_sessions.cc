@@ -79,6 +79,15 @@ Task<std::vector<LockRow>> read_cluster_activity(Session& session, std::string_v
   co_return locks;
 }
 
+Task<> reload_and_notify(Engine& engine, std::function<void()> on_done) {
+  try {
+    co_await reload_catalog(engine);
+  } catch (const Error& error) {
+    engine.environment.log_event("could not load a changed catalog: " + error.message);
+  }
+  on_done();
+}
+
 }  // namespace
 
 std::uint32_t ClusterActivity::find_process_id(TransactionId id) const {
@@ -104,17 +113,46 @@ Task<std::vector<LockRow>> list_cluster_locks(Session& session) {
       session, kv::site_call::list_locks);
 }
 
-Task<> publish_catalog(Engine& engine, bool has_changed_access, Duration timeout) {
-  const Future<bool> published;
-  const auto resolve = [resolver = published.get_resolver()] { resolver(true); };
-  const auto timer = engine.start_timer(timeout, resolve);
-  if (has_changed_access) {
+Task<> publish_catalog(Engine& engine, bool has_changed_access) {
+  // It is short because a commit may be answered after 28.5 s.
+  constexpr Duration reload_timeout = 1s;
+  // No lease from before the commit outlasts it, unless two clocks' rates differ by more.
+  constexpr Duration lease_timeout = catalog_lease_duration * 3 / 2;
+  const Future<bool> has_reloaded;
+  const Future<bool> has_expired;
+  const auto reload_timer =
+      engine.start_timer(reload_timeout, std::bind_front(has_reloaded.get_resolver(), false));
+  const auto lease_timer =
+      engine.start_timer(lease_timeout, std::bind_front(has_expired.get_resolver(), true));
+  engine.catalog_cache.expire_lease();
+  const bool needs_survey =
+      has_changed_access || engine.transactions.get_cluster_version() >= ClusterVersion::v5;
+  if (needs_survey) {
     proto::SessionRequest request;
-    request.set_kind(proto::SessionRequest::RELOAD_CATALOG);
-    engine.environment.survey_sessions(request, [resolve](const kv::SessionSurvey&) { resolve(); });
+    request.set_kind(has_changed_access ? proto::SessionRequest::RELOAD_CATALOG
+                                        : proto::SessionRequest::EXPIRE_CATALOG_LEASE);
+    engine.environment.survey_sessions(
+        request, [on_reloaded = has_reloaded.get_resolver(),
+                  on_expired = has_expired.get_resolver()](const kv::SessionSurvey& survey) {
+          if (survey.silent_nodes.empty()) on_expired(true);
+          on_reloaded(true);
+        });
   }
-  co_await reload_catalog(engine, timeout);
-  if (has_changed_access) co_await published;
+  try {
+    co_await load_catalog(engine, reload_timeout);
+  } catch (const Error& error) {
+    engine.environment.log_event("could not load a changed catalog: " + error.message);
+  }
+  if (has_changed_access) co_await has_reloaded;
+  if (needs_survey) co_await has_expired;
+}
+
+void serve_catalog_request(Engine& engine, proto::SessionRequest::Kind kind,
+                           std::function<void()> on_done) {
+  engine.catalog_cache.expire_lease();
+  if (kind == proto::SessionRequest::EXPIRE_CATALOG_LEASE) return on_done();
+  engine.background_tasks.remove_if([](const Task<>& task) { return task.is_done(); });
+  engine.background_tasks.emplace_back(reload_and_notify(engine, std::move(on_done))).start();
 }
 
 }  // namespace interlock::sql

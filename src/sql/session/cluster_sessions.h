@@ -46,11 +46,14 @@ Task<proto::SessionReport> survey_sessions(Session& session, proto::SessionReque
 Task<std::shared_ptr<const ClusterActivity>> get_cluster_activity(Session& session);
 Task<std::vector<LockRow>> list_cluster_locks(Session& session);
 
-// Reloads the catalog after this thread has committed a change, waiting for at most `timeout`.
-//
-// Sites refuse a plan with an old table definition, but they know nothing of privileges. So if
-// `has_changed_access`, every gateway thread of the cluster reloads, and a REVOKE is in force
-// everywhere when its client is answered. A thread that misses this relies on its UserWatcher.
-Task<> publish_catalog(Engine& engine, bool has_changed_access, Duration timeout);
+// Call it after this thread has committed a change of the catalog, and before it answers the
+// client. Returns once no gateway thread of the cluster has a lease from before the commit: each
+// has answered, or such a lease has expired. If `has_changed_access`, it also waits for at most 1 s
+// until they have reloaded the catalog, for SET ROLE and for long reads, which confirm nothing. A
+// thread that misses that relies on its UserWatcher.
+Task<> publish_catalog(Engine& engine, bool has_changed_access);
+// The other threads' part of publish_catalog(). `on_done` may run inside this call.
+void serve_catalog_request(Engine& engine, proto::SessionRequest::Kind kind,
+                           std::function<void()> on_done);
 
 }  // namespace interlock::sql

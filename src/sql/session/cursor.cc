@@ -87,7 +87,9 @@ Task<> Cursor::fetch_page() {
   std::unique_ptr<PendingStatement> statement = std::move(statement_);
   // Its calls run now, so a REVOKE since it was opened applies to them.
   if (options_.catalog) {
-    if (session_.needs_catalog_check()) co_await session_.check_catalog();
+    co_await session_.prepare_catalog();
+    if (session_.get_engine().catalog_cache.has_prepared_access_change())
+      co_await session_.get_authorization().refresh_privileges();
     session_.get_authorization().recheck_plan(*statement->get_description().privileges,
                                               options_.role, *options_.catalog,
                                               *session_.get_engine().catalog_cache.get_catalog());

@@ -13,7 +13,6 @@
 #include "kv/session_survey.h"
 #include "kv/transaction_service.h"
 #include "sql/session/catalog_cache.h"
-#include "sql/session/catalog_check.h"
 #include "sql/session/commit_rate_cache.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/schema_starvation_tracker.h"
@@ -48,8 +47,7 @@ struct Engine {
   Engine(kv::TransactionService& service, EngineEnvironment& engine_environment)
       : transactions(service),
         environment(engine_environment),
-        catalog_cache(service),
-        catalog_checker(service, catalog_cache, std::bind_front(&Engine::start_timer, this)),
+        catalog_cache(*this),
         row_count_cache(service),
         commit_rate_cache(service),
         sequence_client(service, engine_environment) {}
@@ -64,7 +62,6 @@ struct Engine {
   std::string administrator_name;  // The bootstrap administrator, who is not in the catalog.
   TimerQueue timers;
   CatalogCache catalog_cache;
-  CatalogChecker catalog_checker;
   RowCountCache row_count_cache;
   CommitRateCache commit_rate_cache;
   SequenceClient sequence_client;

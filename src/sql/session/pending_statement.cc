@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/catalog_tables.h"
-#include "sql/session/name_lookups.h"
 #include "sql/session/result_padding.h"
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
@@ -20,7 +19,7 @@ namespace interlock::sql {
 namespace {
 
 Task<Value> call_after_catalog_read(Session& session, RoundRunner& runner, Task<Value> call) {
-  co_await read_transaction_catalog(session, runner);
+  co_await session.get_transaction_catalog().read_listed(runner);
   co_return co_await call;
 }
 
@@ -35,7 +34,8 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
       next_round_(next_round),
       statement_(std::move(statement)),
       is_whole_transaction_(is_whole_transaction),
-      cursor_(cursor) {
+      cursor_(cursor),
+      position_(session.get_transaction().get_statement_count()) {
   // A cursor has a plan of its own, which is compiled here.
   if (cursor != nullptr || get_description().effect == StatementEffect::schema_change) {
     run_in_slices([this, values = std::move(parameters)]() mutable {
@@ -117,8 +117,10 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
   // A round may come from a statement inside a schema change, which cannot tell what follows it.
   if (get_description().effect == StatementEffect::schema_change)
     continuation = Continuation::more_rounds;
-  // validate_lookups() must precede the commit.
-  if (name_lookups_ && !name_lookups_->is_empty()) continuation = Continuation::more_rounds;
+  // A leader of release 0.3.1 commits without the catalog's version.
+  if (session_.get_transaction_catalog().has_pending_calls() &&
+      get_cluster_version() < ClusterVersion::v5)
+    continuation = Continuation::more_rounds;
   // check_rows() must precede the commit.
   if (continuation == Continuation::cannot_fail && get_description().returns_rows &&
       may_have_large_padding(get_description().columns))
@@ -143,24 +145,10 @@ void PendingStatement::collect_result() {
   try {
     result_ = task_.take_result();
     check_rows(result_.rows);
-    if (name_lookups_ && !name_lookups_->is_empty() && (has_run_round() || follows_unsent_round_) &&
-        !has_committed()) {
-      task_ = validate_lookups(std::move(result_));
-      task_.start();
-      return;
-    }
     state_ = State::succeeded;
   } catch (const Error& error) {
     fail_with(error);
   }
-}
-
-Task<StatementResult> PendingStatement::validate_lookups(StatementResult result) {
-  const std::unique_ptr<NameLookups> lookups = std::move(name_lookups_);
-  Task<> request =
-      request_void_task(lookups->validate_lookups(session_), TaskOrder::after_earlier_statements);
-  co_await request;
-  co_return result;
 }
 
 void PendingStatement::receive_results(Result<OperationResults> results) {
@@ -399,21 +387,11 @@ SessionScope PendingStatement::get_session_scope() {
 Task<Value> PendingStatement::call_session_function(const SessionFunction& function,
                                                     Row arguments) {
   const auto& definition = static_cast<const SessionFunctionDefinition&>(function);
-  // Whether an object exists must agree with the rows of the same statement. A single query reads
-  // the catalog in its transaction, and a schema change checks the catalog's version.
   const bool is_lookup = function.name.starts_with("to_reg") && !arguments[0].is_null();
-  const bool records_lookup = is_lookup && !session_.is_single_query() && cursor_ == nullptr &&
-                              get_description().effect != StatementEffect::schema_change;
-  std::string name = records_lookup ? std::string(arguments[0].get_string()) : std::string();
   Task<Value> call = definition.call(session_, std::move(arguments));
-  if (records_lookup) {
-    if (!name_lookups_) name_lookups_ = std::make_unique<NameLookups>();
-    call = name_lookups_->record_lookup(
-        session_, function.name, std::move(name), std::move(call),
-        (has_run_round() || follows_unsent_round_) && !has_committed());
-  }
   if (definition.scope) call = session_.run_in_scope(*definition.scope, std::move(call));
   if (definition.is_immediate) return call;
+  // A single query may have read its rows at a timestamp before the session's catalog.
   if (is_lookup && session_.is_single_query() && can_request_round_)
     return call_after_catalog_read(session_, *this, request_task(std::move(call)));
   // An earlier statement's error must skip the call. A write does not wait for that, because each
@@ -429,7 +407,7 @@ Task<std::vector<Row>> PendingStatement::read_virtual_table(const VirtualTable& 
   // A schema change checks the catalog's version when it locks it, or else when it ends. A shared
   // lock here would make concurrent changes deadlock.
   if (definition.shows_catalog && get_description().effect != StatementEffect::schema_change)
-    co_await read_transaction_catalog(session_, *this);
+    co_await session_.get_transaction_catalog().read_listed(*this);
   Task<std::vector<Row>> read = definition.read(session_, table);
   if (definition.scope) read = session_.run_in_scope(*definition.scope, std::move(read));
   Task<std::vector<Row>> request = request_task(std::move(read));
@@ -455,22 +433,24 @@ std::uint32_t PendingStatement::get_process_id() const { return session_.get_pro
 Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Precedence precedence) {
   Scheduler& scheduler = session_.get_scheduler();
   TransactionState& transaction = session_.get_transaction();
+  TransactionCatalog& catalog = session_.get_transaction_catalog();
   const bool takes_lock = !scheduler.has_schema_lock();
   if (takes_lock) {
     transaction.get_schema_guard().release_lock();
+    catalog.discard_pending_calls();
     SiteOperations operations;
     operations.push_back({schema_lock_site, make_schema_lock_operation(precedence)});
     co_await run_operations(std::move(operations), Continuation::more_rounds);
     transaction.discard_catalogs();
     Task<> check =
-        request_void_task(session_.check_catalog_for_change(), TaskOrder::after_earlier_statements);
+        request_void_task(catalog.confirm_decided(), TaskOrder::after_earlier_statements);
     co_await check;
   }
   scheduler.record_schema_lock();
   transaction.begin_schema_change(session_.get_catalog());
   const std::uint64_t version = session_.get_catalog()->get_version();
   if (takes_lock && (version != planned_version || has_seen_other_catalog(session_, version))) {
-    transaction.get_catalog_snapshot().reset();
+    catalog.get_statement_snapshot().reset();
     throw OutdatedSchemaChange();
   }
 }
@@ -480,10 +460,15 @@ void PendingStatement::release_schema_lock() {
   session_.get_scheduler().release_attempt();
 }
 
+Task<std::shared_ptr<void>> PendingStatement::share_schema_lock() {
+  return request_task(sql::share_schema_lock(session_, /*has_deadline=*/false));
+}
+
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
   // Without the lock, a copy would hide other sessions' changes from the later statements.
   if (!session_.get_scheduler().has_schema_lock() && !is_whole_transaction_) return;
-  session_.get_transaction().set_catalog(std::move(catalog));
+  session_.get_transaction_catalog().set_changed(std::move(catalog));
+  session_.get_transaction_catalog().get_statement_snapshot().reset();
   session_.get_statement_memo().sizes.reset();
 }
 

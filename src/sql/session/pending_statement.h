@@ -15,7 +15,6 @@
 namespace interlock::sql {
 
 class Cursor;
-class NameLookups;
 class Session;
 class SlicedStep;
 
@@ -52,6 +51,7 @@ class PendingStatement final : public StatementContext {
   bool counts_written_rows() const;  // It is an INSERT, an UPDATE or a DELETE.
   bool has_run_round() const { return round_count_ != 0; }
   bool is_suspended() const { return task_ && !task_.is_done(); }  // Requires State::succeeded.
+  std::uint64_t get_position() const { return position_; }         // In its transaction, from 1.
   Cursor* get_cursor() const { return cursor_; }
   const StatementDescription& get_description() const { return statement_->get_description(); }
   StatementResult& get_result() { return result_; }   // Requires State::succeeded.
@@ -85,6 +85,7 @@ class PendingStatement final : public StatementContext {
   std::uint32_t get_process_id() const override;
   Task<> lock_schema(std::uint64_t planned_version, proto::Precedence precedence) override;
   void release_schema_lock() override;
+  Task<std::shared_ptr<void>> share_schema_lock() override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   void hide_row(Error& error) override;
@@ -139,7 +140,6 @@ class PendingStatement final : public StatementContext {
   void run_slice();
   void check_rows(const RowPage& rows) const;
   void collect_result();
-  Task<StatementResult> validate_lookups(StatementResult result);
   void fail_with(Error error);
 
   Session& session_;
@@ -148,17 +148,16 @@ class PendingStatement final : public StatementContext {
   bool is_whole_transaction_;
   Cursor* cursor_;
   std::shared_ptr<const std::uint64_t> first_number_;  // Of allocate_statement_number().
+  std::uint64_t position_;
   std::size_t round_count_ = 0;
   std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.
   bool can_request_round_ = true;
-  bool follows_unsent_round_ = !next_round_.is_empty();  // Of the earlier statements.
   bool has_autonomous_transactions_ = false;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   // The settings at each open savepoint of this statement, the outermost first.
   std::vector<std::shared_ptr<const Settings::Snapshot>> savepoint_settings_;
   bool had_savepoints_ = false;  // The transaction had one before the first of this statement.
-  std::unique_ptr<Error> round_error_;         // For run_operations() to throw.
-  std::unique_ptr<NameLookups> name_lookups_;  // Null unless it has any to validate.
+  std::unique_ptr<Error> round_error_;  // For run_operations() to throw.
   State state_ = State::failed;
   Continuation continuation_ = Continuation::more_rounds;
   TaskOrder task_order_ = TaskOrder::after_earlier_statements;

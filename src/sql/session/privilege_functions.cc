@@ -147,7 +147,11 @@ Value test_role(Session& session, const RolePrivileges& role, std::span<const Va
 template <auto test, std::size_t argument_count>
 Task<Value> run_test(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
-  if (session.is_catalog_in_doubt()) co_await session.refresh_catalog(InDoubtChange::fail);
+  TransactionCatalog& catalog = session.get_transaction_catalog();
+  if ((catalog.get_pinned() ? catalog.has_prepared_change() : !catalog.is_confirmed()) &&
+      !session.get_scheduler().has_committed()) {
+    co_await catalog.confirm_decided();
+  }
   const RolePrivileges role(*session.get_catalog(),
                             arguments.size() > argument_count
                                 ? resolve_role(session, arguments[0])
@@ -167,7 +171,7 @@ void define_test(std::vector<SessionFunctionDefinition>& functions, const char* 
 
 Task<Value> get_role_name(Session& session, Row arguments) {
   if (arguments[0].is_null()) co_return Value();
-  co_await session.refresh_catalog_once();
+  co_await session.refresh_catalog_once(/*checks_privileges=*/false);
   const std::int64_t oid = arguments[0].get_integer();
   const std::shared_ptr<const User> role = find_role_by_oid(*session.get_catalog(), oid);
   co_return Value(role ? session.get_authorization().to_role_name(role->name)

@@ -114,11 +114,13 @@ Task<> Scheduler::run_dependencies() {
 }
 
 Task<> Scheduler::finish_statements(bool withholds_last_result) {
+  const auto needs_request = [this] {
+    return has_unfinished_statement() || needs_validation() || needs_catalog_confirmation();
+  };
   do {
-    while (has_unfinished_statement() || needs_validation())
-      co_await serve_request(withholds_last_result);
+    while (needs_request()) co_await serve_request(withholds_last_result);
     deliver_results(withholds_last_result);
-  } while (has_unfinished_statement() || needs_validation());
+  } while (needs_request());
   if (!withholds_last_result || statements_.empty()) co_return;
   CHECK(statements_.size() == 1);
   withheld_statement_ = std::move(statements_.front());
@@ -146,6 +148,7 @@ Task<> Scheduler::validate_speculation() {
 Task<> Scheduler::commit(bool withholds_last_result) {
   release_last_result();
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
+  if (next_round_.is_empty() && needs_catalog_confirmation()) co_await confirm_catalog();
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
   if (statements_.empty()) end_client_steps();  // A commit by itself is not interrupted.
   if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
@@ -165,18 +168,20 @@ Task<> Scheduler::commit(bool withholds_last_result) {
 }
 
 Task<> Scheduler::serve_request(bool withholds_last_result) {
-  PendingStatement& last = *statements_.back();
+  PendingStatement* last = statements_.empty() ? nullptr : statements_.back().get();
   if (needs_validation()) {
     co_await validate_speculation();
-  } else if (last.get_state() == State::awaiting_task &&
-             last.get_task_order() == PendingStatement::TaskOrder::before_next_round) {
-    co_await last.run_requested_task();
+  } else if (last != nullptr && last->get_state() == State::awaiting_task &&
+             last->get_task_order() == PendingStatement::TaskOrder::before_next_round) {
+    co_await last->run_requested_task();
   } else if (!next_round_.is_empty()) {
     co_await run_merged_round(false);
+  } else if (needs_catalog_confirmation()) {
+    co_await confirm_catalog();
   } else {
     deliver_results(withholds_last_result);
-    if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task) {
-      session_.expire_catalog_check();
+    if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task &&
+        !needs_catalog_confirmation()) {
       co_await statements_.front()->run_requested_task();
     }
   }
@@ -231,7 +236,7 @@ Task<OperationResults> Scheduler::read_snapshot(SiteOperations operations) {
     round.mutable_read_options()->set_is_deferrable(true);
     round.set_timeout_us(kv::transaction_timeout.count());
   }
-  Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
+  Result<proto::RoundResult> result = co_await send_attempt_round(std::move(round));
   Result<OperationResults> results =
       result.has_value() ? merged.take_results(range, *result) : result.error();
   if (results.has_value()) co_return std::move(*results);
@@ -242,10 +247,9 @@ Task<OperationResults> Scheduler::read_snapshot(SiteOperations operations) {
 }
 
 void Scheduler::count_schema_conflict(const Error& error) {
-  const std::shared_ptr<const Catalog>& first = session_.get_transaction().get_first_catalog();
   // The router does not recognize such a retry, because its plans differ.
-  const bool has_outdated_reads = has_failed_validation() && first &&
-                                  first->get_version() != session_.get_catalog()->get_version();
+  const bool has_outdated_reads =
+      has_failed_validation() && session_.get_transaction_catalog().has_advanced();
   if (error.code == error_code::stale_catalog || has_outdated_reads ||
       (error.is_retryable() && schema_conflict_count_ >= max_schema_conflict_count)) {
     next_schema_conflict_count_ = std::min(schema_conflict_count_ + 1, max_schema_conflict_count);
@@ -284,13 +288,13 @@ void Scheduler::mark_write_statements(MergedRound& merged) const {
 }
 
 void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
-                            const Future<Result<proto::RoundResult>>& finished) {
-  if (cancel_reason_) return finished.get_resolver()(*cancel_reason_);
+                            std::function<void(Result<proto::RoundResult>)> on_result) {
+  if (cancel_reason_) return on_result(*cancel_reason_);
   round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
-  send_round(transaction, std::move(round), finished.get_resolver());
+  send_round(transaction, std::move(round), std::move(on_result));
 }
 
-Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
+Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(proto::Round round) {
   if (cancel_reason_) co_return *cancel_reason_;
   round.set_may_write(std::ranges::any_of(
       statements_, [](const auto& statement) { return may_write(*statement); }));
@@ -306,10 +310,14 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   const bool survives_errors = round.has_savepoint();
   const bool is_commit = round.commit();
   has_sent_round_ = true;
-  session_.expire_catalog_check();
   kv::Transaction& transaction = get_attempt();
-  Future<Result<proto::RoundResult>> finished;
-  start_round(transaction, std::move(round), finished);
+  const Future<Result<proto::RoundResult>> finished;
+  if (is_commit && round.has_catalog_version()) {
+    Task<> validation = run_validated_commit(transaction, std::move(round), finished);
+    co_await validation;
+  } else {
+    start_round(transaction, std::move(round), finished.get_resolver());
+  }
   interrupt_wait_ = [&transaction] { transaction.cancel(); };
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
@@ -373,11 +381,12 @@ void Scheduler::deliver_results(bool withholds_last_result) {
       --unresumed_count_;
       first.resume();
     }
-    if (needs_validation()) return;
+    if (needs_validation() || needs_catalog_confirmation()) return;
     if (first.get_state() == State::failed) report_failure(first.get_error());
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
+    session_.get_transaction_catalog().record_delivery(first.get_position());
     if (Cursor* cursor = first.get_cursor()) {
       const StatementResult page = std::move(first.get_result());
       const bool is_suspended = first.is_suspended();
@@ -511,7 +520,7 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
     round.set_commit(true);
     autonomous.transaction =
         session_.get_engine().transactions.begin_transaction(session_.get_process_id());
-    start_round(*autonomous.transaction, std::move(round), autonomous.finished);
+    start_round(*autonomous.transaction, std::move(round), autonomous.finished.get_resolver());
   }
   interrupt_wait_ = [&running] {
     for (const AutonomousTransaction& autonomous : running) autonomous.transaction->cancel();
@@ -578,6 +587,7 @@ void Scheduler::check_deadline() {
 
 void Scheduler::begin_wait(std::coroutine_handle<> waiter, bool has_deadline) {
   interrupt_wait_ = [waiter] { waiter.resume(); };
+  session_.get_transaction_catalog().expire_confirmation();
   if (!has_deadline) return;
   deadline_timer_ = session_.get_engine().timers.start_timer(
       get_deadline(), [this] { cancel(make_deadline_error()); });

@@ -48,6 +48,8 @@ class Scheduler {
   void resume_statement(std::unique_ptr<PendingStatement> statement);
   bool can_start_statement() const;
   bool has_pending_statements() const { return !statements_.empty(); }
+  // Also true if only a description awaits the confirmation of the catalog.
+  bool has_pending_output() const;
 
   // Runs rounds until can_start_statement().
   Task<> run_dependencies();
@@ -151,6 +153,8 @@ class Scheduler {
 
   // These are for the tasks of PendingStatement::request_task().
   Task<TransactionId> reveal_transaction_id();
+  // Validates and locks the attempt's speculative results, so that they are true in the present.
+  Task<> lock_speculative_results();
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds);
   Task<> sleep_for(Duration duration, bool has_deadline = true);
   Task<> deliver_page(RowPage page);
@@ -189,13 +193,22 @@ class Scheduler {
   Task<> serve_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
   void start_round(kv::Transaction& transaction, proto::Round round,
-                   const Future<Result<proto::RoundResult>>& finished);
+                   std::function<void(Result<proto::RoundResult>)> on_result);
   bool keeps_read_locks() const;
-  Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
+  Task<Result<proto::RoundResult>> send_attempt_round(proto::Round round);
   void add_read_options(proto::Round& round) const;
   kv::Transaction& get_attempt();
   void deliver_results(bool withholds_last_result);
   [[noreturn]] void report_failure(const Error& error);
+
+  // Defined in catalog_rounds.cc.
+  Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
+  Task<> run_validated_commit(kv::Transaction& transaction, proto::Round round,
+                              const Future<Result<proto::RoundResult>>& finished);
+  void wake_commit();
+  Error record_catalog_failure(const Error& error);
+  bool needs_catalog_confirmation() const;
+  Task<> confirm_catalog();
 
   Session& session_;
   std::unique_ptr<kv::Transaction> transaction_;
@@ -226,6 +239,10 @@ class Scheduler {
   std::size_t unresumed_count_ = 0;  // The statements in State::has_results.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
   std::unique_ptr<PendingStatement> withheld_statement_;
+
+  // Of run_validated_commit().
+  std::optional<Result<proto::RoundResult>> commit_result_;
+  std::optional<Future<bool>::Resolver> wake_commit_;
 
   std::optional<Error> cancel_reason_;
   std::function<void()> interrupt_wait_;

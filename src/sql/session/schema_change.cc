@@ -59,7 +59,6 @@ class SchemaChange final : public Statement {
       : parsed_(std::move(parsed)),
         session_(session),
         may_repeat_batch_(may_repeat_batch),
-        is_whole_transaction_(session.is_whole_transaction()),
         first_plan_(plan_change(parsed_, session)),
         first_version_(session.get_catalog()->get_version()) {
     description_ = first_plan_->get_description();
@@ -73,10 +72,12 @@ class SchemaChange final : public Statement {
     bool locks_first = is_block && (is_repeated || is_starving);
     const AdvisoryLocks& advisory_locks = session_.get_transaction().get_advisory_locks();
     const bool had_advisory_locks = !advisory_locks.is_empty();
+    TransactionCatalog& catalog = session_.get_transaction_catalog();
     const auto settings = is_block ? session_.get_settings().take_snapshot() : nullptr;
     for (std::shared_ptr<const Statement> plan = first_plan_;;
          plan = plan_change(parsed_, session_)) {
       bool has_started = false;
+      const std::shared_ptr<const Catalog> planned = catalog.get_current();
       try {
         if (std::exchange(locks_first, false)) {
           const bool is_superuser = session_.get_authorization().get_privileges().is_superuser();
@@ -89,10 +90,11 @@ class SchemaChange final : public Statement {
         Task<StatementResult> execution = plan->execute(context, {});
         StatementResult result = co_await execution;
         if (is_block) co_await validate_catalog_reads(context);
-        if (const std::shared_ptr<const Catalog>& after = session_.get_transaction().get_catalog();
+        if (const std::shared_ptr<const Catalog>& after = catalog.get_changed();
             after && has_removed_object(*before, *after)) {
           session_.record_access_change();
         }
+        record_reads(planned);
         co_return result;
       } catch (const OutdatedSchemaChange&) {
         if (is_block && has_started) {
@@ -107,6 +109,7 @@ class SchemaChange final : public Statement {
             has_seen_other_catalog(session_, first_version_)) {
           throw_stale_catalog();
         }
+        record_reads(planned);
         throw;
       }
       session_.get_client().discard_notices();
@@ -114,26 +117,24 @@ class SchemaChange final : public Statement {
   }
 
  private:
+  // A change that was skipped or has failed depends on the catalog, but has not locked it.
+  void record_reads(const std::shared_ptr<const Catalog>& planned) const {
+    if (!session_.get_scheduler().has_schema_lock())
+      session_.get_transaction_catalog().record_skipped_change(planned, parsed_.text);
+  }
+
   // A block that has reached no change holds no schema lock, so it reads pg_catalog like a query.
-  // Its queries and writes also depend on each change that it skipped, as for IF EXISTS. That is
-  // checked only if it is the whole transaction: otherwise the shared lock of the check would block
-  // other schema changes until the commit, and deadlock with them at a later change of its own.
   Task<> validate_catalog_reads(StatementContext& context) const {
-    TransactionState& transaction = session_.get_transaction();
-    if (session_.get_scheduler().has_schema_lock() ||
-        (!transaction.get_catalog_snapshot() &&
-         !(is_whole_transaction_ && has_data_statement(*parsed_.node)))) {
-      co_return;
-    }
-    co_await read_transaction_catalog(session_, context);
-    const std::shared_ptr<const Catalog>& catalog = transaction.get_read_catalog();
-    if (catalog && catalog->get_version() != first_version_) throw_stale_catalog();
+    TransactionCatalog& catalog = session_.get_transaction_catalog();
+    if (session_.get_scheduler().has_schema_lock() || !catalog.get_statement_snapshot()) co_return;
+    co_await catalog.read_listed(context);
+    if (catalog.get_listed() && catalog.get_listed()->get_version() != first_version_)
+      throw_stale_catalog();
   }
 
   ParsedStatement parsed_;
   Session& session_;
   bool may_repeat_batch_;
-  bool is_whole_transaction_;
   std::shared_ptr<const Statement> first_plan_;
   std::uint64_t first_version_;
 };

@@ -38,8 +38,7 @@ bool SchemaGuard::begin_statement(Session& session) {
   return may_lock && starvation_.needs_lock;
 }
 
-Task<> SchemaGuard::acquire_lock(Session& session) {
-  has_requested_lock_ = true;
+Task<std::shared_ptr<void>> share_schema_lock(Session& session, bool has_deadline) {
   proto::Round round;
   // Any user can make a transaction starve, so its lock has no more power than that user's own
   // change: it queues with the changes, without its age, and they can take it away. The next lock
@@ -48,17 +47,19 @@ Task<> SchemaGuard::acquire_lock(Session& session) {
   round.set_lock_timeout_us(session.get_settings().get_lock_timeout().count());
   proto::Part& part = *round.add_parts();
   part.set_site(schema_lock_site);
-  proto::Operation& operation = *part.add_operations();
-  operation = make_schema_lock_operation(proto::PRECEDENCE_UNPRIVILEGED);
-  operation.mutable_locks(0)->set_is_exclusive(false);
+  *part.add_operations() = make_shared_schema_lock_operation();
   const Future<Result<proto::RoundResult>> finished;
-  std::unique_ptr<kv::Transaction> holder =
+  const std::shared_ptr<kv::Transaction> holder =
       session.get_engine().transactions.begin_transaction(session.get_process_id());
   holder->run_round(std::move(round), finished.get_resolver());
   const Result<proto::RoundResult> result =
-      co_await session.get_scheduler().wait_for_event(finished);
-  if (result.has_value()) lock_holder_ = std::move(holder);
-  session.expire_catalog_check();
+      co_await session.get_scheduler().wait_for_event(finished, has_deadline);
+  co_return result.has_value() ? holder : nullptr;
+}
+
+Task<> SchemaGuard::acquire_lock(Session& session) {
+  has_requested_lock_ = true;
+  lock_holder_ = co_await share_schema_lock(session, /*has_deadline=*/true);
 }
 
 void SchemaGuard::record_error(Session& session, const Error& error) {

@@ -6,12 +6,15 @@
 #include "base/error.h"
 #include "base/task.h"
 #include "base/time.h"
-#include "kv/transaction_service.h"
 #include "sql/session/schema_starvation_tracker.h"
 
 namespace interlock::sql {
 
 class Session;
+
+// Returns a transaction that shares the schema lock, or null if it gets none. Throws Error for a
+// cancel and, if `has_deadline`, at the session's deadline.
+Task<std::shared_ptr<void>> share_schema_lock(Session& session, bool has_deadline);
 
 // Keeps schema changes from starving a session's transaction. A statement is planned before it has
 // any lock, so priority cannot keep its plan current. A starving transaction therefore shares the
@@ -46,7 +49,7 @@ class SchemaGuard {
   bool expects_retry_ = false;
   bool has_requested_lock_ = false;
   SchemaStarvationTracker::Starvation starvation_;
-  std::unique_ptr<kv::Transaction> lock_holder_;
+  std::shared_ptr<void> lock_holder_;
 };
 
 }  // namespace interlock::sql

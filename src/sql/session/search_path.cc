@@ -45,8 +45,7 @@ std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
     return catalog;
 
   std::erase_if(copies_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const Catalog>& cached =
-      copies_[{catalog->get_version(), catalog->get_in_doubt_version(), path, role_schemas}];
+  std::weak_ptr<const Catalog>& cached = copies_[{catalog->get_version(), path, role_schemas}];
   if (auto copy = cached.lock()) return copy;
   const auto copy = std::make_shared<Catalog>(*catalog);
   copy->set_search_path(std::move(path));

@@ -25,9 +25,8 @@ class SearchPathCache {
 
   std::uint64_t scanned_version_ = 0;  // Of the catalog that has_routine_path_ describes.
   bool has_routine_path_ = false;
-  // By the catalog's version and in-doubt version, the path and the roles' schemas.
-  std::map<std::tuple<std::uint64_t, std::uint64_t, SearchPath, RoleSchemas>,
-           std::weak_ptr<const Catalog>>
+  // By the catalog's version, the path and the roles' schemas.
+  std::map<std::tuple<std::uint64_t, SearchPath, RoleSchemas>, std::weak_ptr<const Catalog>>
       copies_;
 };
 

@@ -32,7 +32,7 @@ SiteId get_home_site(Session& session) { return session.get_engine().transaction
 SequenceClient::Counter make_counter(Session& session, const Sequence& sequence, SiteId site) {
   SequenceClient::Counter counter{site, sequence.counter_key};
   // The check would wait for the session's own schema change, which also excludes any other.
-  if (!session.get_transaction().get_catalog()) {
+  if (!session.get_transaction_catalog().get_changed()) {
     counter.check.set_key(sequence.defining_key);
     counter.check.set_expected_value(sequence.defining_row);
   }
@@ -127,7 +127,7 @@ SequenceHistory::Usage& get_usage(Session& session, const Sequence& sequence) {
   SequenceHistory::Usage& usage = session.get_sequence_history().get_usage(sequence.id);
   if (usage.counter_key == sequence.counter_key) return usage;
   // Another session's ALTER SEQUENCE may come between the two calls of a reservation.
-  if (session.get_transaction().get_catalog()) usage = {};
+  if (session.get_transaction_catalog().get_changed()) usage = {};
   if (usage.spare_range && !usage.spare_range->is_drawn) usage.spare_range.reset();
   usage.counter_key = sequence.counter_key;
   return usage;
@@ -182,7 +182,7 @@ Task<T> use_sequence(Session& session, Find find, Use use) {
       if (is_current || (error.code != error_code::stale_catalog && !error.code.starts_with("42")))
         throw;
     }
-    co_await session.refresh_catalog(InDoubtChange::ignore);
+    co_await session.get_transaction_catalog().refresh(/*checks_privileges=*/false);
   }
 }
 
@@ -191,11 +191,15 @@ Task<T> use_sequence(Session& session, Find find, Use use) {
 template <Task<Value> (*use)(Session&, const Sequence&, const Row&), Privileges privileges>
 Task<Value> call_with_sequence(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
+  const SequenceCheck check = session.get_routine_scope().sequence_check;
+  const bool checks_privileges = check != SequenceCheck::none &&
+                                 session.get_authorization().get_current_role() != bootstrap_role;
+  co_await session.get_transaction_catalog().prepare_effect(arguments[0].get_string(),
+                                                            checks_privileges);
   const auto find = [&](const Catalog& catalog) {
     const std::string name = catalog.resolve_text(NameKind::relation, arguments[0].get_string());
     if (auto sequence = catalog.get_sequences().find_by_name(name)) {
       const RolePrivileges role = session.get_authorization().get_privileges();
-      const SequenceCheck check = session.get_routine_scope().sequence_check;
       if (check == SequenceCheck::schema_and_sequence) role.check_schema_usage(name);
       if (check != SequenceCheck::none)
         role.check_privilege({identify_object(*sequence), privileges});
@@ -366,7 +370,7 @@ Task<Value> read_state(Session& session, const Sequence& sequence, const Row&) {
 
 Task<Value> find_serial_sequence(Session& session, Row arguments) {
   if (std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
-  co_await session.refresh_catalog(InDoubtChange::ignore);
+  co_await session.get_transaction_catalog().refresh(/*checks_privileges=*/false);
   const std::string name =
       session.get_catalog()->resolve_text(NameKind::relation, arguments[0].get_string());
   const std::shared_ptr<const Table> table = session.get_catalog()->find_table(name);

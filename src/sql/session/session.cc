@@ -28,31 +28,6 @@ constexpr kv::Work max_short_planning_work = 50ms;
 struct SlowPlanning {};
 
 [[noreturn]] void refuse_large_parse(const std::function<void()>&) { throw SlowPlanning(); }
-constexpr Duration catalog_check_timeout = 4s;
-
-bool is_unknown_name(const Error& error) {
-  return error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
-         error.code == error_code::undefined_function ||
-         error.code == error_code::undefined_object ||
-         error.code == error_code::invalid_schema_name;
-}
-
-Error make_schema_conflict_error() {
-  return {error_code::serialization_failure,
-          "could not serialize access due to a concurrent schema change"};
-}
-
-class SnapshotRunner final : public RoundRunner {
- public:
-  explicit SnapshotRunner(Scheduler& scheduler) : scheduler_(scheduler) {}
-
-  Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
-    return scheduler_.read_snapshot(std::move(operations));
-  }
-
- private:
-  Scheduler& scheduler_;
-};
 
 }  // namespace
 
@@ -64,7 +39,8 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
       activity_(*this),
       process_id_(process_id),
       settings_(std::move(settings)),
-      transaction_(settings_, scheduler_),
+      catalog_(*this),
+      transaction_(settings_, scheduler_, catalog_),
       scheduler_(*this) {
   engine_.environment.fill_secure_random(
       {reinterpret_cast<char*>(&environment_.random_state), sizeof(environment_.random_state)});
@@ -72,6 +48,11 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
   environment_.clock = [&source = engine_.environment] {
     return to_timestamp(source.get_wall_time());
   };
+}
+
+void Session::begin_batch() {
+  activity_.begin_batch();
+  catalog_.expire_confirmation();
 }
 
 void Session::begin_transaction() {
@@ -87,109 +68,24 @@ void Session::check_not_failed(const CachedStatement& statement) const {
   }
 }
 
-bool Session::needs_catalog_check() const {
-  return !is_catalog_checked_ && transaction_.get_status() != TransactionStatus::failed &&
-         !(transaction_.is_pin_final() && transaction_.is_long_read());
-}
-
-Task<> Session::check_catalog() {
-  transaction_.suspend_pin(false);
-  check_error_.reset();
-  if (transaction_.get_catalog()) {
-    // Only a round reports that the attempt has lost the catalog's lock. A statement without one,
-    // such as setval(), would keep the privileges of the transaction's own copy.
-    co_await confirm_catalog();
-    if (get_shared_catalog()->get_version() > transaction_.get_base_version())
-      throw make_schema_conflict_error();
-    is_catalog_checked_ = true;
-    co_return;
+Task<> Session::prepare_catalog(CatalogUse use, absl::FunctionRef<bool()> uses_catalog,
+                                absl::FunctionRef<bool()> will_execute) {
+  if (catalog_.is_ready(use) || !uses_catalog()) return {};
+  // A client that only prepares statements may be idle afterwards.
+  if (will_execute()) {
+    begin_transaction();
+    scheduler_.start_deadline();
   }
-  try {
-    // Such a read uses only its snapshot's catalog, which a follower has without its leader.
-    if (!transaction_.is_long_read() || !settings_.is_read_only() ||
-        !scheduler_.has_fixed_snapshot() || was_catalog_in_doubt_) {
-      co_await confirm_catalog();
-    }
-  } catch (const Error& error) {
-    // A long read outlasts a failure of the home site, and needs the current catalog only to write.
-    if (!error.is_retryable() || !transaction_.is_long_read() || !scheduler_.has_fixed_snapshot())
-      throw;
-    check_error_ = std::make_unique<Error>(error);
-  }
-  if (needs_snapshot_catalog()) {
-    SnapshotRunner runner(scheduler_);
-    std::shared_ptr<const Catalog> catalog = co_await read_home_catalog(*this, runner);
-    transaction_.get_snapshot_catalog() = std::move(catalog);
-  }
-  if (transaction_.is_open() && !(transaction_.get_pinned_catalog() && settings_.is_read_only()))
-    check_role_schema();
-  is_catalog_checked_ = true;
+  return catalog_.prepare_step(use);
 }
 
-// A check precedes the choice of a timestamp, so only a read at that timestamp yields the catalog
-// that matches the snapshot's rows.
-bool Session::needs_snapshot_catalog() {
-  if (starts_with_snapshot_ && !scheduler_.has_sent_round()) return !is_catalog_in_doubt();
-  if (!scheduler_.has_fixed_snapshot() || transaction_.get_pinned_catalog()) return false;
-  const std::shared_ptr<const Catalog>& first = transaction_.get_first_catalog();
-  if (first && first->get_version() != get_shared_catalog()->get_version())
-    return transaction_.is_long_read() || (settings_.is_read_only() && !is_catalog_in_doubt());
-  // The read would wait for a change that is in doubt.
-  return transaction_.is_long_read() && !is_catalog_in_doubt();
-}
-
-Task<> Session::confirm_catalog() {
-  const Future<CatalogLoad> checked;
-  engine_.catalog_checker.request_check(checked.get_resolver());
-  const auto timer = engine_.start_timer(catalog_check_timeout, [resolve = checked.get_resolver()] {
-    resolve({Error(error_code::serialization_failure,
-                   fmt::format("could not read the catalog at the home site within {} ms",
-                               to_milliseconds(catalog_check_timeout)))});
-  });
-  CatalogLoad check = co_await scheduler_.wait_for_event(checked, has_deadline());
-  if (!check.is_usable) throw Error(*check.error);
-  in_doubt_error_ = check.error ? std::make_unique<Error>(std::move(*check.error)) : nullptr;
-  was_catalog_in_doubt_ = in_doubt_error_ != nullptr;
-  marked_catalog_ = std::move(check.marked_catalog);
-  step_catalog_.reset();
-}
-
-// No plan checks at a site that the schema of "$user" is still absent, because the default search
-// path would add that operation to every statement.
-void Session::check_role_schema() {
-  std::shared_ptr<const Catalog>& first = transaction_.get_first_catalog();
-  const std::shared_ptr<const Catalog>& current = get_shared_catalog();
-  if (!first || scheduler_.can_restart()) first = current;
-  if (first == current) return;
-  const std::string& role_name = settings_.get_role_name();
-  if (first->has_schema(role_name) || !current->has_schema(role_name) ||
-      settings_.get_search_path().find("$user") == std::string::npos) {
-    return;
-  }
-  throw_error(error_code::serialization_failure,
-              "schema \"{}\" of the search path was created during the transaction", role_name);
-}
-
-// The first write ends the pin, and no site validates the read of the pinned catalog.
-void Session::check_shown_catalog() {
-  std::optional<std::uint64_t>& shown_version = transaction_.get_shown_version();
-  if (shown_version && *shown_version != get_shared_catalog()->get_version())
-    throw make_schema_conflict_error();
-  shown_version.reset();
-}
-
-Task<> Session::check_catalog_for_change() {
-  // After a schema change the transaction holds the catalog's lock, so its copy is current.
-  if (transaction_.get_catalog()) co_return;
-  // A refresh would wait for an open schema change, without the priority of the schema lock.
-  co_await confirm_catalog();
-  is_catalog_checked_ = true;
-  check_role_schema();
-  if (is_catalog_in_doubt()) co_await refresh_catalog(InDoubtChange::fail);
+Task<> Session::prepare_catalog() {
+  const auto is_true = [] { return true; };
+  if (Task<> task = prepare_catalog(CatalogUse::description, is_true, is_true)) co_await task;
 }
 
 const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
-  const std::shared_ptr<const Catalog>& pinned = transaction_.get_pinned_catalog();
+  const std::shared_ptr<const Catalog>& pinned = catalog_.get_pinned();
   return pinned ? apply_search_path(pinned) : get_catalog();
 }
 
@@ -206,6 +102,7 @@ std::shared_ptr<const Statement> Session::make_plan(
     absl::FunctionRef<std::shared_ptr<const Statement>()> prepare) {
   std::shared_ptr<const Statement> plan;
   run_planning_work([&] { plan = prepare(); });
+  catalog_.record_description(plan->get_description());
   if (is_in_large_step_) precompile_plan(*plan);
   return plan;
 }
@@ -230,10 +127,9 @@ void Session::run_planning_work(absl::FunctionRef<void()> work) {
 }
 
 const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& statement) {
-  transaction_.suspend_pin(false);
-  if (!transaction_.get_pinned_catalog() || !statement.uses_catalog())
+  if (!catalog_.get_pinned() || !statement.uses_catalog())
     return plan_with_catalog(statement, get_catalog());
-  if (transaction_.is_pin_final()) return plan_with_catalog(statement, get_planning_catalog());
+  if (catalog_.is_pin_final()) return plan_with_catalog(statement, get_planning_catalog());
   // A write needs the current catalog. A read that fails with the pinned one gets the current one's
   // error, or 40001 from its snapshot, so that the client retries.
   try {
@@ -241,29 +137,34 @@ const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& st
         plan_with_catalog(statement, get_planning_catalog());
     const StatementDescription& description = plan->get_description();
     if (description.effect == StatementEffect::read &&
-        (transaction_.is_long_read() || !description.privileges ||
-         authorization_.find_missing_privilege(*description.privileges) == nullptr)) {
+        (transaction_.is_long_read() ||
+         authorization_.find_missing_privilege(description) == nullptr)) {
       return plan;
     }
   } catch (const Error& error) {
     if (error.code.starts_with("5")) throw;  // A limit or a cancel.
   }
-  transaction_.suspend_pin(true);
   return plan_with_catalog(statement, get_catalog());
 }
 
 const std::shared_ptr<const Statement>& Session::plan_with_catalog(
     CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
-  const std::shared_ptr<const Statement>& plan =
-      statement.get_plan(catalog, [this](const Table& table) {
-        return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
-      });
-  engine_.statement_cache.count_plan_bytes(statement.take_uncounted_bytes());
-  PlanPrivileges* privileges = plan->get_description().privileges.get();
-  if (privileges == nullptr || !privileges->has_procedure ||
-      authorization_.find_missing_privilege(*privileges) == nullptr)
-    return plan;
-  return statement.get_role_plan(catalog, authorization_.get_current_role());
+  try {
+    const std::shared_ptr<const Statement>& plan =
+        statement.get_plan(catalog, [this](const Table& table) {
+          return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
+        });
+    engine_.statement_cache.count_plan_bytes(statement.take_uncounted_bytes());
+    const StatementDescription& description = plan->get_description();
+    catalog_.record_description(description);
+    if (!description.privileges || !description.privileges->has_procedure ||
+        authorization_.find_missing_privilege(description) == nullptr)
+      return plan;
+    return statement.get_role_plan(catalog, authorization_.get_current_role());
+  } catch (const Error&) {
+    catalog_.set_failed_names(statement.take_failed_names());
+    throw;
+  }
 }
 
 bool Session::try_short_step(absl::FunctionRef<void()> step) {
@@ -278,7 +179,7 @@ bool Session::try_short_step(absl::FunctionRef<void()> step) {
 }
 
 Task<> Session::run_large_step(std::function<void()> step) {
-  step_catalog_ = get_shared_catalog();
+  catalog_.hold_current();
   is_in_large_step_ = true;
   const absl::Cleanup end_step = [this] { is_in_large_step_ = false; };
   Task<> task = scheduler_.wait_for_task(run_sliced_step(engine_, std::move(step)), has_deadline());
@@ -330,10 +231,6 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
     plan = make_read_only_statement(std::move(plan));
   }
   check_writable(plan->get_description());
-  if (plan->get_description().effect != StatementEffect::read) {
-    if (check_error_) throw Error(*check_error_);
-    check_shown_catalog();
-  }
   authorization_.check_plan(plan->get_description());
   if (SchemaGuard& guard = transaction_.get_schema_guard(); guard.begin_statement(*this))
     co_await guard.acquire_lock(*this);
@@ -341,6 +238,7 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
       (transaction_.has_cursors() || client_.has_unstarted_queries())) {
     co_await prepare_cursors(CursorEvent::write);
   }
+  catalog_.record_execution(plan->get_description());
   scheduler_.start_statement(std::move(plan), std::move(parameters), false, cursor);
   if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
 }
@@ -353,7 +251,7 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   options.pauses_before_rows = description.pauses_before_rows;
   options.has_statement_number = engine_.transactions.get_cluster_version() >= ClusterVersion::v5;
   options.has_routine_reads = description.has_routine_reads;
-  if (description.pauses_before_rows && description.privileges && !transaction_.get_catalog()) {
+  if (description.pauses_before_rows && description.privileges && !catalog_.get_changed()) {
     options.catalog = get_planning_catalog();
     options.role = authorization_.get_current_role();
   }
@@ -388,11 +286,10 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   // Only this may change a table of an open cursor.
   const bool is_rename = parsed.node->node_case == PG_QUERY__NODE__NODE_RENAME_STMT;
   co_await prepare_cursors(is_rename ? CursorEvent::rename : CursorEvent::schema_change);
-  co_await check_catalog_for_change();
+  co_await catalog_.confirm_decided();
   std::shared_ptr<const Statement> plan =
       prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
   check_writable(plan->get_description());
-  check_shown_catalog();
   settings_.forbid_read_write_mode();
   const std::shared_ptr<const Catalog> earlier_catalog = get_catalog();
   scheduler_.start_statement(
@@ -413,7 +310,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
 Task<> Session::finish_batch() {
   if (transaction_.get_status() == TransactionStatus::idle && transaction_.is_open()) {
     co_await commit_transaction(true);
-  } else if (scheduler_.has_pending_statements()) {
+  } else if (scheduler_.has_pending_output()) {
     co_await scheduler_.finish_statements();
   }
   end_batch();
@@ -422,34 +319,49 @@ Task<> Session::finish_batch() {
 void Session::end_batch() {
   row_limit_ = 0;
   is_single_query_ = false;
-  in_doubt_error_.reset();
-  marked_catalog_.reset();
-  step_catalog_.reset();
-  check_error_.reset();
-  starts_with_snapshot_ = false;
+  catalog_.end_batch();
   repeat_count_ = 0;
 }
 
-Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat) {
-  // An error from outside the scheduler follows the pending statements, which may fail first.
-  if (!scheduler_.has_thrown()) {
-    try {
+// An error from outside the scheduler follows the pending statements, which may fail first. It may
+// also be that of an outdated catalog.
+Task<Error> Session::confirm_failure(Error error) {
+  const std::uint64_t planned_version = catalog_.get_current()->get_version();
+  const bool depends_on_catalog = may_depend_on_catalog(error);
+  try {
+    if (depends_on_catalog || scheduler_.has_pending_statements())
       co_await scheduler_.finish_statements();
-    } catch (const Error& earlier_error) {
-      error = earlier_error;
-    }
+    if (depends_on_catalog) co_await catalog_.confirm_error(error, planned_version);
+  } catch (const Error& earlier_error) {
+    error = earlier_error;
   }
-  // The statement may succeed with the catalog of its next check, or with newer rows.
+  co_return error;
+}
+
+Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat) {
+  if (!scheduler_.has_thrown()) {
+    Task<Error> confirmation = confirm_failure(std::move(error));
+    error = co_await confirmation;
+  }
+  // The statement may succeed with the next catalog, or with newer rows.
   const bool is_stale = error.code == error_code::stale_catalog;
+  if (is_stale) engine_.catalog_cache.expire_lease();
+  // A step that has started no statement has left the attempt as it was.
+  if (is_stale && can_repeat && !scheduler_.can_restart() && !scheduler_.has_thrown() &&
+      !catalog_.get_changed() && catalog_.are_reads_current() &&
+      ++repeat_count_ <= max_repeat_count && changes_.undo_changes(settings_)) {
+    catalog_.discard_undelivered_reads();
+    co_return std::nullopt;
+  }
   const bool should_repeat =
       scheduler_.can_restart() &&
       (is_stale || (error.is_retryable() && scheduler_.has_failed_validation()));
   scheduler_.count_schema_conflict(error);
-  starts_with_snapshot_ =
-      is_stale && is_single_query_ && !scheduler_.has_written() && repeat_count_ > 0;
+  if (is_stale && is_single_query_ && !scheduler_.has_written() && repeat_count_ > 0)
+    catalog_.start_with_snapshot();
   transaction_.get_schema_guard().record_error(*this, error);
   if (is_stale || should_repeat) transaction_.restart_attempt();
-  expire_catalog_check();
+  catalog_.expire_confirmation();
   if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count &&
       changes_.undo_changes(settings_)) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
@@ -458,7 +370,6 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     }
     co_return std::nullopt;
   }
-  if (in_doubt_error_ && is_unknown_name(error)) error = *in_doubt_error_;
   if (error.code == error_code::stale_catalog) {
     error.code = error_code::serialization_failure;
     if (error.hint.empty()) error.message = make_schema_conflict_error().message;
@@ -475,8 +386,13 @@ void Session::cancel_statement() {
 }
 
 const std::shared_ptr<const Catalog>& Session::get_catalog() const {
-  return apply_search_path(transaction_.get_catalog() ? transaction_.get_catalog()
-                                                      : get_shared_catalog());
+  return apply_search_path(catalog_.get_current());
+}
+
+const std::string& Session::get_path_role_name() const {
+  const std::optional<std::string>& definer_role = routine_scope_->role;
+  if (!definer_role) return settings_.get_role_name();
+  return *definer_role == bootstrap_role ? engine_.administrator_name : *definer_role;
 }
 
 const std::shared_ptr<const Catalog>& Session::apply_search_path(
@@ -485,11 +401,8 @@ const std::shared_ptr<const Catalog>& Session::apply_search_path(
   if (source->get_schemas().empty() && setting == default_search_path &&
       is_default_search_path(source->get_search_path()))
     return source;  // NOLINT(bugprone-return-const-ref-from-parameter)
-  const std::optional<std::string>& definer_role = routine_scope_->role;
-  const std::string& role_name = !definer_role                     ? settings_.get_role_name()
-                                 : *definer_role == bootstrap_role ? engine_.administrator_name
-                                                                   : *definer_role;
-  const bool is_current = source == transaction_.get_catalog() || source == get_shared_catalog();
+  const std::string& role_name = get_path_role_name();
+  const bool is_current = source == catalog_.get_current();
   ResolvedCatalog& resolved = routine_scope_ != &empty_scope ? resolved_in_routine_
                               : is_current                   ? resolved_
                                                              : resolved_snapshot_;
@@ -506,20 +419,10 @@ void Session::set_routine_scope(const RoutineScope& scope) {
   settings_.override_search_path(scope.search_path ? &*scope.search_path : nullptr);
 }
 
-Task<> Session::refresh_catalog(InDoubtChange in_doubt_change) {
-  // After a schema change the transaction holds the catalog's lock, so its copy is current.
-  if (transaction_.get_catalog()) co_return;
-  Task<CatalogLoad> reload =
-      scheduler_.wait_for_task(reload_catalog(engine_), scheduler_.has_pending_statements());
-  const CatalogLoad load = co_await reload;
-  const bool is_sufficient = load.is_usable && in_doubt_change == InDoubtChange::ignore;
-  if (load.error && !is_sufficient) throw Error(*load.error);
-  if (!load.error) marked_catalog_.reset();
-  step_catalog_.reset();
-}
-
-Task<> Session::refresh_catalog_once() {
-  if (!statement_memo_.has_refreshed_catalog) co_await refresh_catalog(InDoubtChange::ignore);
+Task<> Session::refresh_catalog_once(bool checks_privileges) {
+  if (!statement_memo_.has_refreshed_catalog ||
+      (checks_privileges && engine_.catalog_cache.has_prepared_access_change()))
+    co_await catalog_.refresh(checks_privileges);
   statement_memo_.has_refreshed_catalog = true;
 }
 

@@ -23,6 +23,7 @@
 #include "sql/session/session_changes.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
+#include "sql/session/transaction_catalog.h"
 #include "sql/session/transaction_state.h"
 #include "sql/types/environment.h"
 
@@ -57,10 +58,6 @@ class SessionClient {
   virtual Task<> start_queries() = 0;
 };
 
-// Whether a refresh of the catalog fails while a schema change is running or in doubt. It need not
-// for users, or for a plan, whose table versions the sites check.
-enum class InDoubtChange { fail, ignore };
-
 struct ClusterActivity;
 struct ClusterSizes;
 
@@ -83,37 +80,29 @@ class Session {
   Session(Engine& engine, SessionClient& client, std::string user_name, std::uint64_t user_id,
           std::uint32_t process_id, Settings settings);
 
+  // Call it when a batch of the client's messages arrives.
+  void begin_batch();
   // Begins an implicit transaction, unless one is open. Executing a statement does so too.
   void begin_transaction();
   // For a statement that the client executes itself.
   void begin_statement();
   // Throws Error (25P02) if the transaction has failed and `statement` does not end it.
   void check_not_failed(const CachedStatement& statement) const;
-  // A statement that uses_catalog() may be planned, described or executed only while this is false.
-  bool needs_catalog_check() const;
-  // Makes the catalog include every schema change that was acknowledged before this call, and pins
-  // that of the transaction's snapshot if needs_snapshot_catalog(). Throws Error.
-  Task<> check_catalog();
-  // Likewise, but pins nothing, and also fails while a schema change is in doubt.
-  Task<> check_catalog_for_change();
-  // The part of check_catalog() that a running statement may call. It pins nothing.
-  Task<> confirm_catalog();
-  // Call it for each batch, and for each wait whose end may tell the client of a schema change.
-  void expire_catalog_check() {
-    is_catalog_checked_ = false;
-    step_catalog_.reset();
-  }
-  // True if the last check met a change that is in doubt, which the catalog may lack.
-  bool is_catalog_in_doubt() const { return in_doubt_error_ != nullptr; }
-  // As get_catalog(), but TransactionState::get_pinned_catalog() takes precedence.
+  // Call it before each step that may plan, describe or execute a statement. `uses_catalog` tells
+  // whether this one does, and is called only if that matters. Returns an empty task if there is
+  // nothing to wait for. That wait counts toward a transaction's deadline if `will_execute`.
+  Task<> prepare_catalog(CatalogUse use, absl::FunctionRef<bool()> uses_catalog,
+                         absl::FunctionRef<bool()> will_execute);
+  // For a step that executes a statement which uses the catalog, and cannot be repeated.
+  Task<> prepare_catalog();
+  // As get_catalog(), but TransactionCatalog::get_pinned() takes precedence.
   const std::shared_ptr<const Catalog>& get_planning_catalog();
   // Throws Error, including 25P02 in a failed transaction.
   const std::shared_ptr<const Statement>& get_plan(CachedStatement& statement);
 
   // Runs `step`, which prepares a large statement or converts large parameters, without blocking
-  // other sessions. See run_sliced_step(). The session keeps the catalog of the step's start until
-  // its next round, check, refresh or batch, so that other sessions' schema changes cannot outdate
-  // the step's plan before it starts to run. Its rounds detect the changes that concern it.
+  // other sessions. See run_sliced_step(). Other sessions' schema changes do not outdate its plan
+  // meanwhile, because the transaction keeps its catalog.
   Task<> run_large_step(std::function<void()> step);
   // Runs `step` at once. Returns false if its planning took too long and ended it: the caller
   // must then repeat it with run_large_step().
@@ -181,10 +170,11 @@ class Session {
   // Returns `source` with the search path of get_catalog(), until the next call of either.
   const std::shared_ptr<const Catalog>& apply_search_path(
       const std::shared_ptr<const Catalog>& source) const;
-  // Makes get_catalog() include every schema change committed before this call. Throws Error.
-  Task<> refresh_catalog(InDoubtChange in_doubt_change);
-  // As refresh_catalog(), but only once in a statement. For a function that many rows call.
-  Task<> refresh_catalog_once();
+  // The role whose schema "$user" stands for in that search path.
+  const std::string& get_path_role_name() const;
+  // As TransactionCatalog::refresh(), but only once in a statement. For a function that many rows
+  // call.
+  Task<> refresh_catalog_once(bool checks_privileges);
 
   // Throws Error (25001) unless the running statement is the first of an implicit transaction.
   void check_outside_block(std::string_view command) const;
@@ -200,6 +190,7 @@ class Session {
   Scheduler& get_scheduler() { return scheduler_; }
   TransactionState& get_transaction() { return transaction_; }
   const TransactionState& get_transaction() const { return transaction_; }
+  TransactionCatalog& get_transaction_catalog() { return catalog_; }
   SequenceHistory& get_sequence_history() { return sequence_history_; }
   // The memory of all cursors of this session, which may outlive it.
   const std::shared_ptr<std::size_t>& get_cursor_bytes() const { return cursor_bytes_; }
@@ -223,19 +214,13 @@ class Session {
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
   const std::shared_ptr<const Statement>& plan_with_catalog(
       CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog);
-  bool needs_snapshot_catalog();
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
-  void check_role_schema();
   Task<> prepare_cursors(CursorEvent event);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }
-  const std::shared_ptr<const Catalog>& get_shared_catalog() const {
-    if (step_catalog_) return step_catalog_;
-    return marked_catalog_ ? marked_catalog_ : engine_.catalog_cache.get_catalog();
-  }
-  void check_shown_catalog();
+  Task<Error> confirm_failure(Error error);
   void end_batch();
 
   // Defined in transaction_control.cc.
@@ -262,14 +247,6 @@ class Session {
   bool is_in_large_step_ = false;
   bool is_in_short_step_ = false;
   std::size_t row_limit_ = 0;
-  bool was_catalog_in_doubt_ = false;  // At the last check, which may be of an earlier batch.
-  bool is_catalog_checked_ = false;
-  std::unique_ptr<Error> in_doubt_error_;          // Of this batch's last check.
-  std::shared_ptr<const Catalog> marked_catalog_;  // Likewise; see Catalog::mark_in_doubt().
-  std::shared_ptr<const Catalog> step_catalog_;    // See run_large_step().
-  std::unique_ptr<Error> check_error_;  // Likewise, if a long read has continued without it.
-  // Schema changes keep outdating the batch's only query, so it will begin with its snapshot.
-  bool starts_with_snapshot_ = false;
   SessionChanges changes_;
   int repeat_count_ = 0;  // Of this batch.
   // The last result of get_catalog(), and what it was derived from.
@@ -285,6 +262,7 @@ class Session {
   const RoutineScope* routine_scope_ = &empty_scope;
   // After an error its statement may be pending, although open_cursor() has ended.
   std::shared_ptr<Cursor> opening_cursor_;
+  TransactionCatalog catalog_;
   TransactionState transaction_;
   Scheduler scheduler_;  // Last, because its statements refer to the other members.
 };

@@ -35,6 +35,10 @@ class SessionJobContext final : public JobContext {
     return session_.get_scheduler().sleep_for(duration);
   }
 
+  Task<std::shared_ptr<void>> share_schema_lock() override {
+    return sql::share_schema_lock(session_, /*has_deadline=*/false);
+  }
+
  private:
   Session& session_;
   kv::TransactionService& transactions_;

@@ -43,7 +43,7 @@ namespace {
 // A query usually asks for the size of every table, so one round trip fetches all.
 Task<std::shared_ptr<const ClusterSizes>> get_cluster_sizes(Session& session) {
   if (const auto& cached = session.get_statement_memo().sizes) co_return cached;
-  co_await session.refresh_catalog(InDoubtChange::ignore);
+  co_await session.get_transaction_catalog().refresh(/*checks_privileges=*/false);
   auto result = std::make_shared<ClusterSizes>();
   result->catalog = session.get_catalog();
   std::vector<KeySpace> key_spaces;

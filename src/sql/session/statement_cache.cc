@@ -5,10 +5,12 @@
 
 #include "base/error.h"
 #include "kv/query_meter.h"
+#include "kv/site_calls.h"
 #include "sql/ddl/schema_block.h"
 #include "sql/logical/logical_plan.h"
-#include "sql/session/catalog_check.h"
+#include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
+#include "sql/session/session_functions.h"
 #include "sql/session/system_catalog.h"
 #include "sql/types/row_encoding.h"
 #include "sql/types/utf8.h"
@@ -63,6 +65,38 @@ StatementKind classify_statement(const PgQuery__Node* node) {
   }
 }
 
+bool may_name_user_object(const ProtobufCMessage& message) {
+  if (message.descriptor == &pg_query__range_var__descriptor) {
+    const auto& relation = reinterpret_cast<const PgQuery__RangeVar&>(message);
+    return is_set(relation.schemaname) ||
+           std::ranges::count(kv::get_system_views(), std::string_view(relation.relname),
+                              &kv::SystemView::name) == 0;
+  }
+  if (message.descriptor == &pg_query__func_call__descriptor) {
+    const auto& call = reinterpret_cast<const PgQuery__FuncCall&>(message);
+    return call.n_funcname != 1 ||
+           std::ranges::count(get_session_functions(), get_string(*call.funcname[0]),
+                              &SessionFunction::name) == 0;
+  }
+  return message.descriptor == &pg_query__type_name__descriptor ||
+         message.descriptor == &pg_query__sqlvalue_function__descriptor;
+}
+
+// False only for a SELECT whose plan is the same in every catalog, such as a health check. It then
+// needs no site.
+bool may_use_catalog(const ParsedStatement& parsed) {
+  constexpr std::size_t max_inspected_bytes = 1024;
+  if (parsed.node->node_case != PG_QUERY__NODE__NODE_SELECT_STMT ||
+      parsed.text.size() > max_inspected_bytes) {
+    return true;
+  }
+  bool has_name = false;
+  visit_messages(parsed.node->base, [&](const ProtobufCMessage& message) {
+    has_name = has_name || may_name_user_object(message);
+  });
+  return has_name;
+}
+
 bool needs_current_catalog(StatementKind kind, const ParsedStatement& parsed) {
   switch (kind) {
     case StatementKind::planned:
@@ -115,6 +149,22 @@ bool CachedStatement::is_transaction_exit() const {
          kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO;
 }
 
+std::shared_ptr<const Statement> CachedStatement::prepare_plan(
+    std::shared_ptr<const Catalog> catalog, RowCountEstimator estimate_row_count,
+    std::optional<std::string> role) {
+  PrepareEnvironment environment = make_query_environment(std::move(catalog));
+  if (!uses_catalog_) environment.names.reset();
+  environment.estimate_row_count = std::move(estimate_row_count);
+  environment.role = std::move(role);
+  environment.literal_environment = literal_environment_.get();
+  try {
+    return prepare_statement(parsed_, environment, declared_types_);
+  } catch (const Error&) {
+    failed_names_ = environment.names;
+    throw;
+  }
+}
+
 const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     const std::shared_ptr<const Catalog>& catalog,
     absl::FunctionRef<double(const Table&)> get_row_count) {
@@ -135,10 +185,10 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
       std::weak_ptr<const Catalog> used_catalog = catalog;
       std::shared_ptr<const Statement> plan;
       plan_bytes_ = kv::QueryMeter::measure_retained_bytes([&] {
-        plan = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
-                             [&](const Table& table) {
-                               return row_counts.emplace_back(&table, estimate(table)).second;
-                             });
+        const auto record_estimate = [&](const Table& table) {
+          return row_counts.emplace_back(&table, estimate(table)).second;
+        };
+        plan = prepare_plan(catalog, record_estimate, std::nullopt);
       });
       plan_ = std::move(plan);
       uncounted_bytes_ += plan_bytes_;
@@ -166,8 +216,7 @@ const std::shared_ptr<const Statement>& CachedStatement::get_role_plan(
   const std::weak_ptr<const Catalog> used_catalog = catalog;
   if (const std::shared_ptr<const Statement>& plan = role_plans_[used_catalog][role]) return plan;
   // Other sessions may change `catalog` and role_plans_ while a large statement is prepared.
-  auto plan = prepare_query(parsed_, catalog, declared_types_, literal_environment_.get(),
-                            get_row_count, role);
+  auto plan = prepare_plan(catalog, get_row_count, role);
   return role_plans_[used_catalog][role] = std::move(plan);
 }
 

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -30,6 +31,14 @@ enum class StatementKind {
   client_command,  // PREPARE, EXECUTE, DECLARE, FETCH and MOVE, which use the client's objects.
 };
 
+// What a step does with the plans that it makes. See TransactionCatalog.
+enum class CatalogUse {
+  // It executes them in this batch, and can be repeated until their results are delivered.
+  execution,
+  // The client keeps something that is derived from them, or the step cannot be repeated.
+  description,
+};
+
 // Returns a plan that cannot be executed.
 std::shared_ptr<const Statement> make_description_only(StatementDescription description);
 
@@ -41,8 +50,11 @@ class CachedStatement {
 
   const ParsedStatement& get_parsed() const { return parsed_; }
   StatementKind get_kind() const { return kind_; }
-  // True if it needs Session::check_catalog(). A schema change loads the catalog itself.
+  // True if it needs Session::prepare_catalog(). A schema change loads the catalog itself.
   bool uses_catalog() const { return uses_catalog_; }
+  CatalogUse get_catalog_use() const {
+    return kind_ == StatementKind::planned ? CatalogUse::execution : CatalogUse::description;
+  }
   // True for the statements that a failed transaction accepts: COMMIT, ROLLBACK and ROLLBACK TO.
   bool is_transaction_exit() const;
 
@@ -55,6 +67,8 @@ class CachedStatement {
   // PL/pgSQL statement that `role` may not run raises that error. Throws Error.
   const std::shared_ptr<const Statement>& get_role_plan(
       const std::shared_ptr<const Catalog>& catalog, const std::string& role);
+  // The look-ups of the last call of either that has failed. Null unless uses_catalog().
+  std::shared_ptr<const PlanNames> take_failed_names() { return std::move(failed_names_); }
   // These return a copy for one session. The second one's plans convert each literal, such as
   // '2030-01-01 12:00' or 'today', in `time_zone` and at `timestamp`.
   std::shared_ptr<CachedStatement> fix_parameter_types(std::span<const Type> types) const;
@@ -73,12 +87,17 @@ class CachedStatement {
   std::size_t take_uncounted_bytes() { return std::exchange(uncounted_bytes_, 0); }
 
  private:
+  std::shared_ptr<const Statement> prepare_plan(std::shared_ptr<const Catalog> catalog,
+                                                RowCountEstimator estimate_row_count,
+                                                std::optional<std::string> role);
+
   ParsedStatement parsed_;
   std::vector<Type> declared_types_;
   std::shared_ptr<const Environment> literal_environment_;
   StatementKind kind_ = StatementKind::empty;
   bool uses_catalog_ = false;
   std::shared_ptr<const Statement> plan_;
+  std::shared_ptr<const PlanNames> failed_names_;
   // By catalog and role. A catalog's version would not identify its search path.
   std::map<std::weak_ptr<const Catalog>, std::map<std::string, std::shared_ptr<const Statement>>,
            std::owner_less<>>

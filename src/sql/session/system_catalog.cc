@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "sql/catalog/name_reads.h"
 #include "sql/session/activity_views.h"
 #include "sql/session/advisory_locks.h"
 #include "sql/session/catalog_tables.h"
@@ -87,17 +88,10 @@ PrepareEnvironment make_prepare_environment(std::shared_ptr<const Catalog> catal
   return {std::move(catalog), &system_objects};
 }
 
-std::shared_ptr<const Statement> prepare_query(const ParsedStatement& parsed,
-                                               std::shared_ptr<const Catalog> catalog,
-                                               std::span<const Type> declared_types,
-                                               const Environment* literal_environment,
-                                               RowCountEstimator estimate_row_count,
-                                               std::optional<std::string> role) {
+PrepareEnvironment make_query_environment(std::shared_ptr<const Catalog> catalog) {
   PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
-  environment.estimate_row_count = std::move(estimate_row_count);
-  environment.role = std::move(role);
-  environment.literal_environment = literal_environment;
-  return prepare_statement(parsed, environment, declared_types);
+  environment.names = std::make_shared<PlanNames>(environment.catalog->get_version());
+  return environment;
 }
 
 }  // namespace interlock::sql

@@ -50,9 +50,7 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
   description.command = get_command_name(statement.kind);
   const bool should_commit =
       statement.kind == commit_kind && transaction_.get_status() != TransactionStatus::failed;
-  if (!should_commit && scheduler_.has_pending_statements()) {
-    co_await scheduler_.finish_statements();
-  }
+  if (!should_commit && scheduler_.has_pending_output()) co_await scheduler_.finish_statements();
 
   if (statement.kind == begin_kind || statement.kind == start_kind) {
     begin_block(statement);
@@ -114,15 +112,13 @@ Task<> Session::commit_transaction(bool is_implicit) {
     throw;
   }
   if (has_written) client_.record_commit();
-  const bool has_changed_catalog = transaction_.get_catalog() != nullptr;
+  const bool has_changed_catalog = catalog_.get_changed() != nullptr;
   const bool has_changed_access = access_transaction_number_ == transaction_.get_number();
   transaction_.finish_commit();
   if (!transaction_.get_advisory_locks().is_empty())
     co_await transaction_.get_advisory_locks().wait_for_releases(*this);
   activity_.record_commit();
-  // If this fails, the first statement that uses the old catalog reloads it. The timeout is
-  // short because a commit may be answered after 28.5 s.
-  if (has_changed_catalog) co_await publish_catalog(engine_, has_changed_access, 1s);
+  if (has_changed_catalog) co_await publish_catalog(engine_, has_changed_access);
 }
 
 void Session::begin_block(const PgQuery__TransactionStmt& statement) {

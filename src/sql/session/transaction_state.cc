@@ -31,13 +31,13 @@ void TransactionState::fail(const Error& error) {
     return end_transaction(false);
   }
   status_ = TransactionStatus::failed;
-  snapshot_catalog_.reset();
-  read_catalog_.reset();
+  catalog_.end_attempt();
+  catalog_.record_failure();
   if (savepoints_.empty()) {
     scheduler_.abort();
     advisory_locks_.release_locks(true);
     schema_guard_.release_lock();
-    catalog_.reset();
+    catalog_.end_transaction();
     const TransactionModes modes = settings_.get_transaction_modes();  // For AND CHAIN.
     settings_.end_transaction(false);
     settings_.set_transaction_modes(modes);
@@ -50,14 +50,13 @@ void TransactionState::fail(const Error& error) {
 
 void TransactionState::restart_attempt() {
   scheduler_.restart();
-  snapshot_catalog_.reset();
-  read_catalog_.reset();
-  shown_version_.reset();
+  catalog_.end_attempt();
+  catalog_.discard_undelivered_reads();
   discard_catalogs();
 }
 
 void TransactionState::discard_catalogs() {
-  catalog_.reset();
+  catalog_.set_changed(nullptr);
   for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
 }
 
@@ -73,29 +72,12 @@ void TransactionState::end_transaction(bool is_committed) {
   deferred_checks_.clear();
   schema_guard_.end_transaction(is_committed);
   advisory_locks_.release_locks(true);
-  catalog_snapshot_.reset();
-  catalog_.reset();
-  snapshot_catalog_.reset();
-  is_pin_suspended_ = false;
-  first_catalog_.reset();
-  read_catalog_.reset();
-  shown_version_.reset();
+  catalog_.end_transaction();
 }
 
 bool TransactionState::is_long_read() const {
   return settings_.get_transaction_modes().is_deferrable ||
          settings_.get_transaction_timeout() > kv::transaction_timeout;
-}
-
-const std::shared_ptr<const Catalog>& TransactionState::get_pinned_catalog() const {
-  static const std::shared_ptr<const Catalog> none;
-  if (catalog_ || is_pin_suspended_ || scheduler_.has_written()) return none;
-  if (snapshot_catalog_) return snapshot_catalog_;
-  return read_catalog_ && (settings_.is_read_only() || is_long_read()) ? read_catalog_ : none;
-}
-
-bool TransactionState::is_pin_final() const {
-  return get_pinned_catalog() && settings_.is_read_only() && (is_long_read() || read_catalog_);
 }
 
 void TransactionState::add_savepoint(std::string_view name) {
@@ -116,7 +98,7 @@ void TransactionState::add_savepoint(std::string_view name) {
   }
   savepoints_.push_back({std::string(name), scheduler_.add_savepoint(), statement_count_,
                          settings_.get_transaction_modes(), std::move(settings), snapshot_count,
-                         catalog_});
+                         catalog_.get_changed()});
   settings_.forbid_read_write_mode();
 }
 
@@ -147,7 +129,7 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   deferred_checks_.restore_modes(savepoint->statement_count);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_schema_lock()) discard_catalogs();
-  catalog_ = savepoint->catalog;
+  catalog_.set_changed(savepoint->catalog);
   settings_.restore_snapshot(savepoint->settings);
   open_block();
   return savepoint->statement_count;
@@ -156,10 +138,11 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
 void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const {
   for (const OpenCursor& open : cursors_) {
     const std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (!cursor || cursor->is_closed() || is_cursor_closed_(*cursor) || !get_catalog()) continue;
+    if (!cursor || cursor->is_closed() || is_cursor_closed_(*cursor) || !catalog_.get_changed())
+      continue;
     for (const auto& [name, earlier] : earlier_catalog.get_tables()) {
       if (std::ranges::count(open.table_ids, earlier->id) == 0) continue;
-      const auto current = get_catalog()->find_table(name);
+      const auto current = catalog_.get_changed()->find_table(name);
       if (current && current->version == earlier->version) continue;
       throw_error(error_code::object_in_use,
                   "cannot change \"{}\" because it is being used by active queries in this session",
@@ -202,7 +185,7 @@ void TransactionState::close_cursors(std::uint64_t kept_statement_count, bool is
 
 // ROLLBACK TO leaves the catalog locked, and a reload would then wait for this transaction.
 void TransactionState::begin_schema_change(const std::shared_ptr<const Catalog>& catalog) {
-  if (!catalog_) base_version_ = catalog->get_version();
+  catalog_.begin_change();
   for (Savepoint& savepoint : savepoints_ | std::views::reverse) {
     if (savepoint.catalog) break;
     savepoint.catalog = catalog;

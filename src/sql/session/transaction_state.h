@@ -17,10 +17,9 @@
 #include "sql/session/scheduler.h"
 #include "sql/session/schema_guard.h"
 #include "sql/session/settings.h"
+#include "sql/session/transaction_catalog.h"
 
 namespace interlock::sql {
-
-class CatalogSnapshot;
 
 // The values are those of ReadyForQuery.
 enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
@@ -32,8 +31,8 @@ enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' }
 // No method waits. Unless it says otherwise, each requires that no statement is pending.
 class TransactionState {
  public:
-  TransactionState(Settings& settings, Scheduler& scheduler)
-      : settings_(settings), scheduler_(scheduler) {}
+  TransactionState(Settings& settings, Scheduler& scheduler, TransactionCatalog& catalog)
+      : settings_(settings), scheduler_(scheduler), catalog_(catalog) {}
 
   TransactionStatus get_status() const { return status_; }
   // True in an implicit transaction too.
@@ -56,10 +55,8 @@ class TransactionState {
   bool open_transaction();
   void count_statement() {
     ++statement_count_;
-    catalog_snapshot_.reset();
+    catalog_.get_statement_snapshot().reset();
   }
-  // What the running statement sees of pg_catalog. Null until it first looks.
-  std::shared_ptr<const CatalogSnapshot>& get_catalog_snapshot() { return catalog_snapshot_; }
   // The statements of an implicit transaction that has sent no round are about to run again.
   void reset_statement_count() { statement_count_ = 0; }
   void open_block();
@@ -96,32 +93,7 @@ class TransactionState {
   // Returns a cursor that needs completion before `event`, or null.
   std::shared_ptr<Cursor> find_incomplete_cursor(CursorEvent event);
 
-  // Returns null unless the transaction has begun to change the schema. Its own copy is current
-  // for as long as it holds the lock on the catalog.
-  const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
-  void set_catalog(std::shared_ptr<const Catalog> catalog) {
-    catalog_ = std::move(catalog);
-    catalog_snapshot_.reset();
-  }
-  // The version of the catalog that get_catalog() was copied from.
-  std::uint64_t get_base_version() const { return base_version_; }
-  // Returns the catalog to plan with in place of the current one, or null. That is
-  // get_snapshot_catalog(), or get_read_catalog() for a read-only transaction or a long read. A
-  // transaction that has written has none, because it reads current rows.
-  const std::shared_ptr<const Catalog>& get_pinned_catalog() const;
-  // While `is_suspended`, get_pinned_catalog() is null.
-  void suspend_pin(bool is_suspended) { is_pin_suspended_ = is_suspended; }
-  // True if every later plan uses get_pinned_catalog(), whatever the current catalog is.
-  bool is_pin_final() const;
-  // The catalog at the timestamp of the attempt's snapshot. Null until the session has read it.
-  std::shared_ptr<const Catalog>& get_snapshot_catalog() { return snapshot_catalog_; }
   bool is_long_read() const;
-  // The catalog of the first check on which the attempt's results depend. Null until then.
-  std::shared_ptr<const Catalog>& get_first_catalog() { return first_catalog_; }
-  // The catalog that the attempt has read like a table's rows, for pg_catalog. Null until then.
-  std::shared_ptr<const Catalog>& get_read_catalog() { return read_catalog_; }
-  // The version of the pinned catalog from which a catalog function has answered, if one has.
-  std::optional<std::uint64_t>& get_shown_version() { return shown_version_; }
   // Forgets the transaction's copies of the catalog, which must have no change that it keeps.
   void discard_catalogs();
   // A schema change that was planned with `catalog` is about to lock it.
@@ -150,6 +122,7 @@ class TransactionState {
 
   Settings& settings_;
   Scheduler& scheduler_;
+  TransactionCatalog& catalog_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_open_ = false;
   std::uint64_t number_ = 0;
@@ -160,14 +133,6 @@ class TransactionState {
   DeferredChecks deferred_checks_;
   AdvisoryLocks advisory_locks_;
   SchemaGuard schema_guard_;
-  std::shared_ptr<const CatalogSnapshot> catalog_snapshot_;
-  std::shared_ptr<const Catalog> snapshot_catalog_;
-  bool is_pin_suspended_ = false;
-  std::shared_ptr<const Catalog> first_catalog_;
-  std::shared_ptr<const Catalog> read_catalog_;
-  std::optional<std::uint64_t> shown_version_;
-  std::shared_ptr<const Catalog> catalog_;
-  std::uint64_t base_version_ = 0;
 };
 
 }  // namespace interlock::sql

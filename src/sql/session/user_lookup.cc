@@ -19,7 +19,7 @@ Task<Result<proto::RoundResult>> run_read(Engine& engine, const std::string& nam
                                           bool takes_locks) {
   proto::Round round;
   round.set_commit(true);
-  round.set_lock_timeout_us(catalog_lock_timeout.count());
+  round.set_lock_timeout_us(catalog_decision_timeout.count());
   proto::Part& part = *round.add_parts();
   part.set_site(engine.transactions.get_home_site());
   for (const std::string& key : {make_user_key(name), identify_database("").access_key}) {

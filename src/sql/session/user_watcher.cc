@@ -40,7 +40,7 @@ void UserWatcher::read_users() {
         if (result.has_value() && !result->parts(0).has_error()) {
           if (decode_catalog(result->parts(0).results(1)).get_version() !=
               engine_.catalog_cache.get_catalog()->get_version()) {
-            engine_.catalog_cache.request_load([](const CatalogLoad&) {});
+            engine_.catalog_cache.request_load([](const std::optional<Error>&) {});
           }
           notify_watches(result->parts(0).results(0), last_watch_id);
         }

@@ -51,6 +51,7 @@ class CatalogSnapshot {
                   std::string database_name);
 
   const Catalog& get_catalog() const { return *catalog_; }
+  const std::shared_ptr<const Catalog>& get_shared_catalog() const { return catalog_; }
   const std::string& get_database_name() const { return database_name_; }
   BindContext make_bind_context(BindBudget& budget) const;
   // In the order of their OIDs, and so of their creation.

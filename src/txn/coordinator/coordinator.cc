@@ -156,6 +156,10 @@ void Coordinator::receive_status_request(const proto::GatewayAddress& gateway,
       transaction->request.round_number() == request.round_number()) {
     send_status(proto::TRANSACTION_PENDING);
     if (request.interrupt()) interrupt_round(*transaction);
+    if (request.has_catalog_version())
+      transaction->request.set_catalog_version(request.catalog_version());
+    // The gateway may have missed the reply of check_catalog_version().
+    if (transaction->request.has_catalog_version()) try_finish_round(*transaction);
   }
 }
 
@@ -595,6 +599,7 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   if (is_logged &&
       !assigner_clocks_.check_requirements(transaction.id, transaction.required_clocks))
     return;
+  if (is_logged && !check_catalog_version(transaction)) return;
   // A commit takes its timestamp when it is proposed, so that it is above every closed timestamp
   // and every snapshot that has already read this site.
   transaction.timestamp = std::max<LogicalTime>(
@@ -608,11 +613,26 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   }
   if (is_logged) return propose_commit(transaction);
   const SiteState* home = transaction.find_site(context_.site);
-  if (home == nullptr || home->part_index < 0) return send_result(transaction);
+  if ((home == nullptr || home->part_index < 0) && !round.has_catalog_version())
+    return send_result(transaction);
   transaction.phase = Phase::confirming;
   context_.log.confirm_leadership([this, id = transaction.id] {
     if (Transaction* confirmed = find_transaction(id)) send_result(*confirmed);
   });
+}
+
+// Returns true if the transaction's reads of the catalog hold at a timestamp that it takes now.
+// Otherwise asks its gateway to validate them again, which leads back to try_finish_round().
+bool Coordinator::check_catalog_version(const Transaction& transaction) {
+  const proto::RoundRequest& round = transaction.request;
+  if (!round.has_catalog_version() || round.catalog_version() == context_.catalog.get_version())
+    return true;
+  proto::GatewayReply reply;
+  reply.mutable_status()->set_transaction_id(to_integer(transaction.id));
+  reply.mutable_status()->set_status(proto::TRANSACTION_PENDING);
+  reply.mutable_status()->set_has_other_catalog(true);
+  send_to_gateway_(transaction.gateway, std::move(reply));
+  return false;
 }
 
 // Returns true if every site guarantees the transaction's locks at its timestamp. Otherwise asks
@@ -680,6 +700,8 @@ void Coordinator::send_result(Transaction& transaction) {
   if (!transaction.request.commit()) describe_locks(transaction, *reply.mutable_round());
   reply.mutable_round()->mutable_results()->Swap(&transaction.results);
   transaction.waiting_results.release_bytes();
+  if (transaction.request.has_catalog_version())
+    reply.mutable_round()->set_catalog_version(context_.catalog.get_version());
   send_to_gateway_(transaction.gateway, std::move(reply));
   transaction.phase = Phase::idle;
   if (std::exchange(transaction.has_failed, false) && !transaction.request.has_savepoint()) {

@@ -179,6 +179,7 @@ class Coordinator {
   void send_lease_request(const Transaction& transaction, SiteState& site);
   void try_finish_round(Transaction& transaction);
   void try_finish_rounds(const std::vector<TransactionId>& ids);
+  bool check_catalog_version(const Transaction& transaction);
   bool check_leases(Transaction& transaction);
   void propose_commit(Transaction& transaction);
   void describe_locks(Transaction& transaction, proto::RoundReply& reply) const;

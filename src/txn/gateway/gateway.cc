@@ -48,6 +48,18 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     send_call(pending);
   }
 
+  Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) override {
+    position_error_.reset();
+    // An isolated node gives its leader a short time to answer, so the result is never immediate.
+    const LocalCopies::Position position =
+        co_await router_.confirm_position(is_isolated_ ? Router::max_local_wait : timeout);
+    if (position && position->has_catalog_version()) co_return position->catalog_version();
+    if (position) co_return std::nullopt;
+    if (position_error_) throw Error(*position_error_);
+    if (is_isolated_) throw make_isolation_error();
+    throw make_silent_leader_error(timeout);
+  }
+
   SiteId get_home_site() const override { return options_.address.site; }
   SiteId get_site_count() const override { return options_.site_count; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
@@ -70,13 +82,18 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
         return router_.snapshot_client.receive_reply(std::move(*reply.mutable_snapshot()));
       case proto::GatewayReply::kPosition:
         return router_.receive_position(std::move(*reply.mutable_position()));
+      case proto::GatewayReply::kPositionError:
+        position_error_ = kv::decode_error(reply.position_error());
+        return router_.fail_position_requests();
       case proto::GatewayReply::BODY_NOT_SET:
         return;
     }
   }
 
   void set_isolated(bool is_isolated) override {
-    if (std::exchange(is_isolated_, is_isolated) != is_isolated) next_sweep_time_ = {};
+    if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
+    next_sweep_time_ = {};
+    if (is_isolated) isolation_timer_.set_time({});
   }
 
   void run_timers() override {
@@ -141,6 +158,13 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
       is_interrupted = true;
       if (phase == Phase::sent) gateway.send_probe(*this);
     }
+    void set_catalog_listener(std::function<void()> listener) override {
+      catalog_listener = std::move(listener);
+    }
+    void accept_catalog(std::uint64_t version) override {
+      accepted_catalog_version = version;
+      if (phase == Phase::sent) gateway.send_probe(*this);
+    }
     void expect_retry() override { expects_retry = true; }
     TransactionId get_id() const override { return id.value_or(TransactionId{}); }
 
@@ -157,6 +181,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     bool is_interrupted = false;  // The outstanding round was canceled.
     proto::RoundRequest round;    // Until it is sent.
     std::function<void(proto::RoundReply)> on_reply;
+    std::function<void()> catalog_listener;
+    std::optional<std::uint64_t> accepted_catalog_version;
     std::optional<Error> error;
     TimePoint next_probe_time;
     TimePoint progress_deadline;
@@ -202,6 +228,12 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
 
   Error make_isolation_error() const {
     return make_site_error(get_home_site(), "has a leader that this node cannot reach");
+  }
+
+  Error make_silent_leader_error(Duration timeout) const {
+    return {error_code::serialization_failure,
+            fmt::format("the leader of site {} did not answer within {} ms", get_home_site(),
+                        to_milliseconds(timeout))};
   }
 
   void start_round(Attempt& attempt) {
@@ -280,6 +312,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     request.mutable_status()->set_abort(is_resolving);
     request.set_expects_retry(attempt.expects_retry);
     request.mutable_status()->set_interrupt(attempt.is_interrupted);
+    if (attempt.accepted_catalog_version)
+      request.mutable_status()->set_catalog_version(*attempt.accepted_catalog_version);
     environment_.send_request(std::move(request));
   }
 
@@ -383,6 +417,11 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     } else if (reply.status() == proto::TRANSACTION_PENDING) {
       attempt->progress_deadline =
           std::max(attempt->progress_deadline, environment_.get_time() + progress_timeout);
+      if (reply.has_other_catalog() && attempt->phase == Phase::sent && attempt->catalog_listener) {
+        const std::function<void()> listener =
+            attempt->catalog_listener;  // It may end the attempt.
+        listener();
+      }
     }
   }
 
@@ -454,10 +493,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     }
     if (is_isolated_) abort_attempt(attempt, make_isolation_error());
     if (attempt.phase == Phase::sent && now >= attempt.progress_deadline) {
-      abort_attempt(attempt,
-                    Error(error_code::serialization_failure,
-                          fmt::format("the leader of site {} did not answer within {} ms",
-                                      get_home_site(), to_milliseconds(progress_timeout))));
+      abort_attempt(attempt, make_silent_leader_error(progress_timeout));
     }
     if (attempt.phase == Phase::resolving &&
         (is_isolated_ || now >= attempt.start_time + outcome_timeout)) {
@@ -481,9 +517,11 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   proto::GatewayAddress address_;
   Router router_{options_.address.site, options_.site_count, *options_.mirrors,
                  *options_.executor,    *options_.history,   *this};
+  Router::Timer isolation_timer_{router_, [this] { router_.fail_position_requests(); }};
   Term term_ = 0;
   ClusterVersion cluster_version_ = min_active_cluster_version;
   bool is_isolated_ = false;
+  std::optional<Error> position_error_;  // For confirm_catalog_version().
 
   TransactionId first_id_{};
   std::uint64_t remaining_id_count_ = 0;

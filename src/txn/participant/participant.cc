@@ -59,7 +59,9 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       assigners_(context),
       duplicate_filters_(context.get_site_count() + 1),
       recovery_terms_(context.get_site_count() + 1),
-      recent_decisions_(context.get_site_count() + 1) {}
+      recent_decisions_(context.get_site_count() + 1) {
+  context_.catalog.record_commit(executor_.read_catalog_version(store));
+}
 
 // Reading a large row takes milliseconds. So a turn reads one, and its waiters share that read.
 std::optional<std::int64_t> Participant::read_counter(std::string_view key, std::uint32_t column) {
@@ -90,6 +92,8 @@ void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
   branch.has_lost_locks = true;
   branch.prepare_time = context_.now;
   rounds_.restore_sealed_bytes(branch, sealed.writes.size() + sealed.locks.size());
+  if (const auto version = executor_.find_catalog_version(sealed.writes))
+    context_.catalog.record_prepare(id, *version);
   for (const std::string& key : locks.version_keys()) {
     lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
     branch.version_keys.push_back(key);
@@ -120,11 +124,13 @@ void Participant::receive_execute(proto::Execute request) {
   }
   Branch* branch = find_branch(branches_, id);
   if (branch == nullptr) {
-    if (round_number != 1 ||
-        duplicate_filters_[get_home_site(id)].has_ended(id, request.serial())) {
+    if (round_number != 1) {
       send_abort_reply(id, round_number, make_lost_locks_error(context_.site));
       return;
     }
+    // Another participant's abort may have overtaken the request. That site's reply has the cause,
+    // which a reply from here could replace.
+    if (duplicate_filters_[get_home_site(id)].has_ended(id, request.serial())) return;
     if (const kv::RecoveryStatus recovery = context_.get_recovery_status();
         !is_admitted(request, recovery.state, context_.site)) {
       send_abort_reply(id, round_number, make_recovering_site_error(context_.site, recovery));
@@ -198,13 +204,24 @@ void Participant::prepare_branch(Branch& branch) {
   branch.state = State::prepared;
   branch.prepare_time = context_.now;
   kv::SealedWrites sealed = seal_writes(branch);
+  const std::optional<std::uint64_t> catalog_version =
+      executor_.find_catalog_version(sealed.writes);
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
   record.mutable_prepare()->set_vote_time(context_.read_clock());
   branch.round->vote_time = record.prepare().vote_time();
   record.mutable_prepare()->set_writes(std::move(sealed.writes));
   record.mutable_prepare()->set_locks(std::move(sealed.locks));
-  context_.log.append_record(std::move(record), [this, id = branch.id] { send_round_reply(id); });
+  if (!catalog_version) {
+    return context_.log.append_record(std::move(record),
+                                      [this, id = branch.id] { send_round_reply(id); });
+  }
+  context_.log.append_record(std::move(record), [this, id = branch.id, version = *catalog_version] {
+    // After an early abort, a later change may already have its commit record.
+    if (find_branch(branches_, id)->state == State::prepared)
+      context_.catalog.record_prepare(id, version);
+    send_round_reply(id);
+  });
 }
 
 void Participant::send_round_reply(TransactionId id) {
@@ -349,6 +366,7 @@ void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime
   }
   branch.has_lost_locks = true;
   context_.log.append_record(std::move(record), [this, id, is_committed] {
+    context_.catalog.record_decision(id, is_committed);
     end_branch(*find_branch(branches_, id));
     if (is_committed) acknowledge_commit(id);
   });
@@ -398,6 +416,8 @@ std::string Participant::begin_home_commit(TransactionId id, LogicalTime timesta
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   kv::SealedWrites sealed = std::move(branch->home_writes);
+  if (const auto version = executor_.find_catalog_version(sealed.writes))
+    context_.catalog.record_commit(*version);
   if (const std::string rows = commit_updates(*branch, sealed, timestamp); !rows.empty()) {
     sealed.writes.insert(kv::get_leading_updates(sealed.writes).size(), rows);
     lock_table_.begin_commit(id);

@@ -39,8 +39,24 @@ bool locks_catalog(const proto::Round& round) {
   });
 }
 
-proto::RoundResult defer_round(proto::Round& round, Speculation& speculation) {
+// `is_commit` and `catalog_version` are those of the round. A logged commit has passed the
+// coordinator's check, unless that runs release 0.3.1.
+proto::RoundResult decode_reply(const proto::RoundReply& reply, int part_count, bool is_commit,
+                                std::uint64_t catalog_version) {
+  proto::RoundResult result = decode_results(reply.results(), part_count);
+  if (reply.has_catalog_version() ? reply.catalog_version() == catalog_version : is_commit)
+    result.set_catalog_status(proto::CATALOG_CONFIRMED);
+  return result;
+}
+
+proto::RoundResult make_result_without_rows() {
   proto::RoundResult result;
+  result.set_catalog_status(proto::CATALOG_SPECULATED);
+  return result;
+}
+
+proto::RoundResult defer_round(proto::Round& round, Speculation& speculation) {
+  proto::RoundResult result = make_result_without_rows();
   for (proto::Part& part : *round.mutable_parts()) {
     proto::PartResult& part_result = *result.add_parts();
     while (part_result.results_size() < part.operations_size()) part_result.add_results();
@@ -80,12 +96,12 @@ bool CurrentRounds::start_only_round(const proto::Round& round,
   } catch (const Error&) {
     return false;
   }
-  attempt_->run_round(
-      std::move(request), !round.parts().empty(),
-      [part_count = round.parts_size(), on_result = std::move(on_result)](const auto& reply) {
-        if (reply.has_error()) return on_result(kv::decode_error(reply.error()));
-        on_result(decode_results(reply.results(), part_count));
-      });
+  attempt_->run_round(std::move(request), !round.parts().empty(),
+                      [part_count = round.parts_size(), catalog_version = round.catalog_version(),
+                       on_result = std::move(on_result)](const auto& reply) {
+                        if (reply.has_error()) return on_result(kv::decode_error(reply.error()));
+                        on_result(decode_reply(reply, part_count, true, catalog_version));
+                      });
   return true;
 }
 
@@ -167,7 +183,8 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
     co_return deferred;
   }
   std::optional<Cause> obstacle = find_obstacle(round, fingerprints);
-  if (!obstacle && !first_position_) {
+  const bool is_position_new = !obstacle && !first_position_;
+  if (is_position_new) {
     first_position_ = co_await router_.confirm_position();
     if (!first_position_) obstacle = Cause::mirror_behind;
     if (speculation.get_timestamp() == 0)
@@ -183,7 +200,22 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
   LocalAnswer answer;
   if (!obstacle || has_locked_rows) answer = co_await search_timestamp(round);
   answer.cause = obstacle.value_or(answer.cause);
+  if (answer.kind == Kind::answered)
+    answer.result.set_catalog_status(
+        get_local_catalog_status(round, answer.result, is_position_new));
   co_return answer;
+}
+
+proto::CatalogStatus CurrentRounds::get_local_catalog_status(const proto::Round& round,
+                                                             const proto::RoundResult& result,
+                                                             bool is_position_new) const {
+  // Locked rows came with the reply to an earlier round.
+  if (!result.is_speculative()) return proto::CATALOG_SPECULATED;
+  const proto::ReadPosition& position = *router_.get_position();
+  if (!has_catalog_of(position, round) ||
+      speculation_->get_timestamp() > position.catalog_timestamp())
+    return proto::CATALOG_UNKNOWN;
+  return is_position_new ? proto::CATALOG_CONFIRMED : proto::CATALOG_SPECULATED;
 }
 
 // Returns an answer or a refusal.
@@ -236,6 +268,7 @@ proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteM
   request.set_is_schema_change(round.is_schema_change());
   request.set_min_age_us(round.min_age_us());
   request.set_record_outcome(round.record_outcome());
+  if (round.has_catalog_version()) request.set_catalog_version(round.catalog_version());
   // The locks must outlast an error until the earlier results are proven.
   request.set_has_savepoint(round.has_savepoint() || (!round.commit() && has_unlocked_results()));
   request.set_lock_timeout_us(lock_timeout_us_);
@@ -245,6 +278,7 @@ proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteM
       request.parts(), [this](const auto& part) { return part.site() != router_.home_site; });
   if (is_remote || (round.commit() && has_remote_writes_)) ++round_trips_[cause];
   if (!attempt_) attempt_ = router_.environment.begin_attempt(session_id_, start_time_);
+  if (round.commit()) attempt_->set_catalog_listener(catalog_listener_);
   return request;
 }
 
@@ -253,7 +287,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
   other_sites &= find_sites(&OperationList::has_unsent_operations);
   if (round.parts().empty() && other_sites == 0 && !round.record_outcome() &&
       !(round.commit() && attempt_)) {
-    co_return proto::RoundResult();
+    co_return make_result_without_rows();
   }
   proto::RoundRequest request = make_request(round, other_sites, cause);
   absl::InlinedVector<SiteId, 8> sites;
@@ -285,7 +319,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
       ++site;
     }
   }
-  co_return decode_results(reply.results(), round.parts_size());
+  co_return decode_reply(reply, round.parts_size(), round.commit(), round.catalog_version());
 }
 
 void CurrentRounds::record_lockers(const proto::Round& round, std::span<const SiteId> sites) {

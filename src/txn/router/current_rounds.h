@@ -78,6 +78,13 @@ class CurrentRounds {
   void interrupt_round();
   bool take_interruption() { return std::exchange(is_interrupted_, false); }
   void abort_attempt(bool expects_retry);
+  // As in kv::Transaction.
+  void set_catalog_listener(std::function<void()> listener) {
+    catalog_listener_ = std::move(listener);
+  }
+  void accept_catalog(std::uint64_t version) {
+    if (attempt_) attempt_->accept_catalog(version);
+  }
 
  private:
   Speculation& get_speculation();
@@ -88,6 +95,9 @@ class CurrentRounds {
   std::optional<kv::RoundTripCause> find_obstacle(const proto::Round& round,
                                                   std::span<const Fingerprint> fingerprints);
   Task<LocalAnswer> try_locally(proto::Round& round, std::span<const Fingerprint> fingerprints);
+  proto::CatalogStatus get_local_catalog_status(const proto::Round& round,
+                                                const proto::RoundResult& result,
+                                                bool is_position_new) const;
   Task<LocalAnswer> search_timestamp(proto::Round& round);
   Task<LocalAnswer> search_on_worker(proto::Round& round, LocalCopies copies);
 
@@ -119,6 +129,7 @@ class CurrentRounds {
 
   std::unique_ptr<LockingAttempt> attempt_;     // Null until a round needs the coordinator.
   std::vector<std::shared_ptr<void>> lockers_;  // From StatementHistory::record_locker().
+  std::function<void()> catalog_listener_;
   RetrySignature signature_;
   std::uint64_t lock_timeout_us_ = 0;  // Of the client's last round.
   bool has_remote_writes_ = false;

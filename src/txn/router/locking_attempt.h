@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 
 #include "base/ids.h"
@@ -21,6 +22,9 @@ class LockingAttempt {
   // attempt, whose round must have has_savepoint, and may still succeed.
   virtual void cancel() = 0;
   virtual void interrupt() = 0;
+  // As in kv::Transaction.
+  virtual void set_catalog_listener(std::function<void()> listener) = 0;
+  virtual void accept_catalog(std::uint64_t version) = 0;
   // The client gets a retryable error. Ending the attempt then leaves its age to the retry.
   virtual void expect_retry() = 0;
 

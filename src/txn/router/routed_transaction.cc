@@ -223,6 +223,7 @@ Task<proto::RoundResult> RoutedTransaction::run_read() {
   if (!may_write_later()) current_.discard_reads();
   if (round_.commit() && !has_part_error(result)) {
     round_.clear_parts();
+    round_.clear_catalog_version();
     co_await current_.run_round(round_, {});
   }
   co_return result;

@@ -37,6 +37,10 @@ class RoutedTransaction final : public kv::Transaction {
     return mode_ == Mode::snapshot && !has_tentative_timestamp();
   }
   void exempt_next_read() override { is_read_exempt_ = true; }
+  void set_catalog_listener(std::function<void()> listener) override {
+    current_.set_catalog_listener(std::move(listener));
+  }
+  void accept_catalog(std::uint64_t version) override { current_.accept_catalog(version); }
   bool has_failed_validation() const override { return current_.has_failed_validation(); }
   kv::RoundTripCounts take_round_trips() override { return std::exchange(round_trips_, {}); }
   TransactionId get_id() const override { return current_.get_id(); }

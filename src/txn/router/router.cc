@@ -25,11 +25,11 @@ void Router::Timer::set_time(TimePoint time) {
   if (time != TimePoint::max()) router_.timers_.emplace(key_, this);
 }
 
-Task<LocalCopies::Position> Router::confirm_position() {
+Task<LocalCopies::Position> Router::confirm_position(Duration timeout) {
   const Future<bool> is_confirmed;
-  next_position_waiters_.emplace_back(std::bind_front(is_confirmed.get_resolver(), true));
+  next_position_waiters_.emplace_back(is_confirmed.get_resolver());
   Timer timer(*this, std::bind_front(is_confirmed.get_resolver(), false));
-  timer.set_time(environment.get_time() + max_local_wait);
+  timer.set_time(environment.get_time() + timeout);
   const bool has_position = co_await is_confirmed;
   co_return has_position ? position_ : nullptr;
 }
@@ -38,7 +38,7 @@ Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::Si
                              bool needs_position, TimePoint deadline) {
   const Future<bool> woken;
   const std::function<void()> wake = std::bind_front(woken.get_resolver(), true);
-  if (needs_position) next_position_waiters_.push_back(wake);
+  if (needs_position) next_position_waiters_.emplace_back(woken.get_resolver());
   mirrors.watch_view(site, seen_view, [this, wake] { environment.post_task(wake); });
   Timer timer(*this, wake);
   timer.set_time(deadline);
@@ -48,7 +48,13 @@ Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::Si
 void Router::receive_position(proto::ReadPosition position) {
   if (position.request_number() != position_request_number_ || position_waiters_.empty()) return;
   position_ = std::make_shared<const proto::ReadPosition>(std::move(position));
-  for (const auto& callback : std::exchange(position_waiters_, {})) callback();
+  for (const auto& callback : std::exchange(position_waiters_, {})) callback(true);
+}
+
+void Router::fail_position_requests() {
+  auto waiters = std::exchange(position_waiters_, {});
+  std::ranges::move(std::exchange(next_position_waiters_, {}), std::back_inserter(waiters));
+  for (const auto& callback : waiters) callback(false);
 }
 
 void Router::resend_requests() {

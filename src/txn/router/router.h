@@ -32,6 +32,12 @@ class RouterEnvironment : public SnapshotClient::Environment {
   virtual void post_task(std::function<void()> task) = 0;
 };
 
+// True if `report`, a position or a site's reply, has the catalog version of `round`.
+template <typename Report>
+bool has_catalog_of(const Report& report, const proto::Round& round) {
+  return report.has_catalog_version() && report.catalog_version() == round.catalog_version();
+}
+
 // What the RoutedTransactions of one gateway share: timers, read positions and statistics. Not
 // thread-safe. Performs no I/O.
 class Router {
@@ -69,9 +75,10 @@ class Router {
   // A transaction waits this long for this node's copies, and then asks the rows' sites.
   static constexpr Duration max_local_wait = 250ms;
 
-  // Returns a position that was requested after this call, or null after max_local_wait. All
-  // callers of one turn share a request.
-  Task<LocalCopies::Position> confirm_position();
+  // Returns a position that was requested after this call, or null after `timeout` or
+  // fail_position_requests(). All callers of one turn share a request.
+  Task<LocalCopies::Position> confirm_position(Duration timeout = max_local_wait);
+  void fail_position_requests();
   const LocalCopies::Position& get_position() const { return position_; }  // The newest one.
   // Returns once `site` has another view than `seen_view`, at `deadline`, or, if `needs_position`,
   // once there is a new position.
@@ -87,7 +94,7 @@ class Router {
   // Sites keep `timestamp` readable for as long as the result exists.
   std::shared_ptr<const LogicalTime> hold_timestamp(LogicalTime timestamp);
 
-  // Callbacks run only here, in receive_position() and in the snapshot client.
+  // Callbacks run only here, in the calls that end position requests, and in the snapshot client.
   void run_timers();
   TimePoint get_next_deadline() const;
 
@@ -113,8 +120,8 @@ class Router {
   LocalCopies::Position position_;
   std::uint64_t position_request_number_ = 0;
   TimePoint position_resend_time_;
-  std::vector<std::function<void()>> position_waiters_;
-  std::vector<std::function<void()>> next_position_waiters_;
+  std::vector<std::function<void(bool is_confirmed)>> position_waiters_;
+  std::vector<std::function<void(bool is_confirmed)>> next_position_waiters_;
 
   LogicalTime initial_timestamp_ = 0;
   TimePoint initial_timestamp_expiry_;

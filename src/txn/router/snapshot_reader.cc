@@ -139,7 +139,7 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
   if (is_fixed_) {
     co_await read_local_copies(round, result, reads);
   } else if (round.parts_size() == 1 && round.parts(0).site() == router_.home_site) {
-    const bool has_result = co_await read_newest_home_rows(round, *result.mutable_parts(0));
+    const bool has_result = co_await read_newest_home_rows(round, result);
     if (has_result) reads.clear();
   }
   for (auto& [part_index, request, reply] : reads) {
@@ -152,6 +152,13 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
     std::optional<Error> outdated = co_await read_at_sites(reads);
     if (outdated) co_return outdated;
   }
+  // Until the timestamp is fixed, each site confirms its leadership.
+  const auto has_same_catalog = [&](const PartRead& read) {
+    return has_catalog_of(*read.reply, round);
+  };
+  if (!is_fixed_ && !reads.empty() && std::ranges::all_of(reads, has_same_catalog))
+    result.set_catalog_status(proto::CATALOG_CONFIRMED);
+  if (std::exchange(has_result_, true)) result.set_catalog_status(proto::CATALOG_SAME_SNAPSHOT);
   fix_timestamp(!round.commit());
   for (const PartRead& read : reads) {
     CHECK(parse_message(read.reply->result(), *result.mutable_parts(read.part_index)));
@@ -164,7 +171,7 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
 // gives up if it meets a prepare. No later record can commit at or below the view's last commit,
 // because the leader's clock had passed that before it logged it.
 Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
-                                                 proto::PartResult& result) {
+                                                 proto::RoundResult& result) {
   const TimePoint deadline = router_.environment.get_time() + Router::max_local_wait;
   const LocalCopies::Position position = co_await router_.confirm_position();
   if (!position) co_return false;
@@ -180,14 +187,18 @@ Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
   // A history that starts at a checkpoint has its clock bound in place of the last commit's
   // timestamp. The leader's clock may not have reached that bound.
   if (versions.get_oldest_timestamp() > closed_timestamp) co_return false;
-  const LogicalTime timestamp = std::max(closed_timestamp, versions.get_max_timestamp());
+  LogicalTime timestamp = std::max(closed_timestamp, versions.get_max_timestamp());
+  // Later commits are concurrent with the read, and may belong to a later catalog.
+  const bool has_same_catalog = round.has_catalog_version() && has_catalog_of(*position, round);
+  if (has_same_catalog) timestamp = std::min<LogicalTime>(timestamp, position->catalog_timestamp());
   const mvcc::ReadPoint point{timestamp,
                               position->vote_times(static_cast<int>(router_.home_site) - 1)};
   LocalRead read{versions.create_snapshot(point, router_.executor)};
   if (!read.snapshot) co_return false;
   read.run_part(round.parts(0), router_.executor, true, !round.commit());
   if (!read.has_result()) co_return false;
-  result = std::move(read.run.result);
+  *result.mutable_parts(0) = std::move(read.run.result);
+  if (has_same_catalog) result.set_catalog_status(proto::CATALOG_CONFIRMED);
   timestamp_ = timestamp;
   observed_clocks_[router_.home_site] =
       read.run.is_settled ? std::min(point.observed_clock, timestamp) : point.observed_clock;

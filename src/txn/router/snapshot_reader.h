@@ -49,7 +49,7 @@ class SnapshotReader {
 
   void fix_timestamp(bool may_continue);
   LogicalTime find_local_stale_timestamp(const proto::Round& round, Duration max_staleness) const;
-  Task<bool> read_newest_home_rows(const proto::Round& round, proto::PartResult& result);
+  Task<bool> read_newest_home_rows(const proto::Round& round, proto::RoundResult& result);
   Task<> read_local_copies(const proto::Round& round, proto::RoundResult& result,
                            std::vector<PartRead>& reads);
   Task<std::optional<Error>> read_at_sites(std::vector<PartRead>& reads);
@@ -60,6 +60,7 @@ class SnapshotReader {
   LogicalTime timestamp_ = 0;
   bool is_fixed_ = false;
   bool is_stale_ = false;
+  bool has_result_ = false;
   std::shared_ptr<const LogicalTime> hold_;
   SiteMask collected_sites_ = 0;
   std::vector<std::optional<LogicalTime>> observed_clocks_;  // By SiteId.

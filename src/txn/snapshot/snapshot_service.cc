@@ -71,7 +71,7 @@ void SnapshotService::receive_site_message(SiteId source, proto::SiteMessage& me
     } else if (call.has_read()) {
       reads_.receive_read({source, call.gateway()}, std::move(*call.mutable_read()));
     } else {
-      send_reply({context_.site, call.gateway()}, std::move(*call.mutable_reply()));
+      forward_reply({context_.site, call.gateway()}, std::move(*call.mutable_reply()));
     }
   }
   if (!message.has_snapshot_status()) return;
@@ -96,6 +96,11 @@ void SnapshotService::release_early_reads() {
 }
 
 void SnapshotService::send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) {
+  reply.set_catalog_version(context_.catalog.get_version());
+  forward_reply(origin, std::move(reply));
+}
+
+void SnapshotService::forward_reply(const ReadOrigin& origin, proto::SnapshotReply reply) {
   if (origin.site == context_.site) {
     proto::GatewayReply envelope;
     *envelope.mutable_snapshot() = std::move(reply);

@@ -40,6 +40,7 @@ class SnapshotService final : private SnapshotExecutor::Environment {
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
   void send_reply(const ReadOrigin& origin, proto::SnapshotReply reply) override;
 
+  void forward_reply(const ReadOrigin& origin, proto::SnapshotReply reply);
   void release_early_reads();
   void relay_read(const proto::GatewayAddress& gateway, proto::SnapshotRead read);
   LogicalTime choose_stale_timestamp(const proto::StaleTimestampRequest& request) const;

@@ -3,8 +3,7 @@
 import pytest
 
 from local_cluster import poll_until
-from support import (RETRYABLE_ABORTS, SUCCESS, create_counters, fetch_value, start_call,
-                     try_statement)
+from support import create_counters, fetch_value, start_call, try_statement
 
 SETUP = """
 CREATE TABLE notes (id integer);
@@ -24,7 +23,6 @@ def start_sessions(start_cluster, has_schema=True):
     user, creator = cluster.connect(1), cluster.connect(2)
     user.execute(SETUP + ("; CREATE SCHEMA tenant" if has_schema else ""))
     user.execute("SET search_path = tenant, public")
-    creator.execute("SET lock_timeout = '100ms'")
     return cluster, user, creator
 
 
@@ -46,10 +44,8 @@ def start_sessions(start_cluster, has_schema=True):
 def test_transaction_does_not_see_half_of_a_creation(start_cluster, statement, creation):
     _, user, creator = start_sessions(start_cluster, "CREATE SCHEMA tenant" not in creation)
     user.execute(f"BEGIN; {statement}")
-    assert try_statement(creator, f"{creation}; {RAISE_FLAG}") in (SUCCESS, *RETRYABLE_ABORTS)
-    assert fetch_value(user, "SELECT amount FROM flags") == 0
-    user.execute("COMMIT")
-    creator.execute(f"RESET lock_timeout; {creation}")
+    creator.execute(f"{creation}; {RAISE_FLAG}")
+    assert try_statement(user, "SELECT amount FROM flags") == "40001"
 
 
 @pytest.mark.parametrize("grant", [
@@ -64,10 +60,8 @@ def test_transaction_does_not_see_half_of_a_grant(start_cluster, grant):
     clerk = cluster.connect(1, user="clerk", password="secret")
     clerk.execute(f"SET search_path = {schema}, public")
     clerk.execute(f"BEGIN; {INSERT}")
-    assert try_statement(creator, f"{grant}; {RAISE_FLAG}") in (SUCCESS, *RETRYABLE_ABORTS)
-    assert fetch_value(clerk, "SELECT amount FROM flags") == 0
-    clerk.execute("COMMIT")
-    creator.execute(f"RESET lock_timeout; {grant}")
+    creator.execute(f"{grant}; {RAISE_FLAG}")
+    assert try_statement(clerk, "SELECT amount FROM flags") == "40001"
 
 
 def make_role_schema_creation(connection):
@@ -79,13 +73,11 @@ def test_new_schema_of_the_user_aborts_a_later_batch(start_cluster):
     _, user, creator = start_sessions(start_cluster)
     user.execute("RESET search_path")
     user.execute(f"BEGIN; {INSERT}")
-    creator.execute(f"RESET lock_timeout; {make_role_schema_creation(creator)}")
+    creator.execute(make_role_schema_creation(creator))
     assert try_statement(user, "SELECT amount FROM flags") == "40001"
 
 
-@pytest.mark.parametrize("has_default_path", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason='BUG-13: no site checks the schema of "$user"'))],
-    ids=["table", "role_schema"])
+@pytest.mark.parametrize("has_default_path", [False, True], ids=["table", "role_schema"])
 def test_statement_uses_table_that_is_created_while_it_waits(start_cluster, has_default_path):
     cluster, user, creator = start_sessions(start_cluster)
     creation = f"CREATE TABLE tenant.notes (id integer); {RAISE_FLAG}"
@@ -105,7 +97,6 @@ def test_statement_uses_table_that_is_created_while_it_waits(start_cluster, has_
 
 def test_other_names_and_own_changes_do_not_conflict(start_cluster):
     _, user, creator = start_sessions(start_cluster)
-    creator.execute("RESET lock_timeout")
     user.execute(f"BEGIN; {INSERT}")
     creator.execute("CREATE TABLE tenant.drafts (id integer)")
     for statement in ("CREATE TABLE tenant.notes (id integer)", INSERT, "DROP TABLE notes", INSERT,
@@ -128,11 +119,8 @@ def test_name_is_usable_after_the_relation_that_hid_it_is_gone(start_cluster):
     assert fetch_value(user, "SELECT count(*) FROM public.notes") == 3
 
 
-@pytest.mark.parametrize("table", ["public.counters", pytest.param(
-    "counters", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="BUG-13: the home site checks the names that the search path passed over"))],
-    ids=["qualified", "later_schema"])
+@pytest.mark.parametrize("table", ["public.counters", "counters"],
+                         ids=["qualified", "later_schema"])
 def test_read_of_locked_remote_row_takes_no_round_trip(start_cluster, table):
     connection = start_cluster(2).connect(1)
     create_counters(connection, 2, 1)

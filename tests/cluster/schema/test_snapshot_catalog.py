@@ -136,8 +136,6 @@ def test_lookups_of_other_names_succeed_beside_a_migration(start_cluster):
     connection.execute("COMMIT")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-315: later statements do not validate to_regclass()")
 def test_block_sees_no_rows_of_a_migration_that_it_has_missed(start_cluster):
     cluster = start_cluster()
     migrator, connection = create_tables(cluster), cluster.connect()
@@ -148,6 +146,40 @@ def test_block_sees_no_rows_of_a_migration_that_it_has_missed(start_cluster):
         version = fetch_value(connection, VERSION)
         connection.execute("COMMIT")
         assert (version, is_found) == (1, False)
+
+
+@pytest.mark.parametrize("lookup", [
+    "SELECT to_regclass('fares')", "SELECT to_regtype('fare_kind')",
+    "SELECT obj_description('versions'::regclass, 'pg_class')",
+    "DECLARE c CURSOR FOR SELECT to_regclass('fares')",
+    "SAVEPOINT s; TABLE fares", "SAVEPOINT s; SELECT 'fares'::regclass",
+    "SAVEPOINT s; DROP TABLE fares", "DROP TYPE IF EXISTS fare_kind",
+    "DROP INDEX IF EXISTS train_ids", "DROP ROLE IF EXISTS \"Fare Clerk\""])
+def test_write_commits_only_while_its_lookup_holds(start_cluster, lookup):
+    cluster = start_cluster()
+    migrator, connection = create_tables(cluster), cluster.connect()
+    migration = ("CREATE TABLE fares (); CREATE TYPE fare_kind AS ENUM ('full');"
+                 "COMMENT ON TABLE versions IS 'old'; CREATE ROLE \"Fare Clerk\";"
+                 "CREATE INDEX train_ids ON versions (version)")
+    for change, expected_sqlstate in [("CREATE TABLE other ()", SUCCESS), (migration, "40001")]:
+        connection.execute("BEGIN; UPDATE trains SET id = id + 1")
+        if try_statement(connection, lookup) != SUCCESS:
+            connection.execute("ROLLBACK TO s")
+        if lookup.startswith("DECLARE"):
+            connection.execute("FETCH c")
+        migrator.execute(change)
+        assert try_statement(connection, "COMMIT") == expected_sqlstate
+    assert fetch_value(migrator, "TABLE trains") == 2
+
+
+def test_block_on_a_snapshot_finds_no_table_of_a_later_migration(start_cluster):
+    cluster = start_cluster()
+    migrator, connection = create_tables(cluster), cluster.connect()
+    begin_snapshot(connection, "BEGIN")
+    migrator.execute(MIGRATION)
+    assert fetch_value(connection, "SELECT to_regclass('fares')") is None
+    assert fetch_value(connection, VERSION) == 1
+    connection.execute("COMMIT")
 
 
 @pytest.mark.parametrize("begin", ["BEGIN DEFERRABLE",
@@ -237,7 +269,7 @@ def test_retry_on_new_connections_commits_beside_schema_changes(start_cluster, h
         if not try_transaction(connection, "BEGIN", first_statement):
             continue
         try_statement(migrator, f"ALTER TABLE versions ADD column_{attempt} integer")
-        if try_transaction(connection, VERSION, "COMMIT"):
+        if try_transaction(connection, "UPDATE versions SET version = 5", "COMMIT"):
             return
         time.sleep(0.7)  # A retry counts as starving after 3 s.
     pytest.fail("a schema change aborted every attempt")

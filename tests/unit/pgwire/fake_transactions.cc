@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/future.h"
 #include "kv/error_conversion.h"
+#include "kv/site_calls.h"
 #include "sql/execute/operation_executor.h"
 
 namespace interlock::pgwire {
@@ -38,6 +40,8 @@ class FakeTransactions::Attempt final : public kv::Transaction {
     if (rows_.empty()) rows_ = service_.committed_;
     proto::RoundResult result;
     bool should_commit = round.commit();
+    const bool has_same_catalog =
+        !round.has_catalog_version() || round.catalog_version() == service_.read_catalog_version();
     for (const proto::Part& part : round.parts()) {
       proto::PartResult& part_result = *result.add_parts();
       try {
@@ -49,6 +53,10 @@ class FakeTransactions::Attempt final : public kv::Transaction {
         should_commit = false;
       }
     }
+    if (should_commit && !has_same_catalog) {
+      return Error(error_code::stale_catalog, "the commit has another catalog version");
+    }
+    if (has_same_catalog) result.set_catalog_status(proto::CATALOG_CONFIRMED);
     if (should_commit) service_.committed_ = rows_;
     return result;
   }
@@ -79,9 +87,23 @@ std::unique_ptr<kv::Transaction> FakeTransactions::begin_transaction(std::uint32
   return std::make_unique<Attempt>(*this, session_id);
 }
 
-void FakeTransactions::call_site(proto::SiteCall,
+void FakeTransactions::call_site(proto::SiteCall call,
                                  std::function<void(Result<proto::TextTable>)> on_result) {
-  events_.emplace_back([on_result] { on_result(proto::TextTable()); });
+  proto::TextTable table;
+  if (call.name() == kv::site_call::read_prepared_writes) table.add_rows()->add_values();
+  events_.emplace_back([on_result, table] { on_result(table); });
+}
+
+Task<std::optional<std::uint64_t>> FakeTransactions::confirm_catalog_version(Duration) {
+  ++confirmation_count;
+  const Future<bool> answered;
+  events_.emplace_back(std::bind_front(answered.get_resolver(), true));
+  co_await answered;
+  co_return read_catalog_version();
+}
+
+std::uint64_t FakeTransactions::read_catalog_version() {
+  return executor_->read_catalog_version(committed_[get_home_site()]);
 }
 
 void FakeTransactions::run_until_idle() {

@@ -23,6 +23,7 @@ class FakeTransactions final : public kv::TransactionService {
   std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override;
   void call_site(proto::SiteCall call,
                  std::function<void(Result<proto::TextTable>)> on_result) override;
+  Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) override;
   SiteId get_home_site() const override { return 1; }
   SiteId get_site_count() const override { return 3; }
   ClusterVersion get_cluster_version() const override { return cluster_version; }
@@ -33,12 +34,15 @@ class FakeTransactions final : public kv::TransactionService {
   std::function<void()> before_next_round;  // Runs once, before a round of a session.
   std::vector<proto::Round> catalog_rounds;
   std::vector<proto::Round> rounds;  // Of sessions, so without the reads of the catalog.
+  int confirmation_count = 0;
   int open_transaction_count = 0;
   ClusterVersion cluster_version = latest_cluster_version;
   std::optional<Error> commit_error;  // Fails the next round that has commit=true.
 
  private:
   class Attempt;
+
+  std::uint64_t read_catalog_version();
 
   std::unique_ptr<kv::OperationExecutor> executor_;
   std::map<SiteId, support::MapView> committed_;

@@ -105,13 +105,18 @@ TEST_F(SchedulingTest, UnknownOutcomeLeavesNothingToRollBack) {
   EXPECT_EQ(exchange(booking), "BEGIN, 40003, I");
 }
 
-TEST_F(SchedulingTest, BatchChecksTheCatalogOnceAndOnlyIfItUsesIt) {
+TEST_F(SchedulingTest, OnlyResultsWithoutARoundConfirmTheCatalog) {
+  exchange(booking);  // The first statement after a schema change confirms the catalog.
+  transactions.confirmation_count = 0;
   exchange(encode_query("BEGIN; SET application_name = 'a'; SELECT 1; COMMIT"));
-  EXPECT_EQ(transactions.catalog_rounds.size(), 0);
   exchange(booking);
-  EXPECT_EQ(transactions.catalog_rounds.size(), 1);
   exchange(encode_query("SELECT * FROM t; SELECT n FROM t"));
-  EXPECT_EQ(transactions.catalog_rounds.size(), 2);
+  EXPECT_EQ(transactions.confirmation_count, 0);
+  exchange(encode_query("EXPLAIN SELECT * FROM t; EXPLAIN SELECT n FROM t"));
+  EXPECT_EQ(transactions.confirmation_count, 1);
+  EXPECT_EQ(exchange(encode_query("SELECT * FROM absent")), "42P01, I");
+  EXPECT_EQ(transactions.confirmation_count, 2);
+  EXPECT_EQ(transactions.catalog_rounds.size(), 0);
 }
 
 TEST_F(SchedulingTest, OldCatalogRepeatsTheBatchOnlyBeforeItsFirstResult) {

@@ -131,9 +131,12 @@ TEST_F(SilentSiteTest, ClientsOfEveryNodeLearnTheirOutcomeRightAfterAnElection) 
   while (clients.back()->get_node() == clients.front()->get_node()) {
     clients.push_back(&connect_client(3));
   }
-  // The leader confirms their catalog, and is paused before their rounds.
+  // Their gateways get transaction ids of this term. The leader then confirms their catalog, and is
+  // paused before their rounds.
+  for (SqlClient* client : {clients.front(), clients.back()})
+    ASSERT_TRUE(cluster.run_query(*client, make_sites_update("3", 1)).is_success());
   const auto make_delayed_update = [](int id) {
-    return make_sites_update("3", id) + " AND (SELECT pg_sleep(0.05)) = ''";
+    return make_sites_update("3", id) + " AND (SELECT pg_sleep(0.05))::text = ''";
   };
   const auto& first = cluster.start_query(*clients.front(), make_delayed_update(1));
   const auto& second = cluster.start_query(*clients.back(), make_delayed_update(2));

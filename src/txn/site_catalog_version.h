@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+
+namespace interlock::txn {
+
+// The newest version of the catalog that a site's leader knows: that of the change that is prepared
+// here, or else of the last one that has committed. Every change writes at every site, so no change
+// that this one lacks has committed, or can commit with a timestamp below this site's clock.
+class SiteCatalogVersion {
+ public:
+  std::uint64_t get_version() const { return prepared_ ? prepared_->version : committed_version_; }
+
+  // For a change that is not prepared here. Any that is has been decided, and has released its
+  // locks before its record was applied.
+  void record_commit(std::uint64_t version) {
+    committed_version_ = version;
+    prepared_.reset();
+  }
+  // Call it before the transaction's vote is sent.
+  void record_prepare(TransactionId id, std::uint64_t version) { prepared_ = {id, version}; }
+  // Does nothing for a transaction that has not changed the catalog.
+  void record_decision(TransactionId id, bool is_committed) {
+    if (!prepared_ || prepared_->id != id) return;
+    if (is_committed) committed_version_ = prepared_->version;
+    prepared_.reset();
+  }
+
+ private:
+  struct PreparedChange {
+    TransactionId id;
+    std::uint64_t version;
+  };
+
+  std::uint64_t committed_version_ = 0;
+  std::optional<PreparedChange> prepared_;  // Its lock on the version's row excludes a second one.
+};
+
+}  // namespace interlock::txn
