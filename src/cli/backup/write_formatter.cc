@@ -1,11 +1,11 @@
 #include "cli/backup/write_formatter.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <utility>
 
 #include "kv/column_update.h"
-#include "kv/key_space_set.h"
 #include "sql/catalog/keys.h"
 
 namespace interlock::cli {
@@ -22,7 +22,7 @@ WriteFormatter::WriteFormatter(LogFollower follower) {
     const sql::Table& table = encoder->get_table();
     for (const sql::Index& index : table.indexes) {
       const bool has_rows = !table.is_internal() && &index == &table.get_primary_key();
-      encoders_[static_cast<std::uint64_t>(index.key_space)] = has_rows ? encoder.get() : nullptr;
+      encoders_.put_value(table, index, has_rows ? encoder.get() : nullptr);
     }
   }
 }
@@ -41,13 +41,13 @@ void WriteFormatter::append_site_writes(std::string& output, SiteId site,
   std::size_t obsolete_count = 0;
   kv::visit_writes(writes, [&](const kv::Write& write) {
     if (write.kind == kv::WriteKind::updated_row) return;
-    const auto found = encoders_.find(kv::get_key_space(write.key));
-    if (found == encoders_.end() || write.kind == kv::WriteKind::erase_range) {
+    const TableEncoder* const* found = encoders_.find_value(site, write.key);
+    if (found == nullptr || write.kind == kv::WriteKind::erase_range) {
       ++(sql::is_table_key(write.key) ? obsolete_count : system_count);
       return;
     }
-    if (found->second == nullptr) return;
-    const TableEncoder& encoder = *found->second;
+    if (*found == nullptr) return;
+    const TableEncoder& encoder = **found;
     const sql::Index& key_index = encoder.get_table().get_primary_key();
     start_change();
     if (write.kind == kv::WriteKind::put)

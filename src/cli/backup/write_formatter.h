@@ -1,13 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 
 #include "cli/changes/change_encoder.h"
+#include "cli/changes/key_space_map.h"
 #include "cli/common/log_follower.h"
 
 namespace interlock::cli {
@@ -25,8 +24,8 @@ class WriteFormatter {
   void append_site_writes(std::string& output, SiteId site, std::string_view writes) const;
 
   ChangeEncoder catalog_{nullptr};
-  // By key space. It is null for those that hold no rows of a user's table, such as an index.
-  absl::flat_hash_map<std::uint64_t, const TableEncoder*> encoders_;
+  // It is null for the key spaces that hold no rows of a user's table, such as an index.
+  KeySpaceMap<const TableEncoder*> encoders_;
 };
 
 }  // namespace interlock::cli

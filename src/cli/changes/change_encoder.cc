@@ -109,9 +109,10 @@ void ChangeEncoder::map_key_spaces(const TablesById& previous_tables) {
       key_index = &table.get_primary_key();
     }
     for (const sql::Index& index : table.indexes) {
-      key_spaces_[static_cast<std::uint64_t>(index.key_space)] = {
-          encoder.get(), key_index, !table.is_internal() && &index == &table.get_primary_key(),
-          !table.is_internal() && &index == key_index};
+      key_spaces_.put_value(
+          table, index,
+          {encoder.get(), key_index, !table.is_internal() && &index == &table.get_primary_key(),
+           !table.is_internal() && &index == key_index});
     }
   }
 }
@@ -185,12 +186,12 @@ void ChangeEncoder::append_row_changes(const kv::CommitStamp& stamp, const SiteC
   });
   kv::visit_writes(site.writes, [&](const kv::Write& write) {
     if (write.kind != kind || !sql::is_table_key(write.key)) return;
-    const auto found = key_spaces_.find(kv::get_key_space(write.key));
-    if (found == key_spaces_.end()) {
+    const KeySpaceUse* found = key_spaces_.find_value(site.site, write.key);
+    if (found == nullptr) {
       if (!erased_key_spaces.contains(kv::get_key_space(write.key))) ++unknown_count;
       return;
     }
-    const KeySpaceUse& use = found->second;
+    const KeySpaceUse& use = *found;
     if (!(kind == kv::WriteKind::put ? use.has_upserts : use.has_deletes)) return;
     if (use.encoder->get_table().is_replicated && site.site != replicated_table_site) return;
     start_change(stamp);
@@ -201,10 +202,10 @@ void ChangeEncoder::append_row_changes(const kv::CommitStamp& stamp, const SiteC
     }
   });
   for (const SiteChanges::Addition& addition : site.additions) {
-    const auto found = key_spaces_.find(kv::get_key_space(addition.key));
-    if (kind != kv::WriteKind::put || found == key_spaces_.end()) continue;
+    const KeySpaceUse* use = key_spaces_.find_value(site.site, addition.key);
+    if (kind != kv::WriteKind::put || use == nullptr) continue;
     start_change(stamp);
-    found->second.encoder->append_addition(output_, site.site, *found->second.key_index, addition);
+    use->encoder->append_addition(output_, site.site, *use->key_index, addition);
   }
   // Cluster version 2 keeps no history of the catalog.
   if (unknown_count != 0) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <functional>
@@ -11,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "cli/changes/key_space_map.h"
 #include "cli/changes/table_encoder.h"
 #include "cli/changes/transaction_merger.h"
 
@@ -69,7 +69,7 @@ class ChangeEncoder {
   std::optional<std::uint64_t> rolled_back_version_;
   absl::btree_map<std::string, std::string> catalog_rows_;
   TablesById tables_;
-  absl::flat_hash_map<std::uint64_t, KeySpaceUse> key_spaces_;
+  KeySpaceMap<KeySpaceUse> key_spaces_;
 };
 
 }  // namespace interlock::cli

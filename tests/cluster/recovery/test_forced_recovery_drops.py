@@ -6,8 +6,9 @@ import psycopg
 import pytest
 
 from forced_recovery import (commit_statement, create_wagons, force_recovery_after, is_repaired,
-                             replace_with_old_disks)
+                             read_report, replace_with_old_disks)
 from local_cluster import wait_until
+from log_readers import follow_changes
 from support import BY_SITE, assert_script_results, fetch_value, insert_series
 
 
@@ -92,3 +93,17 @@ def test_dropping_one_recovered_table_keeps_that_of_another_site(start_cluster):
     first_table, second_table = list_recovered_tables(connection)
     commit_statement(connection, f"DROP TABLE {first_table}")
     assert fetch_value(connection, f"SELECT count(*) FROM {second_table}") == 1
+
+
+def test_feed_distinguishes_the_recovered_tables_of_two_sites(start_cluster):
+    cluster = start_cluster(3, 1)
+    connection = cluster.connect()
+    connection.execute(f"""CREATE TABLE loads (site int NOT NULL) {BY_SITE};
+                           INSERT INTO loads VALUES (2), (3)""")
+    with replace_with_old_disks(cluster, [2, 3]):
+        commit_statement(connection, "DROP TABLE loads")
+    tables = dict(read_report(cluster, "site, recovered_table", "saved_rows"))
+    with follow_changes(cluster) as feed:
+        commit_statement(connection, f"DELETE FROM {tables[2]}; DELETE FROM {tables[3]}")
+        changes = feed.read_changes()
+    assert {change["site"]: f"public.{change['table']}" for change in changes} == tables
