@@ -73,6 +73,15 @@ refuse the old disks and ask for `--force-recovery`, which is right, so the scen
 
 Three more failures were the scenario's own: it sent standby mirrors a batch every 500 ms, and the check allows a lag of 200 ms.
 
+## What an independent tester (a model) found
+
+1. **An archive of an abandoned history.** After a forced recovery, or a restore without the archive, a second restore replayed the commits that the first had lost
+   and the other sites had aborted. I had thought of this case and judged it remote, but repeating the command with a forgotten `--archive` is enough. Each site now keeps where every
+   recovery's log ended. The replay stops there, and a later backup is refused.
+2. **Two restores from one archive.** The first applied a commit from the home site's log before it had heard that site, and the second lost it unlisted. The rule for relayed decisions covers it.
+3. **Advisory locks.** Their leases are rows, so a restore lost them and granted the locks again at once. The holder's node could be told, but it learns from its own log, which may lag.
+   So the recovered site assumes an unknown holder of every lock for the length of a lease.
+
 ## On real processes
 
 4 mirrored sites of 3 nodes, 80 to 120 ms apart, 1,500 bookings/s offered, on a busy machine, one run. Site 3 was destroyed with the archiver running, and restored 8 s later.

@@ -39,12 +39,13 @@ void InDoubtResolver::start_term(Term recovery_term, const raft::Log& raft_log) 
     decision.set_timestamp(stamp.timestamp);
     resources_.participant.receive_decision(decision);
   }
+  context_.may_have_lost_leases =
+      has_point_ ? recovery_term_ != 0 && !logged.get_point().have_leases_expired() : !is_resolved_;
   if (is_resolved_) return;
-  if (!std::exchange(has_point_, true)) {
-    proto::RecoveryRecord record;
-    *record.mutable_point() = find_recovery_point(raft_log);
-    append_record(std::move(record));
-  }
+  proto::RecoveryRecord record;
+  *record.mutable_point() = has_point_ ? logged.get_point() : find_recovery_point(raft_log);
+  surviving_index_ = list_recovery_points(record.point()).front().last_index();
+  if (!std::exchange(has_point_, true)) append_record(std::move(record));
   unanswered_sites_ = other_sites_;
   if (unanswered_sites_ == 0) propose_resolution();
 }
@@ -69,8 +70,14 @@ proto::RecoveryPoint InDoubtResolver::find_recovery_point(const raft::Log& raft_
   return point;
 }
 
+void InDoubtResolver::stamp_message(proto::SiteMessage& message) const {
+  if (is_resolved_) return;
+  message.set_unresolved_term(recovery_term_);
+  message.set_surviving_index(surviving_index_);
+}
+
 void InDoubtResolver::receive_message(SiteId source, const proto::SiteMessage& message) {
-  if (message.unresolved_term() != 0) receive_notice(source, message.unresolved_term());
+  if (message.unresolved_term() != 0) receive_notice(source, message);
   if (!message.has_recovery()) return;
   const proto::RecoveryMessage& body = message.recovery();
   if (body.requests_commits() && message.unresolved_term() != 0) {
@@ -82,7 +89,8 @@ void InDoubtResolver::receive_message(SiteId source, const proto::SiteMessage& m
   if (body.has_settlement()) receive_settlement(source, body.settlement());
 }
 
-void InDoubtResolver::receive_notice(SiteId source, Term recovery_term) {
+void InDoubtResolver::receive_notice(SiteId source, const proto::SiteMessage& message) {
+  const Term recovery_term = message.unresolved_term();
   if (!resources_.participant.set_recovery_term(source, recovery_term)) return;
   // It aborts the transactions with a vote from an earlier term, which may be lost. So no commit
   // record after the notice lacks its prepare.
@@ -90,6 +98,7 @@ void InDoubtResolver::receive_notice(SiteId source, Term recovery_term) {
   proto::RecoveryRecord record;
   record.mutable_notice()->set_site(source);
   record.mutable_notice()->set_recovery_term(recovery_term);
+  record.mutable_notice()->set_last_index(message.surviving_index());
   append_record(std::move(record));
 }
 
@@ -135,12 +144,20 @@ void InDoubtResolver::sweep_timeouts() {
     proto::RecoveryRecord record;
     record.mutable_point()->set_recovery_term(recovery_term_);
     record.mutable_point()->set_is_resolved(true);
+    record.mutable_point()->set_have_leases_expired(true);
     append_record(std::move(record));
   }
   if (is_resolved_ && !is_finished_ && !context_.is_recovering()) {
     is_finished_ = true;
     proto::RecoveryRecord record;
     record.set_is_finished(true);
+    append_record(std::move(record));
+  }
+  if (context_.may_have_lost_leases &&
+      context_.now > context_.term_start_time + kv::max_lease_duration) {
+    context_.may_have_lost_leases = false;
+    proto::RecoveryRecord record;
+    record.set_have_leases_expired(true);
     append_record(std::move(record));
   }
   if (context_.now < next_send_time_) return;

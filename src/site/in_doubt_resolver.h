@@ -45,11 +45,12 @@ class InDoubtResolver {
 
   // Returns the recovery term while earlier transactions of this site are in doubt, or else 0.
   Term get_unresolved_term() const { return is_resolved_ ? Term() : recovery_term_; }
+  void stamp_message(proto::SiteMessage& message) const;
 
  private:
   void append_record(proto::RecoveryRecord record, std::function<void()> on_applied = nullptr);
   proto::RecoveryPoint find_recovery_point(const raft::Log& raft_log) const;
-  void receive_notice(SiteId source, Term recovery_term);
+  void receive_notice(SiteId source, const proto::SiteMessage& message);
   void send_commits(SiteId destination, Term recovery_term);
   void receive_commits(SiteId source, const proto::CommitStamps& commits);
   void propose_resolution();
@@ -59,6 +60,7 @@ class InDoubtResolver {
   const Resources resources_;
   txn::LeaderContext& context_;
   Term recovery_term_;
+  LogIndex surviving_index_;
   bool has_point_ = true;  // The log has the RecoveryPoint of `recovery_term_`, or soon will.
   bool is_resolved_ = true;
   bool is_finished_ = true;

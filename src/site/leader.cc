@@ -514,7 +514,7 @@ void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) cons
   message.set_cluster_version(to_integer(log_.get_cluster_version()));
   message.set_clock(context_.read_clock());
   message.set_backup_id(backup_.get_marked_id());
-  message.set_unresolved_term(resolver_.get_unresolved_term());
+  resolver_.stamp_message(message);
   message.set_watermark(coordinator_.get_watermark());
 }
 

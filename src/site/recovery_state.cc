@@ -51,6 +51,24 @@ proto::RecoveryPoint make_next_point(const proto::RecoveryPoint& previous, Term 
   return point;
 }
 
+void merge_notices(Notices& notices, const Notices& added) {
+  for (const proto::RecoveryNotice& notice : added) {
+    const auto is_same = [&](const proto::RecoveryNotice& known) {
+      return known.site() == notice.site() && known.recovery_term() == notice.recovery_term();
+    };
+    if (std::ranges::none_of(notices, is_same)) (*notices.Add() = notice).set_is_inherited(true);
+  }
+}
+
+LogIndex find_surviving_index(const Notices& notices, SiteId site, Term term) {
+  LogIndex index = UINT64_MAX;
+  for (const proto::RecoveryNotice& notice : notices) {
+    if (notice.site() == site && notice.recovery_term() > term && notice.last_index() != 0)
+      index = std::min<LogIndex>(index, notice.last_index());
+  }
+  return index;
+}
+
 void RecoveryState::add_own_commit(const kv::CommitStamp& stamp) {
   std::vector<kv::CommitStamp>& commits = retained_commits_[get_home_site(stamp.id)];
   if (std::ssize(commits) >= 2 * own_commit_count)
@@ -60,12 +78,13 @@ void RecoveryState::add_own_commit(const kv::CommitStamp& stamp) {
 
 void RecoveryState::apply_record(const proto::RecoveryRecord& record) {
   if (record.has_point()) point_ = record.point();
-  if (record.has_notice()) noticed_terms_[record.notice().site()] = record.notice().recovery_term();
+  if (record.has_notice()) *notices_.Add() = record.notice();
   if (record.has_resolution()) {
     point_.set_is_resolved(true);
     *point_.mutable_adopted_ids() = record.resolution().adopted_commits().transaction_ids();
   }
   if (record.is_finished()) point_.set_is_finished(true);
+  if (record.have_leases_expired()) point_.set_have_leases_expired(true);
   if (record.has_settlement()) apply_settlement(record.settlement());
 }
 
@@ -84,8 +103,12 @@ void RecoveryState::apply_settlement(const proto::Settlement& settlement) {
 }
 
 Term RecoveryState::get_noticed_term(SiteId site) const {
-  const auto found = noticed_terms_.find(site);
-  return found == noticed_terms_.end() ? Term() : found->second;
+  Term term;
+  for (const proto::RecoveryNotice& notice : notices_) {
+    if (notice.site() == site && !notice.is_inherited())
+      term = std::max<Term>(term, notice.recovery_term());
+  }
+  return term;
 }
 
 std::span<const kv::CommitStamp> RecoveryState::get_retained_commits(SiteId home_site) const {
@@ -102,11 +125,7 @@ LogicalTime RecoveryState::get_max_timestamp(SiteId home_site) const {
 proto::RecoveryState RecoveryState::save_state() const {
   proto::RecoveryState state;
   *state.mutable_point() = point_;
-  for (const auto& [site, term] : noticed_terms_) {
-    proto::RecoveryNotice& notice = *state.add_notices();
-    notice.set_site(site);
-    notice.set_recovery_term(term);
-  }
+  *state.mutable_notices() = notices_;
   for (const auto& [site, commits] : retained_commits_) {
     for (const kv::CommitStamp& stamp : commits)
       append_stamp(*state.mutable_retained_commits(), stamp);
@@ -117,8 +136,7 @@ proto::RecoveryState RecoveryState::save_state() const {
 void RecoveryState::restore_state(const proto::RecoveryState& state) {
   *this = {};
   point_ = state.point();
-  for (const proto::RecoveryNotice& notice : state.notices())
-    noticed_terms_[notice.site()] = notice.recovery_term();
+  notices_ = state.notices();
   for (const kv::CommitStamp& stamp : decode_stamps(state.retained_commits())) add_decision(stamp);
 }
 

@@ -21,6 +21,12 @@ std::vector<proto::RecoveryPoint> list_recovery_points(const proto::RecoveryPoin
 // Returns the start of the point that follows `previous`.
 proto::RecoveryPoint make_next_point(const proto::RecoveryPoint& previous, Term recovery_term);
 
+using Notices = google::protobuf::RepeatedPtrField<proto::RecoveryNotice>;
+// Adds those of `added` that `notices` lacks, as inherited ones.
+void merge_notices(Notices& notices, const Notices& added);
+// Returns the last index that every recovery of `site` after `term` has kept, or UINT64_MAX.
+LogIndex find_surviving_index(const Notices& notices, SiteId site, Term term);
+
 // The part of a site's replicated state from which in-doubt transactions are resolved after any
 // site has lost the end of its log. See InDoubtResolver.
 class RecoveryState {
@@ -34,7 +40,8 @@ class RecoveryState {
   void apply_record(const proto::RecoveryRecord& record);
 
   const proto::RecoveryPoint& get_point() const { return point_; }
-  // Returns the recovery term of the latest notice about `site`, or 0.
+  const Notices& get_notices() const { return notices_; }
+  // Returns the recovery term of the latest logged notice about `site`, or 0.
   Term get_noticed_term(SiteId site) const;
   std::span<const kv::CommitStamp> get_retained_commits(SiteId home_site) const;
   LogicalTime get_max_timestamp(SiteId home_site) const;  // Of those, or 0.
@@ -46,7 +53,7 @@ class RecoveryState {
   void apply_settlement(const proto::Settlement& settlement);
 
   proto::RecoveryPoint point_;
-  absl::btree_map<SiteId, Term> noticed_terms_;
+  Notices notices_;
   absl::btree_map<SiteId, std::vector<kv::CommitStamp>> retained_commits_;  // In log order.
 };
 

@@ -198,6 +198,7 @@ void read_site_history(const SiteCallHandler& handler, const SiteCallHandler::Ca
     history.set_applied_index(handler.log.get_applied_index());
     *history.mutable_lineage() = handler.state.get_lineage();
     *history.mutable_point() = handler.state.get_recovery().get_point();
+    *history.mutable_notices() = handler.state.get_recovery().get_notices();
     history.set_heard_sites(handler.context.failure_detector.get_heard_sites(handler.context.now));
     history.set_is_recovering(handler.resolver.get_unresolved_term() != 0 ||
                               handler.context.is_recovering());

@@ -96,6 +96,7 @@ std::string make_restored_state(std::string_view state, const proto::RestorePlan
       make_next_point(message.recovery().point(), plan.restore_term());
   point.set_last_term(planned.last_term());
   point.set_last_index(planned.last_index());
+  merge_notices(*message.mutable_recovery()->mutable_notices(), plan.notices());
   RecoveryState recovery;
   recovery.restore_state(message.recovery());
   point.set_last_commit_timestamp(recovery.get_max_timestamp(site));

@@ -51,6 +51,7 @@ struct LeaderContext {
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
   SiteCatalogVersion catalog;
   const TimePoint term_start_time = now;
+  bool may_have_lost_leases = false;                         // As in kv::LeaderTime.
   MemoryBudget waiting_result_memory{std::size_t{1} << 30};  // See WaitingResults.
 
   bool is_recovering() const { return get_recovery_status().state != kv::RecoveryState::complete; }
@@ -66,7 +67,7 @@ struct LeaderContext {
     // The term alone would not identify the clock, because a restored site may repeat it.
     const auto start_time_us =
         static_cast<std::uint64_t>(term_start_time.time_since_epoch().count());
-    return {(start_time_us << 16U) ^ term, now - term_start_time};
+    return {(start_time_us << 16U) ^ term, now - term_start_time, may_have_lost_leases};
   }
   SiteId get_site_count() const { return failure_detector.get_site_count(); }
   bool is_reachable(SiteId other_site) const {

@@ -49,7 +49,7 @@ void verify_site(
 }
 
 void install_backup(const std::filesystem::path& backup_directory, const node::NodeOptions& options,
-                    storage::InitialSnapshot snapshot) {
+                    storage::InitialSnapshot&& snapshot) {
   const storage::NodeIdentity identity = node::make_identity(options);
   const SiteId site = options.address.site;
   verify_site(backup_directory, identity.site_count, site);
@@ -57,7 +57,7 @@ void install_backup(const std::filesystem::path& backup_directory, const node::N
     visit_chunks(backup_directory, identity.site_count, site, consume_chunk);
   };
   try {
-    storage::initialize_data_directory(options.data_directory, identity, snapshot);
+    storage::initialize_data_directory(options.data_directory, identity, std::move(snapshot));
   } catch (const storage::StorageError& error) {
     throw_error(error.code, "the restore failed, and can be repeated: {}", error.cause);
   }

@@ -59,6 +59,9 @@ RestorePlanner::RestorePlanner(const node::ClusterConfig& config, const ClusterE
     plan_.set_backup_fingerprint(read_backup_fingerprint(sources_.backup_directory));
     check_sites_are_down();
     check_config_epoch();
+    for (const auto& history : histories_) {
+      if (history) site::merge_notices(*plan_.mutable_notices(), history->notices());
+    }
     for (const SiteId site : lost_sites_) plan_site(site);
     logs_.emplace(endpoints_, histories_, sources_.archive_directory);
     find_known_commits();
@@ -142,6 +145,12 @@ void RestorePlanner::plan_site(SiteId site) {
   if (!parse_message(backup.state, state))
     throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
   check_backup_origin(site, state.lineage());
+  if (backup.index > site::find_surviving_index(plan_.notices(), site, backup.term)) {
+    throw_error(error_code::invalid_parameter_value,
+                "the backup \"{}\" is of an abandoned history: it has commits of site {} that a "
+                "later forced recovery or restore lost. Use an earlier or a later backup",
+                sources_.backup_directory.native(), site);
+  }
   site_ids_[site] = state.lineage().site_id();
   proto::RestorePlan::Site& planned = *plan_.add_sites();
   planned.set_site(site);
@@ -152,7 +161,21 @@ void RestorePlanner::plan_site(SiteId site) {
   for (const proto::PrepareRecord& prepare : state.prepared())
     prepares[TransactionId{prepare.transaction_id()}] = prepare.writes();
   if (!sources_.archive_directory) return;
+  // The other sites have resolved their transactions without the entries that a recovery has lost.
+  // An archive with such entries ends with them.
+  Term last_term = backup.term;
+  const std::int64_t end_time_us = visit_entries_after_backup(
+      *sources_.archive_directory, site, backup,
+      [&](const proto::LogPosition& position, const proto::EntryPayload& /*entry*/) {
+        last_term = position.term();
+        return true;
+      });
+  const LogIndex surviving_index = site::find_surviving_index(plan_.notices(), site, last_term);
+  bool is_truncated = false;
   const auto read_entry = [&](const proto::LogPosition& position, proto::EntryPayload& entry) {
+    is_truncated = position.index() > surviving_index;
+    if (is_truncated) return false;
+    planned.set_last_time_us(std::max<std::int64_t>(entry.proposal_time_us(), 1));
     planned.set_last_term(position.term());
     planned.set_last_index(position.index());
     for (const proto::Record& record : entry.records()) {
@@ -162,8 +185,12 @@ void RestorePlanner::plan_site(SiteId site) {
     }
     return true;
   };
-  planned.set_last_time_us(
-      visit_entries_after_backup(*sources_.archive_directory, site, backup, read_entry));
+  visit_entries_after_backup(*sources_.archive_directory, site, backup, read_entry);
+  if (!is_truncated) return planned.set_last_time_us(end_time_us);
+  fmt::print(
+      "The archive of site {} is not used after index {}: an earlier forced recovery or restore "
+      "has abandoned that history.\n",
+      site, surviving_index);
 }
 
 // A home site forgets the timestamp of an acknowledged commit soon, and its outcome after a while.
@@ -185,7 +212,10 @@ void RestorePlanner::find_known_commits() {
   };
   run_in_parallel(site_count_, [&](std::size_t index) {
     logs_->visit_entries(index + 1, [&](const LoggedEntry& entry) {
-      if (entry.is_lost) return;
+      if (entry.is_lost ||
+          entry.position.index() >
+              site::find_surviving_index(plan_.notices(), index + 1, entry.position.term()))
+        return;
       for (const proto::Record& record : entry.payload.records()) {
         if (record.has_commit()) add_outcome(record.commit(), true);
         if (record.has_decision()) add_outcome(record.decision(), record.decision().is_committed());

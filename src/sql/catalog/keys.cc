@@ -141,8 +141,14 @@ std::string make_advisory_lock_key(std::string_view name) {
 }
 
 // The name is longer than that of any lock on one or two integers.
+constexpr std::string_view table_lease_name = "lease on the definition of table ";
+
 std::string make_table_lease_key(std::uint64_t table_id) {
-  return make_advisory_lock_key("lease on the definition of table " + std::to_string(table_id));
+  return make_advisory_lock_key(table_lease_name) + std::to_string(table_id);
+}
+
+bool is_table_lease_key(std::string_view key) {
+  return key.starts_with(make_advisory_lock_key(table_lease_name));
 }
 
 kv::KeyRange get_job_range() { return get_key_range(job_key_space); }

@@ -75,6 +75,7 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id);
 std::string make_advisory_lock_key(std::string_view name);
 // Likewise, of a table lease (sql/session/table_leases.h).
 std::string make_table_lease_key(std::uint64_t table_id);
+bool is_table_lease_key(std::string_view key);
 
 // Never has a row. It is locked at schema_lock_site; see StatementContext::lock_schema().
 std::string make_schema_lock_key();

@@ -198,7 +198,13 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
     });
     (listed != entries.end() ? *listed : entries.emplace_back()) = own;
   } else {
+    // An unknown session may hold the lock. A table's leases are shared, so none blocks another.
+    const bool has_unknown_holder =
+        leader_time && leader_time->may_have_lost_leases && !is_table_lease_key(key);
+    if (has_unknown_holder)
+      entries.insert(entries.begin(), {~own.session_id, ~own.id, /*is_exclusive=*/true});
     const AdvisoryLockResult outcome = apply_action(action, own, should_wait, entries);
+    if (has_unknown_holder) entries.erase(entries.begin());
     result.set_row_count(outcome.is_held ? 1 : 0);
     if (outcome.blocker_count != 0) append_varint(*result.mutable_data(), outcome.blocker_count);
   }

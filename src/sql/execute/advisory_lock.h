@@ -13,7 +13,7 @@ namespace interlock::sql {
 // lists its holders and waiters in the order of their arrival. Each has a lease, which it renews.
 // The site measures leases with kv::LeaderTime, so no two clocks are compared.
 
-inline constexpr Duration advisory_lease_duration = 60s;
+inline constexpr Duration advisory_lease_duration = kv::max_lease_duration;
 
 struct AdvisoryLockRequest {
   // `poll` neither locks nor changes the row. `inspect` reports the holders without a lock.

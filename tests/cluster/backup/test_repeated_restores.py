@@ -29,8 +29,6 @@ def replace_site(cluster, directory, site, has_archive=True):
     return [json.loads(line) for line in output.splitlines() if line.startswith("{")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="restore-site accepts the archive of an abandoned history")
 def test_restore_does_not_apply_a_commit_that_a_forced_recovery_lost(start_cluster, tmp_path):
     cluster = create_legs(start_cluster)
     with run_archive(cluster, tmp_path):
@@ -49,8 +47,16 @@ def test_restore_does_not_apply_a_commit_that_a_forced_recovery_lost(start_clust
     assert read_legs(cluster) == []
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the report omits a commit that an earlier restore has applied")
+def test_backup_of_an_abandoned_history_is_refused(start_cluster, tmp_path):
+    cluster = create_legs(start_cluster)
+    with replace_with_old_disks(cluster, [2]):
+        commit_statement(cluster.connect(1), "INSERT INTO legs VALUES (2)")
+        create_backup(cluster, tmp_path)
+    assert read_legs(cluster) == []
+    with pytest.raises(RuntimeError, match="abandoned history"):
+        replace_site(cluster, tmp_path, 2, has_archive=False)
+
+
 def test_commit_of_a_restored_prepare_is_listed_when_its_home_is_lost(start_cluster, tmp_path):
     """It passes without reaching the case unless the archive ends between prepare and commit."""
     cluster = create_legs(start_cluster, rtt_ms="800:800")
@@ -72,8 +78,6 @@ def test_commit_of_a_restored_prepare_is_listed_when_its_home_is_lost(start_clus
     assert set(read_legs(cluster)) <= listed_sites
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a restored site grants an advisory lock before its holder has noticed")
 def test_holder_of_a_lost_advisory_lock_does_not_commit_beside_the_next(start_cluster, tmp_path):
     """It passes without reaching the case if the holder's node renews the lock first."""
     cluster = create_legs(start_cluster)
