@@ -32,7 +32,13 @@ sequence value repeats; and that in the end every site serves, with nothing in d
 
 `defects.inc` lists all 53 defects, each with a seed that shows it, and CTest runs them. The rarest took over 2,000 seeds, and four need a directed schedule. So an unknown defect of that rarity could remain.
 
-CTest also runs 300 seeds with all rules, and 40 of each other schedule.
+| Run with all rules | Seeds | Failed | Covered |
+|---|---|---|---|
+| Random faults | 12,000 | 0 | 1.5 million commits, 7.6 million reads, 30,000 takeovers, 3,900 lost regions, 4,000 rollbacks, 21,600 dropped proposals. 1,316 acknowledged commits survived only as intents |
+| The four directed schedules | 1,000 each | 0 | |
+| Overlapping losses, which are beyond the promise | 856 | 1 | A run in which a site stays down is checked only for forks. In seed 855 two candidates died, each after fencing its site at the other. Both primaries serve, but neither can finish a campaign, so their common transactions stay in doubt until an operator attests that a candidate is dead |
+
+CTest runs 300 random seeds, and 40 of each other schedule.
 
 ## What the extension found
 
