@@ -18,6 +18,7 @@ namespace {
 using procedure::Step;
 using procedure::StepKind;
 using procedure::Variable;
+using ClockSteps = absl::flat_hash_set<const Step*>;
 
 constexpr std::size_t max_dry_iteration_count = 1000;
 
@@ -59,11 +60,12 @@ Task<> send_message(StatementContext& context, bool is_warning, std::string mess
 class ProcedureRun {
  public:
   ProcedureRun(Frame& frame, const logical::Call& call,
-               std::span<const ProcedureStatement> statements)
+               std::span<const ProcedureStatement> statements, const ClockSteps& clock_steps)
       : execution_(Execution::from(frame)),
         call_(call),
         procedure_(*call.procedure),
         statements_(statements),
+        clock_steps_(clock_steps),
         rows_(frame) {}
 
   // Runs all steps, but leaves the last statements pending. Returns what finish_call() then does.
@@ -73,6 +75,7 @@ class ProcedureRun {
     rows_.clear();
     last_assignment_ = nullptr;
     protected_depth_ = 0;
+    may_await_locks_ = false;
     execution_.begin_routine(call_);
     for (const Variable variable : procedure_.variables) execution_.values[variable] = Value();
     if (std::optional<Error> error = catch_error([&] { run_steps(procedure_.block.body); })) {
@@ -88,7 +91,10 @@ class ProcedureRun {
   bool finish_call(RowConsumer consumer) {
     {
       const auto scope = add_later_work(execution_, last_work_);
-      if (last_assignment_ != nullptr) assign_values(*last_assignment_);
+      if (last_assignment_ != nullptr) {
+        wait_for_locks_before(*last_assignment_);
+        assign_values(*last_assignment_);
+      }
       if (!call_.returns_set)
         std::ranges::for_each(call_.result_columns,
                               std::bind_front(&ProcedureRun::wait_for_variable, this));
@@ -128,6 +134,7 @@ class ProcedureRun {
     for (std::size_t index = 0; index < steps.size(); ++index) {
       execution_.charge_row();
       if (execution_.is_dry_run) note_unknown_values(steps[index]);
+      if (steps[index].kind != StepKind::finish) wait_for_locks_before(steps[index]);
       if (steps[index].kind == StepKind::query) {
         start_query(steps[index], index + 1 < steps.size() ? &steps[index + 1] : nullptr);
       } else if (const Step* jump = run_step(steps[index])) {
@@ -280,6 +287,13 @@ class ProcedureRun {
     });
   }
 
+  // A time from before a lock wait would accept a lease that the lock's holder has revoked.
+  void wait_for_locks_before(const Step& step) {
+    if (!may_await_locks_ || !clock_steps_.contains(&step)) return;
+    may_await_locks_ = false;
+    execution_.wait_for_queue();
+  }
+
   void wait_for_variables(const Expression& expression) {
     if (pending_.empty()) return;
     if (expression.kind == ExpressionKind::parameter) wait_for_variable(expression.index);
@@ -398,6 +412,7 @@ class ProcedureRun {
     execution_.clear_subquery_results(statement.subqueries);
     const Continuation work = statement.root->start(execution_);
     execution_.wait_for_clock_samples();
+    may_await_locks_ |= statement.may_lock_rows;
     return work;
   }
 
@@ -566,6 +581,8 @@ class ProcedureRun {
   const logical::Call& call_;
   const procedure::Procedure& procedure_;
   std::span<const ProcedureStatement> statements_;
+  const ClockSteps& clock_steps_;
+  bool may_await_locks_ = false;  // A statement with `may_lock_rows` may still be queued.
   std::vector<PendingQuery> pending_;
   absl::node_hash_map<Variable, OpenCursor> cursors_;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
@@ -581,12 +598,17 @@ class ProcedureRun {
 
 class ProcedureCall final : public Operator {
  public:
-  ProcedureCall(logical::Call call, std::vector<ProcedureStatement> statements)
-      : call_(std::move(call)), statements_(std::move(statements)) {}
+  ProcedureCall(logical::Call call, std::vector<ProcedureStatement> statements,
+                ClockStepPredicate is_clock_step)
+      : call_(std::move(call)), statements_(std::move(statements)) {
+    procedure::visit_steps(call_.procedure->block, [&](const Step& step) {
+      if (is_clock_step(step)) clock_steps_.insert(&step);
+    });
+  }
 
  private:
   ProcedureRun& get_run(Frame& frame) const {
-    return frame.get_state<ProcedureRun>(this, frame, call_, statements_);
+    return frame.get_state<ProcedureRun>(this, frame, call_, statements_, clock_steps_);
   }
 
   Continuation start_inputs(Frame& frame) const override { return get_run(frame).start_call(); }
@@ -597,13 +619,14 @@ class ProcedureCall final : public Operator {
 
   logical::Call call_;
   std::vector<ProcedureStatement> statements_;
+  ClockSteps clock_steps_;
 };
 
 }  // namespace
 
-OperatorPointer make_procedure_call(logical::Call call,
-                                    std::vector<ProcedureStatement> statements) {
-  return std::make_unique<ProcedureCall>(std::move(call), std::move(statements));
+OperatorPointer make_procedure_call(logical::Call call, std::vector<ProcedureStatement> statements,
+                                    ClockStepPredicate is_clock_step) {
+  return std::make_unique<ProcedureCall>(std::move(call), std::move(statements), is_clock_step);
 }
 
 }  // namespace interlock::sql

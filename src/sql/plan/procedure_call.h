@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "sql/operators/operator.h"
@@ -15,12 +17,17 @@ struct ProcedureStatement {
   // If it queues exactly one operation, it has a first and a second row if that operation does.
   bool is_counted_at_site = false;
   bool has_limit_of_one = false;  // The exception: it has no second row.
+  bool may_lock_rows = false;     // It reads or changes existing rows.
 };
+
+// True if the step's clock_timestamp() must follow the lock waits of the earlier statements.
+using ClockStepPredicate = absl::FunctionRef<bool(const procedure::Step&)>;
 
 // Runs the procedure of `call`. A statement only queues its operations, and the routine waits for
 // them when it first reads a variable that they set. So statements share a round until one depends
 // on another. STRICT, and a following IF NOT FOUND THEN RAISE, are checked at the statement's site
 // and need no wait, so COMMIT can join that round too.
-OperatorPointer make_procedure_call(logical::Call call, std::vector<ProcedureStatement> statements);
+OperatorPointer make_procedure_call(logical::Call call, std::vector<ProcedureStatement> statements,
+                                    ClockStepPredicate is_clock_step);
 
 }  // namespace interlock::sql

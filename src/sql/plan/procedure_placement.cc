@@ -13,6 +13,17 @@ bool is_write(const LogicalNode& statement) {
          statement.get_if<logical::Modify>() != nullptr;
 }
 
+bool has_upsert(const LogicalNode& statement) {
+  const auto* insert = statement.get_if<logical::Insert>();
+  return (insert != nullptr && insert->conflict_action == ConflictAction::do_update) ||
+         std::ranges::any_of(statement.inputs, has_upsert);
+}
+
+bool has_statement(const procedure::Step& step) {
+  return step.kind == procedure::StepKind::query || step.kind == procedure::StepKind::query_loop ||
+         step.kind == procedure::StepKind::open_cursor;
+}
+
 // Returns 0 unless `node` is a Limit that only has a constant count.
 std::int64_t get_constant_limit(const LogicalNode& node) {
   const auto* limit = node.get_if<logical::Limit>();
@@ -49,9 +60,8 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
   const auto& call = *node.get_if<logical::Call>();
   std::vector<ProcedureStatement> statements(node.inputs.size());
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
-    const bool is_loop = step.kind == procedure::StepKind::query_loop ||
-                         step.kind == procedure::StepKind::open_cursor;
-    if (step.kind != procedure::StepKind::query && !is_loop) return;
+    if (!has_statement(step)) return;
+    const bool is_loop = step.kind != procedure::StepKind::query;
     const LogicalNode& input = node.inputs[step.index];
     const TreeSummary summary = summarize(input);
     Demand demand{{step.columns.begin(), step.columns.end()}};
@@ -66,9 +76,16 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
         .subqueries = {summary.subqueries.begin(), summary.subqueries.end()},
         .is_write = is_write(input),
         .is_counted_at_site = is_write(input) || is_plain_read(input),
-        .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input)};
+        .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input),
+        .may_lock_rows = !summary.scans.empty() || has_upsert(input)};
   });
-  return make_procedure_call(call, std::move(statements));
+  return make_procedure_call(call, std::move(statements), [&](const procedure::Step& step) {
+    if (!has_statement(step))
+      return summarize(LogicalNode{logical::Filter{step.values}}).reads_clock;
+    // A write either reads the clock of its site, or only stores the time (clock_wait.h).
+    const LogicalNode& input = node.inputs[step.index];
+    return !is_write(input) && summarize(input).reads_clock;
+  });
 }
 
 }  // namespace interlock::sql

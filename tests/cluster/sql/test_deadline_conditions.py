@@ -68,6 +68,43 @@ def test_deadline_test_follows_lock_wait(start_cluster, options):
     assert row_counts == STATEMENTS
 
 
+@pytest.mark.parametrize("options", [BY_SITE, "WITH (replicated = true)"])
+def test_clock_of_routine_follows_lock_wait(start_cluster, options):
+    cluster = start_cluster(2)
+    revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
+    create_leases(revoker, options)
+    revoker.execute("CREATE FUNCTION get_time() RETURNS timestamptz LANGUAGE plpgsql "
+                    "AS 'BEGIN RETURN clock_timestamp(); END'")
+    for lock, clock_read in [
+            (f"PERFORM FROM leases WHERE {KEY} FOR UPDATE", "checked_at := clock_timestamp()"),
+            (f"UPDATE leases SET expires_at = expires_at WHERE {KEY}", "checked_at := get_time()"),
+            ("INSERT INTO leases VALUES (2, 1, 'a', now()) ON CONFLICT (site, id) "
+             "DO UPDATE SET expires_at = leases.expires_at",
+             "SELECT clock_timestamp() INTO checked_at")]:
+        revoker.execute(f"""
+            CREATE OR REPLACE FUNCTION list_valid_leases() RETURNS SETOF integer LANGUAGE plpgsql
+            AS $$ DECLARE checked_at timestamptz; BEGIN {lock}; {clock_read};
+                RETURN QUERY SELECT id FROM leases WHERE {KEY} AND expires_at > checked_at; END $$
+            """)
+        statement = "SELECT list_valid_leases()"
+        assert run_beside_revocation(revoker, waiter, observer, statement) == 0, lock
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="The clock is read before the batch's earlier statement has its lock")
+def test_clock_follows_lock_wait_of_batch(start_cluster):
+    cluster = start_cluster(2)
+    revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
+    create_leases(revoker, BY_SITE)
+    revoker.execute(f"""
+        CREATE FUNCTION use_lease() RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE checked_at timestamptz := clock_timestamp(); BEGIN
+            UPDATE leases SET use_count = 1 WHERE {KEY} AND expires_at > checked_at; END $$""")
+    run_beside_revocation(revoker, waiter, observer,
+                          f"SELECT * FROM leases WHERE {KEY} FOR UPDATE; SELECT use_lease()")
+    assert fetch_value(observer, "SELECT use_count FROM leases") == 0
+
+
 @pytest.mark.parametrize("options", [BY_SITE, MIRRORED, "WITH (replicated = true)"])
 @pytest.mark.parametrize("columns", ["expires_at", "site, expires_at", "owner, expires_at"])
 def test_index_bound_follows_lock_wait(start_cluster, options, columns):
