@@ -44,6 +44,12 @@ void PrivilegeCollector::add_row_lock(ColumnId first_column) {
   }
 }
 
+const std::string& PrivilegeCollector::read_owner(const Catalog& catalog,
+                                                  const OwnedObject& object) {
+  if (std::ranges::count(owned_objects_, object) == 0) owned_objects_.push_back(object);
+  return get_access(catalog, object).owner;
+}
+
 std::optional<Error> PrivilegeCollector::refuse_statement(const Catalog& catalog,
                                                           std::size_t first_index) {
   has_procedure_ = true;
@@ -85,6 +91,7 @@ std::shared_ptr<PlanPrivileges> PrivilegeCollector::take_privileges(const Catalo
   for (const RequiredPrivilege& required : required_)
     add_schema_usage(catalog, required, privileges->required);
   privileges->has_procedure = has_procedure_;
+  privileges->owned_objects = std::move(owned_objects_);
   for (RequiredPrivilege& required : required_) {
     // The target of a write needs no SELECT unless one of its columns was used.
     if (required.privileges != 0) privileges->required.push_back(std::move(required));

@@ -17,6 +17,8 @@ namespace interlock::sql {
 // them.
 struct PlanPrivileges {
   std::vector<RequiredPrivilege> required;
+  // The views and routines whose owners the plan was bound with.
+  std::vector<OwnedObject> owned_objects;
   // A role that lacks one may still never reach the PL/pgSQL statement that needs it. It then gets
   // a plan of its own; see PrivilegeCollector::refuse_statement().
   bool has_procedure = false;
@@ -37,6 +39,8 @@ class PrivilegeCollector {
   // FOR UPDATE and FOR SHARE need UPDATE on the table whose scan starts at `first_column`, and on
   // each view through which they reach it.
   void add_row_lock(ColumnId first_column);
+  // Returns the owner of `object`, and records that the plan depends on it.
+  const std::string& read_owner(const Catalog& catalog, const OwnedObject& object);
 
   // Makes the plan one for `role` alone.
   void set_role(std::optional<std::string> role) { role_ = std::move(role); }
@@ -62,6 +66,7 @@ class PrivilegeCollector {
   std::deque<RequiredPrivilege> required_;  // Columns in scope point to its elements.
   std::vector<bool> is_claimed_;            // For a prefix of required_.
   std::vector<Relation> relations_;
+  std::vector<OwnedObject> owned_objects_;
   std::optional<std::string> role_;
   bool has_procedure_ = false;
   std::size_t statement_end_ = 0;  // The count after the last PL/pgSQL statement.

@@ -263,7 +263,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
       parse_bound_text(routine->definition, context.catalog, header_bindings);
   BindContext header = context.make_nested("routine " + routine->name, &header_bindings);
   const OwnedObject object = identify_object(*routine);
-  header.text_owner = get_access(context.catalog, object).owner;
+  header.text_owner = context.shared->privileges.read_owner(context.catalog, object);
   Signature signature = bind_signature(header, *parsed.node->create_function_stmt, routine.get());
   if (signature.returns_trigger != (trigger != nullptr)) {
     throw_error(error_code::feature_not_supported,

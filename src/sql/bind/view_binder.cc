@@ -58,7 +58,8 @@ BoundQuery bind_view(BindContext& context, const View& view, NameBindings* compl
   const ParsedStatement parsed = parse_bound_text(view.definition, context.catalog, view.bindings);
   BindContext nested = context.make_nested("view " + view.name, &view.bindings);
   nested.recorded_bindings = completed_bindings;
-  nested.relation_role = get_access(context.catalog, identify_object(view)).owner;
+  nested.relation_role =
+      context.shared->privileges.read_owner(context.catalog, identify_object(view));
   BoundQuery query = bind_query(nested, *parsed.node->view_stmt->query->select_stmt);
   compute_outputs(nested, query);
   select_view_columns(view, parsed.node->view_stmt->n_aliases, query);

@@ -107,7 +107,8 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
                                              ExplainMode mode = ExplainMode::none,
                                              Rebinder rebind = {}) {
   description.privileges = context.shared->privileges.take_privileges(context.catalog);
-  description.names = environment.names;
+  if (description.privileges || !environment.has_only_builtin_names)
+    description.names = environment.names;
   if (environment.names && has_scope_changes(context)) {
     for (NameRead& read : environment.names->reads) read.has_dynamic_path = true;
   }

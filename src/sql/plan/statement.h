@@ -107,6 +107,9 @@ struct PrepareEnvironment {
   const Environment* literal_environment = nullptr;
   // If not null, it receives the look-ups of the plan, even if planning fails.
   std::shared_ptr<PlanNames> names;
+  // The text names only built-in objects, so the plan keeps `names` only if it needs a privilege.
+  // A user's routine may overload a built-in function.
+  bool has_only_builtin_names = false;
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

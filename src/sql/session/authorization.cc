@@ -180,6 +180,10 @@ bool Authorization::has_same_privileges(const PlanPrivileges* plan, const Catalo
   const std::optional<std::string> role = find_role_in(before);
   if (role != find_role_in(after)) return false;
   if (!role || plan == nullptr) return true;
+  const auto has_same_owner = [&](const OwnedObject& object) {
+    return get_access(before, object).owner == get_access(after, object).owner;
+  };
+  if (!std::ranges::all_of(plan->owned_objects, has_same_owner)) return false;
   return std::ranges::all_of(plan->required, [&](const RequiredPrivilege& required) {
     const std::string holder = required.role.value_or(*role);
     return RolePrivileges(before, holder).has_privilege(required) ==

@@ -153,14 +153,14 @@ std::shared_ptr<const Statement> CachedStatement::prepare_plan(
     std::shared_ptr<const Catalog> catalog, RowCountEstimator estimate_row_count,
     std::optional<std::string> role) {
   PrepareEnvironment environment = make_query_environment(std::move(catalog));
-  if (!uses_catalog_) environment.names.reset();
+  environment.has_only_builtin_names = !uses_catalog_;
   environment.estimate_row_count = std::move(estimate_row_count);
   environment.role = std::move(role);
   environment.literal_environment = literal_environment_.get();
   try {
     return prepare_statement(parsed_, environment, declared_types_);
   } catch (const Error&) {
-    failed_names_ = environment.names;
+    if (uses_catalog_ || !environment.names->reads.empty()) failed_names_ = environment.names;
     throw;
   }
 }

@@ -129,6 +129,33 @@ TEST_P(TransactionCatalogTest, OneBatchWriteIsRepeatedWithTheNewCatalog) {
   EXPECT_EQ(sums.results.at(0).rows.at(0), (Row{"0", "1"}));
 }
 
+TEST_P(TransactionCatalogTest, ViewHasThePrivilegesOfItsNewOwner) {
+  change_catalog(
+      "CREATE ROLE guest; CREATE VIEW sales AS SELECT sold FROM seats WHERE site = 1 AND id = 1;"
+      "GRANT ALL ON sales TO clerk");
+  run_as_user("TABLE sales");
+  change_catalog("ALTER VIEW sales OWNER TO guest");
+  EXPECT_EQ(try_as_user("TABLE sales"), "42501");
+}
+
+TEST_P(TransactionCatalogTest, DefinerTriggerHasThePrivilegesOfItsNewOwner) {
+  change_catalog(
+      "CREATE ROLE guest; CREATE TABLE audits (id integer);"
+      "CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS "
+      "'BEGIN INSERT INTO public.audits VALUES (NEW.id); RETURN NEW; END';"
+      "CREATE TRIGGER audit AFTER UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION add_audit()");
+  run_as_user(make_sale(2, 1));
+  change_catalog("ALTER FUNCTION add_audit OWNER TO guest");
+  EXPECT_EQ(try_as_user(make_sale(2, 1)), "42501");
+}
+
+TEST_P(TransactionCatalogTest, OverloadOfSessionFunctionIsConfirmed) {
+  change_catalog("CREATE FUNCTION version(integer) RETURNS integer LANGUAGE sql AS 'SELECT $1'");
+  run_as_user("SELECT version(1)");
+  change_catalog("REVOKE ALL ON FUNCTION version(integer) FROM PUBLIC");
+  EXPECT_EQ(try_as_user("SELECT version(1)"), "42501");
+}
+
 TEST_P(TransactionCatalogTest, LookupDoesNotRunAheadOfSpeculatedRows) {
   run_as_user("BEGIN");
   run_as_user(make_sale(2, 1));
