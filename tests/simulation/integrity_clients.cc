@@ -65,9 +65,15 @@ Task<> IntegrityClients::change_schema(SqlClient& client, TimePoint end_time) {
     co_await context_.sleep_for(interval);
     IntegritySchemaChange change = draw_integrity_schema_change(random, scenario_);
     std::vector<Statement>& statements = change.statements;
-    if (random.draw_chance(0.3)) {
-      const std::size_t index = random.draw_below(statements.size() + 1);
-      statements.insert(statements.begin() + std::ptrdiff_t(index),
+    const bool is_rolled_back = random.draw_chance(0.1);
+    if (is_rolled_back) {
+      statements.insert(statements.begin(), {"SAVEPOINT s"});
+      statements.push_back(draw_integrity_write(random, scenario_.get_site_count()));
+      statements.push_back({"ROLLBACK TO SAVEPOINT s"});
+    }
+    // Between the statements of a trigger's change, `settings` does not describe the trigger.
+    while (random.draw_chance(0.35)) {
+      statements.insert(random.draw_chance(0.5) ? statements.begin() : statements.end(),
                         draw_integrity_write(random, scenario_.get_site_count()));
     }
     ErrorCodes expected_errors = {error_code::unique_violation, error_code::foreign_key_violation,
@@ -75,7 +81,8 @@ Task<> IntegrityClients::change_schema(SqlClient& client, TimePoint end_time) {
                                   error_code::object_in_use};
     const Response response =
         co_await run_changes(client, std::move(statements), std::move(expected_errors));
-    if (response.is_success()) ++context_.statistics[change.kind];
+    if (response.is_success())
+      ++context_.statistics[is_rolled_back ? "schema changes rolled back" : change.kind];
   }
 }
 

@@ -118,7 +118,34 @@ std::string format_wagon_function(std::string_view timing, int weight) {
                 weight));
 }
 
+std::string format_wagon_update(int move_count, std::string_view condition) {
+  const auto format_expected_count = [](std::string_view timing) {
+    return fmt::format(
+        "expected_{0}_count = expected_{0}_count + (SELECT value FROM settings WHERE name = '{0}') "
+        "* (SELECT value FROM settings WHERE name = '{0}_weight')",
+        timing);
+  };
+  return fmt::format(
+      "UPDATE wagons SET site = {{site}}, move_count = move_count + {}, {}, {} WHERE {}",
+      move_count, format_expected_count("before"), format_expected_count("after"), condition);
+}
+
+// The trigger changes the parents of the rows that its statement inserts.
+std::vector<Statement> draw_item_trigger(Random& random) {
+  const std::string_view body = draw_choice(
+      random, {"UPDATE orders SET site = NEW.site WHERE id = NEW.order_id;",
+               "UPDATE owners SET site = NEW.site WHERE id = NEW.owner_id;",
+               "DELETE FROM orders WHERE id = NEW.order_id - 1;",
+               "INSERT INTO owners SELECT NEW.site, NEW.owner_id WHERE NEW.owner_id IS NOT NULL "
+               "ON CONFLICT DO NOTHING;"});
+  return {{format_trigger_function("change_parents", body)},
+          {fmt::format("CREATE OR REPLACE TRIGGER change_parents {} INSERT ON items FOR EACH ROW "
+                       "EXECUTE FUNCTION change_parents()",
+                       draw_choice(random, {"BEFORE", "AFTER"}))}};
+}
+
 IntegritySchemaChange draw_trigger_change(Random& random) {
+  if (random.draw_chance(0.2)) return {"triggers changed", draw_item_trigger(random)};
   const std::string_view timing = draw_choice(random, {"before", "after"});
   if (random.draw_chance(0.4)) {
     const int weight = draw_choice(random, {1, 2, 3});
@@ -242,6 +269,10 @@ std::vector<std::string> draw_integrity_schema(Random& random) {
                    integrity_wagon_count - 1),
        fmt::format("INSERT INTO seats SELECT 1, id, id / {} FROM generate_series(0, {}) id",
                    seats_per_wagon, integrity_wagon_count * seats_per_wagon - 1)});
+  if (random.draw_chance(0.4)) {
+    for (Statement& statement : draw_item_trigger(random))
+      statements.push_back(std::move(statement.text));
+  }
   return statements;
 }
 
@@ -289,28 +320,22 @@ Statement draw_integrity_write(Random& random, SiteId site_count) {
        "UPDATE tariffs SET id = {tariff} WHERE code = {code}",
        "UPDATE tariffs SET code = {code} WHERE id = {tariff}",
        "DELETE FROM tariffs WHERE id = {tariff}"});
+  // These moves may be rolled back to a savepoint, so they are not counted.
+  if (random.draw_chance(0.08))
+    pattern = format_wagon_update(0, draw_choice(random, {"id = 1", "id = 2", "id > 0"}));
   if (random.draw_chance(0.85))
     return fill_placeholders(random, site_count, std::move(pattern), random.draw_chance(0.6));
   // The transaction continues after a write that has failed partway.
   return fill_placeholders(random, site_count,
-                           "DO 'BEGIN " + pattern +
-                               "; EXCEPTION WHEN unique_violation OR foreign_key_violation THEN "
-                               "NULL; END'",
+                           fmt::format("DO $$BEGIN {}; EXCEPTION WHEN unique_violation OR "
+                                       "foreign_key_violation THEN NULL; END$$",
+                                       pattern),
                            /*uses_parameters=*/false);
 }
 
 Statement draw_wagon_move(Random& random, SiteId site_count, std::uint64_t id) {
-  return fill_placeholders(
-      random, site_count,
-      fmt::format("UPDATE wagons SET site = {{site}}, move_count = move_count + 1, "
-                  "expected_before_count = expected_before_count + "
-                  "(SELECT value FROM settings WHERE name = 'before') * "
-                  "(SELECT value FROM settings WHERE name = 'before_weight'), "
-                  "expected_after_count = expected_after_count + "
-                  "(SELECT value FROM settings WHERE name = 'after') * "
-                  "(SELECT value FROM settings WHERE name = 'after_weight') WHERE id = {}",
-                  id),
-      random.draw_chance(0.6));
+  return fill_placeholders(random, site_count, format_wagon_update(1, fmt::format("id = {}", id)),
+                           random.draw_chance(0.6));
 }
 
 IntegritySchemaChange draw_integrity_schema_change(Random& random, const Scenario& scenario) {

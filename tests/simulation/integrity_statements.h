@@ -26,7 +26,7 @@ inline constexpr std::uint64_t seats_per_wagon = 2;
 
 std::vector<std::string> draw_integrity_schema(Random& random);
 
-// Returns a write of `tariffs`, `owners`, `orders` or `items`, which may violate a constraint.
+// Returns a write that changes no `move_count`, and may violate a constraint.
 Statement draw_integrity_write(Random& random, SiteId site_count);
 
 // Returns an UPDATE that moves the wagon `id`, and adds to its expected trigger counts.
