@@ -36,5 +36,11 @@ The profile is flat. These statements take up to ten rounds and conflict often, 
 
 ## Planted defects
 
-Each `integrity_*` defect was caught within the first 25 seeds. `integrity_last_copy_not_written` is first reported as an orphan, and
-`integrity_moved_row_keeps_entry` as a lost row, because the clients' own statements read the broken copy or entry before an audit does.
+Each of the six `integrity_*` defects was caught within the first 60 seeds. `integrity_last_copy_not_written` is first reported as an orphan,
+because the audit checks foreign keys before it compares copies.
+
+## Results
+
+About 1,700 runs of three versions of the workload, before and after the transaction's catalog, with and without mirrors, upgrades and changes of nodes, found no bug in the product.
+The only failures were a mistake in the workload: a trigger that deletes orders was created before the initial rows, whose insertion then
+correctly got 23503. A seed commits only about three schema changes, so their races with writes are the least covered part.
