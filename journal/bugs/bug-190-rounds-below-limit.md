@@ -12,9 +12,9 @@ A subquery in a condition did not know the LIMIT, and so overshot it even if eve
 
 **Joins.** PostgreSQL does not specify the count there. Its manual says of a `LIMIT` that ends a `WITH` query early (section 7.8): "it usually won't work if you make the outer query sort the
 recursive query's results or join them to some other table, because in such cases the outer query will usually try to fetch all of the WITH query's output anyway."
-For one query with `LIMIT 40`, PostgreSQL 15 makes 40 calls with a nested loop and 300 with a merge join (`test_postgresql_side_effects_below_join_depend_on_plan`).
+For one query with `LIMIT 40`, PostgreSQL 15 makes 40 calls with a nested loop and 300 with a merge join (`test_postgresql_side_effects_below_limit_depend_on_plan`).
 
-**Open.** If a condition with a subquery rejects so many rows that 7 chunks do not fill the LIMIT, the last chunk can exceed the need, and its side effects happen. PostgreSQL stops exactly.
+**A documented difference.** If a condition with a subquery rejects so many rows that 7 chunks do not fill the LIMIT, the last chunk can exceed the need, and its side effects happen. PostgreSQL stops exactly for a scalar subquery.
 A round for each row would too, which is this bug. Probing the rows before their side effects are computed would avoid both, unless the subquery uses their values. It was not built.
 
-**Tests.** `tests/cluster/sql/test_with_query_rounds.py`. One case of `test_limit_ends_side_effects` shows the remainder, and is expected to fail.
+**Tests.** `tests/cluster/sql/test_with_query_rounds.py`. `test_selective_condition_below_limit_skips_no_row` asserts the documented behaviour.

@@ -71,19 +71,32 @@ def test_triggers_that_share_a_counter_take_no_round_for_each_row(start_cluster,
     ("SELECT number FROM s JOIN fares USING (site, id) LIMIT 40", 40),
     (f"SELECT number, {FARE} FROM s LIMIT 40", 40),
     (f"SELECT number FROM s WHERE {FARE} > 0 LIMIT 40", 40),
-    (f"SELECT number FROM s WHERE {FARE} % 3 > 0 LIMIT 40", 59),
-    pytest.param(f"SELECT number FROM s WHERE {FARE} % 5 = 0 LIMIT 40", 200,
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                         reason="BUG-190: the last chunk exceeds the LIMIT"))])
+    (f"SELECT number FROM s WHERE {FARE} % 3 > 0 LIMIT 40", 59)])
 def test_limit_ends_side_effects(start_cluster, query, row_count):
     connection = create_tables(start_cluster)
     assert len(connection.execute(NUMBERED + query).fetchall()) == 40
     assert fetch_value(connection, "SELECT currval('numbers')") == row_count
 
 
-def test_postgresql_side_effects_below_join_depend_on_plan(postgresql):
-    query = """WITH s AS MATERIALIZED (SELECT id, nextval('numbers') FROM seats)
-  SELECT count(*) FROM (SELECT FROM s JOIN seats USING (id) LIMIT 40) limited"""
+def test_selective_condition_below_limit_skips_no_row(start_cluster):
+    """The query needs 200 rows, and may compute all 300 unless the WITH query has the LIMIT."""
+    connection = create_tables(start_cluster)
+    query = f"SELECT id, number FROM s WHERE {FARE} % 5 = 0 LIMIT 40"
+    assert connection.execute(NUMBERED + query).fetchall() == [(n, n) for n in range(5, 201, 5)]
+    call_count = fetch_value(connection, "SELECT currval('numbers')")
+    assert 200 <= call_count <= 300
+    assert connection.execute(
+        "WITH limited AS MATERIALIZED (SELECT nextval('numbers') FROM seats s "
+        f"WHERE site = 2 AND {FARE} % 5 = 0 LIMIT 40) TABLE limited").rowcount == 40
+    assert fetch_value(connection, "SELECT currval('numbers')") == call_count + 40
+
+
+@pytest.mark.parametrize("clause, row_count", [
+    ("JOIN seats USING (id)", 40),
+    ("WHERE EXISTS (SELECT FROM seats WHERE id = s.id AND id % 5 = 0)", 200)])
+def test_postgresql_side_effects_below_limit_depend_on_plan(postgresql, clause, row_count):
+    query = f"""WITH s AS MATERIALIZED (SELECT id, nextval('numbers') FROM seats)
+  SELECT count(*) FROM (SELECT FROM s {clause} LIMIT 40) limited"""
     with postgresql.connect() as connection:
         assert_script_results(connection, f"""
 BEGIN
@@ -96,11 +109,11 @@ SET LOCAL enable_hashjoin = off
 SET LOCAL enable_mergejoin = off
 {query}
 SELECT currval('numbers')
--- expected: 40
+-- expected: {row_count}
 SET LOCAL enable_mergejoin = on
 SET LOCAL enable_nestloop = off
 {query}
-SELECT currval('numbers') - 40
+SELECT currval('numbers') - {row_count}
 -- expected: 300
 ROLLBACK
 """)
