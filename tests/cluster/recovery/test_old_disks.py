@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 
+import psycopg
 import pytest
 
 from local_cluster import EXECUTABLE, poll_until, wait_until
@@ -108,22 +109,28 @@ def test_old_disks_are_refused_after_many_leaders(start_cluster):
     wait_until(lambda: REFUSAL in cluster.read_log(2), 60)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-37: a rolled back volume serves if no other site answers")
-def test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down(start_cluster):
-    """The file `identity` keeps its inode, as it does in a snapshot of a volume."""
+@pytest.mark.parametrize("is_copy_from_0_3_0", [False, True])
+def test_unnoticed_rollback_is_refused_once_another_site_answers(start_cluster, is_copy_from_0_3_0):
+    """A snapshot of a volume keeps the inode of `identity`. Release 0.3.0 did not record it."""
     cluster = start_cluster(2, is_manual=True)
     create_legs(cluster)
     copy_disks(cluster)
     assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
     (directory, old_directory), = list_disks(cluster)
-    for site in (1, 2):
-        kill_site(cluster, site)
-    for name in ("log", "rows"):
-        shutil.rmtree(directory / name)
-        (old_directory / name).rename(directory / name)
-    if count_rows_without_site_1(cluster) == 0:
-        pytest.fail("site 2 serves without its acknowledged row")
+    if is_copy_from_0_3_0:
+        (old_directory / "inode").unlink()
+        roll_back_disks(cluster)
+    else:
+        for site in (1, 2):
+            kill_site(cluster, site)
+        for name in ("log", "rows"):
+            shutil.rmtree(directory / name)
+            (old_directory / name).rename(directory / name)
+    assert count_rows_without_site_1(cluster) == 0
+    start_site(cluster, 1)
+    wait_until(lambda: REFUSAL in cluster.read_log(2), 60)
+    with pytest.raises(psycopg.Error, match="site 2 runs on old disks"):
+        cluster.connect(2).execute("SELECT count(*) FROM legs WHERE site = 2")
 
 
 def test_rebuilt_node_does_not_verify_old_copies(start_cluster):
