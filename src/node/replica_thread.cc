@@ -64,6 +64,7 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
                               .has_mirrors_on_followers = settings.has_mirrors_on_followers,
                               .worker_thread_count = settings.worker_thread_count,
                               .max_reply_bytes = get_max_reply_bytes(settings),
+                              .requires_acceptance = settings.requires_acceptance,
                               .seed = generate_seed()};
   result.raft.force_recovery = options.is_recovery_forced;
   return result;

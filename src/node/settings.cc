@@ -137,6 +137,8 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.has_mirrors_on_followers = value.parse_boolean();
      }},
+    {"node.require_acceptance",
+     [](Settings& settings, Value value) { settings.requires_acceptance = value.parse_boolean(); }},
     {"node.gateway_threads",
      [](Settings& settings, Value value) {
        settings.sql_thread_count = value.parse_integer(0, 64);

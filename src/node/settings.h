@@ -37,6 +37,7 @@ struct Settings {
   Duration loaded_log_flush_interval = 3ms;
   std::string wan_congestion_control = "bbr";
   bool is_tls_required_on_loopback = false;
+  bool requires_acceptance = false;  // See site::ReplicaOptions.
 };
 
 // Adds `assignment`, which has the form KEY=VALUE, to `values`. Throws Error if the key is unknown

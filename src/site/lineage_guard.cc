@@ -117,6 +117,13 @@ std::string LineageGuard::describe_refusal() const {
         options_.address.site);
   }
   if (refusing_sites_ != 0) return problem_;
+  if (!is_copy()) {
+    return fmt::format(
+        "no other site has accepted the data of site {0} since its leader's node started, which "
+        "node.require_acceptance=true demands. Start another site. If the disks of site {0} are "
+        "current, you can instead restart its nodes without that setting",
+        options_.address.site);
+  }
   return fmt::format(
       "the data directories of site {0} are copies, which may be old. It serves once all other "
       "sites have accepted them. If they are current, delete the file \"inode\" in each, and "
@@ -133,6 +140,8 @@ void LineageGuard::set_copy_state(CopyState state) {
 // ones. The two stay apart until the other sites accept the former, or an operator forces one.
 bool LineageGuard::is_from_other_branch(const proto::LineageStamp& stamp) const {
   if (is_empty()) return false;
+  // A copy that has had no leader has no branch of its own, and follows the operator's choice.
+  if (stamp.is_recovery_forced() && copy_state_.kind == CopyKind::copy) return false;
   if (stamp.has_diverged() || (copy_state_.kind == CopyKind::diverged && has_original_data(stamp)))
     return stamp.branch_id() != copy_state_.branch_id;
   // A rolled back volume is no copy, so only its refusal tells.
@@ -196,6 +205,7 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_origin(get_origin());
   stamp.set_is_unverified_copy(is_copy());
   stamp.set_has_diverged(copy_state_.kind == CopyKind::diverged);
+  stamp.set_is_recovery_forced(options_.is_recovery_forced);
   stamp.set_branch_id(copy_state_.branch_id);
   stamp.set_has_old_disks(refusing_sites_ != 0 && refusal_ == proto::CONFLICT_OLD_DISKS);
   stamp.set_has_log_entries(has_log_entries_);

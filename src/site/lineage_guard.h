@@ -39,6 +39,7 @@ class LineageGuard {
     CopyState copy_state;  // These two are as in ReplicaOptions.
     std::function<void(CopyState)> on_copy_state_changed;
     bool is_recovery_forced = false;
+    bool requires_acceptance = false;  // As in ReplicaOptions.
   };
 
   LineageGuard(const Options& options, const ReplicatedState& state,
@@ -75,15 +76,19 @@ class LineageGuard {
 
   // True for a moment after a whole site has started, until all other sites have accepted its data,
   // or one has and no other objects. If none answers, it serves anyway, unless its files are
-  // copies.
+  // copies, or with Options::requires_acceptance.
   bool is_awaiting_acceptance(TimePoint now) const;
-  // True if another site refuses this site's data, or if that is a copy that not all other sites
-  // have accepted. It must then not be served.
-  bool is_site_refused() const { return refusing_sites_ != 0 || is_copy() || is_fenced(); }
+  // True if another site refuses this site's data, if that is a copy that not all other sites have
+  // accepted, or if it lacks a required acceptance. It must then not be served.
+  bool is_site_refused() const {
+    return refusing_sites_ != 0 || is_copy() || is_fenced() || lacks_required_acceptance();
+  }
   // Requires is_site_refused(). A copy becomes get_problem() once it has waited for acceptance.
   std::string describe_refusal() const;
   // Describes the last conflict that keeps this node from serving. Empty if there was none.
-  std::string get_problem() const { return is_fenced() ? describe_refusal() : problem_; }
+  std::string get_problem() const {
+    return is_fenced() || lacks_required_acceptance() ? describe_refusal() : problem_;
+  }
 
  private:
   struct Leadership {
@@ -117,6 +122,9 @@ class LineageGuard {
   void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
   bool is_copy() const { return copy_state_.kind != CopyKind::original; }
   bool is_fenced() const { return is_fenced_ || state_.get_lineage().is_fenced(); }
+  bool lacks_required_acceptance() const {
+    return options_.requires_acceptance && leadership_ && !is_accepted_;
+  }
   bool precedes_restore(const proto::SitePosition& own_site, const raft::Status& status) const;
   bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
   bool is_from_other_branch(const proto::LineageStamp& stamp) const;

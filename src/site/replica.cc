@@ -86,7 +86,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                             options.topology.sites.size(), options.supported_version),
         lineage_guard_({options.address, static_cast<SiteId>(options.topology.sites.size()),
                         get_founding_node_count(options), options.seed, options.copy_state,
-                        options.on_copy_state_changed, options.raft.force_recovery},
+                        options.on_copy_state_changed, options.raft.force_recovery,
+                        options.requires_acceptance},
                        state_, std::bind_front(&ReplicaEnvironment::log_event, &environment)),
         raft_log_(raft::create_replicated_log(
             options.raft,

@@ -57,6 +57,8 @@ struct ReplicaOptions {
   std::size_t retained_decision_count = 1024;
   // The simulation lowers it to model the nodes of an earlier release.
   ClusterVersion supported_version = latest_cluster_version;
+  // A site that has started does not serve until another site has accepted its data.
+  bool requires_acceptance = false;
   std::uint64_t seed = 0;  // Must differ after every restart.
   CopyState copy_state;
   // Must make the new value durable.

@@ -133,6 +133,39 @@ def test_unnoticed_rollback_is_refused_once_another_site_answers(start_cluster, 
         cluster.connect(2).execute("SELECT count(*) FROM legs WHERE site = 2")
 
 
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+def test_restarted_site_waits_for_a_required_acceptance(start_cluster, is_rolled_back):
+    cluster = start_cluster(2, is_manual=True, settings=["node.require_acceptance=true"])
+    create_legs(cluster)
+    copy_disks(cluster)
+    assert cluster.poll_query("INSERT INTO legs VALUES (1, 1), (2, 1)", timeout_s=60)
+    (directory, old_directory), = list_disks(cluster)
+    for site in (1, 2):
+        kill_site(cluster, site)
+    if is_rolled_back:
+        for name in ("log", "rows"):
+            shutil.rmtree(directory / name)
+            (old_directory / name).rename(directory / name)
+    query = "SELECT count(*) FROM legs WHERE site = 2"
+
+    def is_refused(cause):
+        try:
+            row_count = fetch_value(cluster.connect(2), query)
+        except psycopg.Error as error:
+            return cause in str(error)
+        pytest.fail(f"site 2 serves, with row_count={row_count}")
+
+    start_site(cluster, 2)
+    wait_until(lambda: is_refused("node.require_acceptance"), 60)
+    start_site(cluster, 1)
+    if is_rolled_back:
+        wait_until(lambda: is_refused("site 2 runs on old disks"), 60)
+    else:
+        assert cluster.poll_query(query, site=2, timeout_s=60).fetchone() == (1,)
+        kill_site(cluster, 1)
+        assert cluster.poll_query(query, site=2, timeout_s=60).fetchone() == (1,)
+
+
 def test_rebuilt_node_does_not_verify_old_copies(start_cluster):
     cluster = start_cluster(2, 3, is_manual=True, settings=["raft.checkpoint_entries=100"])
     create_legs(cluster)

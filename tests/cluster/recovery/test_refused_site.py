@@ -167,8 +167,6 @@ def test_copy_that_missed_the_acceptance_ends_a_blocked_recovery(start_cluster):
     assert cluster.poll_query(COUNT_BY_SITE, timeout_s=60).fetchone() == (1, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-432: a forced copy that has had a leader ignores another copy")
 def test_forced_copy_that_had_a_leader_joins_an_unused_copy(start_cluster):
     cluster = start_cluster(3, 3, is_manual=True)
     commit_after_copy(cluster)
@@ -184,9 +182,9 @@ def test_forced_copy_that_had_a_leader_joins_an_unused_copy(start_cluster):
     unused_copy.rename(cluster.get_data_directory(2, 2))
     cluster.start_node(2, 2)
     force_recovery(cluster)
-    query = "SELECT count(*) FROM legs WHERE site = 2"
-    if cluster.poll_query(query, site=2, timeout_s=15) is None:
-        pytest.fail("the site does not serve")
+    start_site(cluster, 3)  # The recovery job needs every site.
+    cursor = cluster.poll_query(COUNT_BY_SITE, site=2, timeout_s=60)
+    assert cursor and cursor.fetchone() == (1, 0)
 
 
 def test_second_forced_recovery_from_one_copy_repeats_no_id(start_cluster):
