@@ -77,6 +77,8 @@ Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const 
 void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   const proto::GatewayAddress& gateway = request.gateway();
   gateway_heard_times_[get_gateway_key(gateway)] = context_.now;
+  statistics_.commit_count += request.uncoordinated_commit_count();
+  statistics_.read_only_commit_count += request.uncoordinated_commit_count();
   if (request.has_round())
     return receive_round(gateway, std::move(*request.mutable_round()), request.is_maintenance());
   if (request.has_status()) {

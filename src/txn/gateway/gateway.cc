@@ -110,7 +110,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   }
 
   TimePoint get_next_deadline() const override {
-    const bool is_idle = attempts_.empty() && calls_.empty() && abandon_times_.empty();
+    const bool is_idle = attempts_.empty() && calls_.empty() && abandon_times_.empty() &&
+                         uncoordinated_commit_count_ == 0;
     const TimePoint sweep_time =
         std::min(is_idle ? TimePoint::max() : next_sweep_time_, router_.get_next_deadline());
     return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
@@ -207,6 +208,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
                                                 TimePoint start_time) override {
     return std::make_unique<Attempt>(*this, session_id, start_time);
   }
+
+  void record_uncoordinated_commit() override { ++uncoordinated_commit_count_; }
 
   void request_position(std::uint64_t request_number) override {
     proto::GatewayRequest request = make_request();
@@ -461,9 +464,12 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
 
   void sweep_timeouts(TimePoint now) {
     next_sweep_time_ = now + sweep_interval;
-    if (!attempts_by_id_.empty() && now >= next_heartbeat_time_) {
+    if ((!attempts_by_id_.empty() || uncoordinated_commit_count_ > 0) &&
+        now >= next_heartbeat_time_) {
       next_heartbeat_time_ = now + heartbeat_interval;
-      environment_.send_request(make_request());
+      proto::GatewayRequest heartbeat = make_request();
+      heartbeat.set_uncoordinated_commit_count(std::exchange(uncoordinated_commit_count_, 0));
+      environment_.send_request(std::move(heartbeat));
     }
     absl::erase_if(id_waiters_, [this](Handle handle) { return !attempts_.contains(handle); });
     if (!id_waiters_.empty()) request_id_block(now);
@@ -538,6 +544,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   TimePoint next_abandon_resend_time_;
   TimePoint next_sweep_time_;
   TimePoint next_heartbeat_time_;
+  std::uint64_t uncoordinated_commit_count_ = 0;  // Since the last heartbeat.
 };
 
 }  // namespace

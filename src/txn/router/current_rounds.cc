@@ -278,6 +278,7 @@ proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteM
       request.parts(), [this](const auto& part) { return part.site() != router_.home_site; });
   if (is_remote || (round.commit() && has_remote_writes_)) ++round_trips_[cause];
   if (!attempt_) attempt_ = router_.environment.begin_attempt(session_id_, start_time_);
+  has_sent_commit_ = has_sent_commit_ || round.commit();
   if (round.commit()) attempt_->set_catalog_listener(catalog_listener_);
   return request;
 }

@@ -66,6 +66,8 @@ class CurrentRounds {
   bool has_unlocked_results() const {
     return find_sites(&OperationList::has_unlocked_results) != 0;
   }
+  // True if a coordinator was asked to commit, which includes release_locks().
+  bool has_sent_commit() const { return has_sent_commit_; }
   bool has_used_snapshot() const { return has_used_snapshot_; }
   bool has_failed_validation() const { return has_failed_validation_; }
   TransactionId get_id() const { return attempt_ ? attempt_->get_id() : TransactionId{}; }
@@ -121,6 +123,7 @@ class CurrentRounds {
   LocalCopies::Position first_position_;      // Null until a round tries to speculate.
   bool has_changed_schema_ = false;
   bool has_snapshot_reads_ = false;  // They are listed, and have not been sent since.
+  bool has_sent_commit_ = false;
   bool has_used_snapshot_ = false;
   bool has_discarded_reads_ = false;
   std::size_t read_byte_count_ = 0;

@@ -123,6 +123,11 @@ Task<> RoutedTransaction::run_client_round() {
     if (has_failed && !round_.has_savepoint()) {
       end_transaction(Error(error_code::in_failed_sql_transaction, "the transaction was aborted"));
     }
+    // As at the coordinator, the nodes' own transactions are not counted.
+    if (round_.commit() && !has_failed && first_operation_ && session_id_ != 0 &&
+        !current_.has_sent_commit()) {
+      router_.environment.record_uncoordinated_commit();
+    }
     deliver_later(std::move(result));
   } catch (const Error& error) {
     end_transaction(error_ && error.code == error_code::query_canceled ? *error_ : error);

@@ -25,6 +25,8 @@ class RouterEnvironment : public SnapshotClient::Environment {
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual std::unique_ptr<LockingAttempt> begin_attempt(std::uint32_t session_id,
                                                         TimePoint start_time) = 0;
+  // Counts a client's read-only transaction that has committed without a coordinator.
+  virtual void record_uncoordinated_commit() = 0;
   virtual void request_position(std::uint64_t request_number) = 0;
   // Runs `work` on a worker thread, then `on_done` on the gateway's.
   virtual void run_in_background(std::function<void()> work, std::function<void()> on_done) = 0;

@@ -9,8 +9,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from http_client import fetch_path, fetch_status, get_credentials
-from local_cluster import REPOSITORY, wait_until
+from local_cluster import REPOSITORY, poll_until, wait_until
 from log_readers import create_backup, follow_changes, run_archive
+from support import BY_SITE
 
 
 def fetch_metrics(cluster, node):
@@ -95,6 +96,36 @@ def test_only_the_leader_reports_the_metrics_of_its_site(cluster, table_name):
     follower_metrics = fetch_metrics(cluster, cluster.get_nodes(1)[1])
     assert follower_metrics["interlock_leader"].value == 0
     assert "interlock_commits_total" not in follower_metrics
+
+
+def test_reads_are_counted_once_at_any_node(start_cluster):
+    cluster = start_cluster(2)
+    leader = cluster.wait_for_leader(1)
+    with cluster.connect(1) as connection:
+        connection.execute(f"""
+            CREATE TABLE seats (site integer, id integer, PRIMARY KEY (site, id)) {BY_SITE};
+            INSERT INTO seats VALUES (1, 1), (2, 1)""")
+
+    def fetch_counts():
+        metrics = fetch_metrics(cluster, leader)
+        return [metrics[f"interlock_{name}_total"].value
+                for name in ("commits", "read_only_commits")]
+
+    expected_counts = fetch_counts()
+    read = "SELECT id FROM seats WHERE site = {} AND id = 1"
+    transactions = [[read.format(1)], [read.format(2)], ["SELECT count(*) FROM seats"],
+                    ["BEGIN READ ONLY", read.format(1), read.format(2), "COMMIT"],
+                    ["BEGIN READ ONLY DEFERRABLE", read.format(2), "COMMIT"]]
+    for node in cluster.get_nodes(1):
+        with cluster.connect(1, node["node"]) as connection:
+            for staleness in ("0", "10s"):
+                connection.execute(f"SET interlock.max_staleness = '{staleness}'")
+                for statements in transactions:
+                    for statement in statements:
+                        connection.execute(statement)
+                    expected_counts = [count + 1 for count in expected_counts]
+    poll_until(lambda: fetch_counts() == expected_counts, 30)
+    assert fetch_counts() == expected_counts
 
 
 def test_alert_rules_use_only_metrics_that_exist(start_cluster, tmp_path):
