@@ -36,6 +36,7 @@ proto::Error make_abandoned_error() {
 // `predicted_locks` is empty, or a proto::Part with one operation, which then runs first.
 void move_parts(std::string predicted_locks, proto::EncodedPart& part, proto::Execute& execute) {
   if (!predicted_locks.empty()) {
+    execute.set_has_predicted_locks(true);
     proto::PartResult empty_result;
     empty_result.add_results();
     proto::ValidatedPart& predicted = *execute.add_earlier_parts();

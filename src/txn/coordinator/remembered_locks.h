@@ -13,7 +13,8 @@ namespace interlock::txn {
 
 // The locks that the earlier attempts of a transaction reached. Its next attempt requests them in
 // its first round, so it does not collect them one by one while others collect them in another
-// order. A wrong prediction only locks rows that the attempt does not use.
+// order. A wrong prediction locks rows that the attempt does not use, and LockWaits skips those
+// that stay locked.
 class RememberedLocks {
  public:
   // Replaces the locks at `site` by those of `encoded_report`, a proto::LockReport, unless it is

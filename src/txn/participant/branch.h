@@ -45,6 +45,15 @@ struct LockWait {
   // For a lock with a precedence: its holders at the start, or at the last extension.
   std::vector<TransactionId> earlier_holders;
   bool has_preempted = false;
+  Duration earlier_wait_time{};  // Of a SkippedWait, by which `start_time` was moved back.
+};
+
+// A wait for a predicted lock that ended without the lock. It counts towards the timeout if the
+// transaction then needs that lock, and waits for the same blocker.
+struct SkippedWait {
+  std::string key;
+  TransactionId blocker{};
+  Duration wait_time{};
 };
 
 // A lock or a reservation that a later operation may upgrade.
@@ -84,6 +93,7 @@ struct RoundProgress {
   PartQueue parts;
   std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null unless it is running.
   std::size_t part_byte_count = 0;
+  bool is_part_predicted = false;  // It has only an earlier attempt's locks, which may be skipped.
   TimePoint deadline;
   std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.
   absl::InlinedVector<LockStep, 4> steps;
@@ -143,6 +153,9 @@ struct Branch {
   bool has_committed = false;             // With or without writes here.
   bool has_large_rows = false;            // Its lock reports omit all rows.
   TimePoint expected_abort_time;          // From a TimeoutNotice.
+  std::unique_ptr<SkippedWait> skipped_wait;
+  TimePoint start_time;  // Of its first round. 0 if it was restored from the log.
+  TimePoint first_caused_timeout_time = TimePoint::max();  // Of a waiter behind it.
 
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;

@@ -22,6 +22,10 @@ constexpr Duration timeout_beside_table_locker = 400ms;
 constexpr Duration min_preemption_age = kv::transaction_timeout + 5s;
 // An older holder is never preempted, or a client that can never commit would make it starve.
 constexpr Duration max_preempted_age = 2 * min_preemption_age;
+// The longest wait for a predicted lock, but see get_skip_time().
+constexpr Duration max_predicted_wait = 1s;
+// A holder that has been at this site for so long is taken to be slow, and not deadlocked.
+constexpr Duration min_slow_holder_age = 1s;
 
 const lock::LockRequest& get_request(const Branch& branch) {
   return branch.round->steps[branch.round->next_step].request;
@@ -43,6 +47,16 @@ bool may_preempt(proto::Precedence waiter, proto::Precedence holder) {
 // True if the client chose the timeout, which is then never extended.
 bool has_fixed_timeout(const Branch& branch) {
   return branch.round->request.timeouts_us_size() <= 1;
+}
+
+// Returns when `branch` gives up a predicted lock, whatever its timeout.
+TimePoint get_skip_time(const Branch& branch) {
+  if (!branch.round->is_part_predicted) return TimePoint::max();
+  const LockWait& wait = *branch.round->wait;
+  // That is an old retry in the round for its stalled lock, where it blocks no other rows.
+  const bool has_longer_wait =
+      has_priority(branch.rank) && wait.held_lock_count == 0 && !has_fixed_timeout(branch);
+  return wait.start_time + (has_longer_wait ? max_priority_timeout_with_locks : max_predicted_wait);
 }
 
 bool outranks(const Branch& first, const Branch& second) {
@@ -69,13 +83,15 @@ bool is_starving_beside(const Branch& branch, const Branch& locker) {
 
 LockWaits::LockWaits(LeaderContext& context, const BranchMap& branches,
                      const lock::LockTable& lock_table, KeyDescriber describe_key,
-                     AbortHandler abort_round, RequeueHandler requeue_request)
+                     AbortHandler abort_round, RequeueHandler requeue_request,
+                     SkipHandler skip_predicted_locks)
     : context_(context),
       branches_(branches),
       lock_table_(lock_table),
       describe_key_(std::move(describe_key)),
       abort_round_(std::move(abort_round)),
       requeue_request_(std::move(requeue_request)),
+      skip_predicted_locks_(std::move(skip_predicted_locks)),
       statistics_(context.site) {}
 
 void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
@@ -89,11 +105,18 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
       timeout_us * context_.random.draw_uniform(min_factor, 1 + timeout_jitter)));
   LockWait& wait = round.wait.emplace(
       LockWait{context_.now, std::min(timeout, round.deadline - context_.now), held_lock_count});
+  if (const SkippedWait* skipped = branch.skipped_wait.get();
+      skipped != nullptr && skipped->key == get_request(branch).key &&
+      skipped->blocker == get_first_blocker(branch.id)) {
+    wait.earlier_wait_time = skipped->wait_time;
+    wait.start_time -= skipped->wait_time;
+    branch.skipped_wait.reset();
+  }
   if (get_wait_precedence(branch) != proto::PRECEDENCE_NONE)
     wait.earlier_holders = lock_table_.get_blocking_holders(branch.id);
   const Duration notice_lead = get_notice_lead(branch);
   wait.is_notice_pending = notice_lead > 0us;
-  set_timer(branch, context_.now + std::max(wait.timeout - notice_lead, Duration{}));
+  set_timer(branch, std::max(wait.start_time + wait.timeout - notice_lead, context_.now));
   statistics_.record_wait(get_request(branch).key, context_.now);
   if (break_local_deadlocks(branch.id) && has_unhealthy_site()) handle_stalled_holders(branch);
 }
@@ -104,10 +127,12 @@ void LockWaits::end_wait(Branch& branch) {
   timers_.erase({wait->timer_time, branch.id});
   proto::PartResult& result = branch.round->result;
   result.set_lock_wait_count(result.lock_wait_count() + 1);
-  result.set_lock_wait_us(result.lock_wait_us() + (context_.now - wait->start_time).count());
+  result.set_lock_wait_us(result.lock_wait_us() +
+                          (context_.now - wait->start_time - wait->earlier_wait_time).count());
 }
 
 void LockWaits::set_timer(Branch& branch, TimePoint time) {
+  time = std::min(time, get_skip_time(branch));
   timers_.erase({std::exchange(branch.round->wait->timer_time, time), branch.id});
   timers_.emplace(time, branch.id);
 }
@@ -115,6 +140,7 @@ void LockWaits::set_timer(Branch& branch, TimePoint time) {
 void LockWaits::run_next_timer() {
   Branch& branch = *find_branch(branches_, timers_.begin()->second);
   LockWait& wait = *branch.round->wait;
+  if (context_.now >= get_skip_time(branch)) return skip_predicted_wait(branch);
   if (std::exchange(wait.is_notice_pending, false)) {
     send_timeout_notice(branch);
     return set_timer(branch, wait.start_time + wait.timeout);
@@ -317,7 +343,28 @@ bool LockWaits::extend_catalog_wait(Branch& branch) {
   return true;
 }
 
+// A skip prolongs a deadlock by a round trip, which cost up to 13% of the throughput. So a wait
+// that is probably in one aborts. See journal/predicted_locks.md.
+bool LockWaits::skips_instead_of_abort(const Branch& branch) const {
+  if (!branch.round->is_part_predicted) return false;
+  const LockWait& wait = *branch.round->wait;
+  if (has_fixed_timeout(branch) || wait.held_lock_count == 0) return true;
+  return std::ranges::any_of(lock_table_.get_blocking_holders(branch.id), [&](TransactionId id) {
+    const Branch& holder = *find_branch(branches_, id);
+    return holder.first_caused_timeout_time < wait.start_time ||
+           context_.now - holder.start_time >= min_slow_holder_age;
+  });
+}
+
+void LockWaits::skip_predicted_wait(Branch& branch) {
+  branch.skipped_wait = std::make_unique<SkippedWait>(
+      SkippedWait{std::string(get_request(branch).key), get_first_blocker(branch.id),
+                  context_.now - branch.round->wait->start_time});
+  skip_predicted_locks_(branch);
+}
+
 void LockWaits::expire_wait(Branch& branch) {
+  if (skips_instead_of_abort(branch)) return skip_predicted_wait(branch);
   const LockWait& wait = *branch.round->wait;
   const lock::LockRequest& request = get_request(branch);
   const TransactionId holder = get_first_blocker(branch.id);
@@ -339,6 +386,9 @@ void LockWaits::expire_wait(Branch& branch) {
 
 void LockWaits::record_timeout(const Branch& branch, TransactionId blocker) {
   const LockWait& wait = *branch.round->wait;
+  if (Branch* holder = find_branch(branches_, blocker)) {
+    holder->first_caused_timeout_time = std::min(holder->first_caused_timeout_time, context_.now);
+  }
   statistics_.record_timeout({context_.now, branch.id, blocker,
                               std::string(get_request(branch).key), wait.held_lock_count,
                               std::min(wait.timeout, context_.now - wait.start_time)});
@@ -356,6 +406,10 @@ bool LockWaits::break_local_deadlocks(TransactionId waiter) {
     });
     const TransactionId blocker = victim_id + 1 == cycle.end() ? cycle.front() : victim_id[1];
     Branch& victim = *find_branch(branches_, *victim_id);
+    if (skips_instead_of_abort(victim)) {
+      skip_predicted_wait(victim);
+      continue;
+    }
     const kv::KeyDescription key = describe_key_(get_request(victim).key);
     Error error(error_code::deadlock_detected,
                 fmt::format("deadlock detected on table \"{}\", key {}, at site {}", key.table_name,
@@ -392,6 +446,7 @@ void LockWaits::handle_stalled_holders(Branch& branch) {
     }
     if (find_branch(branches_, holder)->state != Branch::State::prepared) continue;
     if (is_suspected && branch.round->wait->held_lock_count == 0) continue;
+    if (branch.round->is_part_predicted) return skip_predicted_wait(branch);
     const kv::KeyDescription key = describe_key_(get_request(branch).key);
     return abort_round_(branch,
                         make_in_doubt_error(holder, key.table_name, key.key_text, context_.site));

@@ -26,9 +26,12 @@ class LockWaits {
   using AbortHandler = std::function<void(Branch&, const Error&)>;
   // Queues the branch's waiting request again with `priority`. A holder must conflict with it.
   using RequeueHandler = std::function<void(Branch&, lock::Priority)>;
+  // Ends the branch's wait, and continues its round without the rest of the predicted locks.
+  using SkipHandler = std::function<void(Branch&)>;
 
   LockWaits(LeaderContext& context, const BranchMap& branches, const lock::LockTable& lock_table,
-            KeyDescriber describe_key, AbortHandler abort_round, RequeueHandler requeue_request);
+            KeyDescriber describe_key, AbortHandler abort_round, RequeueHandler requeue_request,
+            SkipHandler skip_predicted_locks);
 
   // Call it before each request. Returns true if `branch` has just become a *table locker*, with
   // priority: a schema change, or a write of all of a table's rows at this site.
@@ -74,6 +77,9 @@ class LockWaits {
   void preempt_holders(Branch& branch);
   void send_preemption(const Branch& waiter, TransactionId holder, bool is_forced);
   void expire_wait(Branch& branch);
+  // True if `branch`, whose wait must end, goes on without the lock, which it may not need.
+  bool skips_instead_of_abort(const Branch& branch) const;
+  void skip_predicted_wait(Branch& branch);
   // Returns false if `waiter` is not waiting any more.
   bool break_local_deadlocks(TransactionId waiter);
   void record_timeout(const Branch& branch, TransactionId blocker);
@@ -88,6 +94,7 @@ class LockWaits {
   KeyDescriber describe_key_;
   AbortHandler abort_round_;
   RequeueHandler requeue_request_;
+  SkipHandler skip_predicted_locks_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> timers_;  // One for each wait.
   absl::btree_set<TransactionId> table_lockers_;                 // Some may have ended.
   ContentionStatistics statistics_;

@@ -94,7 +94,8 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       waits_(
           context, branches, lock_table, [this](std::string_view key) { return describe_key(key); },
           [this](Branch& branch, const Error& error) { listener_.on_round_aborted(branch, error); },
-          std::bind_front(&RoundExecutor::requeue_request, this)) {}
+          std::bind_front(&RoundExecutor::requeue_request, this),
+          std::bind_front(&RoundExecutor::skip_predicted_locks, this)) {}
 
 void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->is_aborted = false;
@@ -104,6 +105,8 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
   branch.round = std::make_unique<RoundProgress>();
   branch.round->deadline = context_.now + Duration(request.remaining_us());
+  branch.round->is_part_predicted = request.has_predicted_locks();
+  if (branch.start_time == TimePoint{}) branch.start_time = context_.now;
   branch.round->parts = PartQueue(request);
   branch.round->request = std::move(request);
   end_claims(branch);
@@ -432,6 +435,14 @@ void RoundExecutor::requeue_request(Branch& branch, lock::Priority priority) {
   lock_table_.set_priority(branch.id, priority);
   const LockStatus status = request_lock(branch, branch.round->steps[branch.round->next_step]);
   CHECK(status == LockStatus::waiting);
+}
+
+void RoundExecutor::skip_predicted_locks(Branch& branch) {
+  resume_round(branch.id, Suspension::lock_wait);
+  waits_.end_wait(branch);
+  add_wakeups(lock_table_.cancel_wait(branch.id));
+  branch.round->next_step = branch.round->steps.size();
+  continue_round(branch);
 }
 
 LockStatus RoundExecutor::request_lock(const Branch& branch, LockStep& step) {

@@ -116,6 +116,7 @@ class RoundExecutor {
   void decline_round(Branch& branch);
   lock::LockStatus request_lock(const Branch& branch, LockStep& step);
   void requeue_request(Branch& branch, lock::Priority priority);
+  void skip_predicted_locks(Branch& branch);
   void release_unused_assignments(Branch& branch, OperationRun& run);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   std::optional<Error> find_version_error(const Branch& branch,

@@ -182,6 +182,49 @@ TEST_F(ContentionTest, RetryOnAnotherConnectionRequestsItsEarlierLocksWithItsSec
               ElementsAre(Row{"0", "0"}));
 }
 
+// The parameters are lock_timeout in ms (0 for learned timeouts), the count of failed attempts, and
+// the count of statements before the one that differs.
+class AbandonedRetryTest : public ContentionTest,
+                           public testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(AbandonedRetryTest, TransactionOnAFreeRowCommitsSoon) {
+  const auto [lock_timeout_ms, attempt_count, common_count] = GetParam();
+  SqlClient& holder = connect_client(2);
+  SqlClient& client = connect_client(1);
+  run_query(holder, "BEGIN;" + make_update(2, 1));
+  run_query(client, fmt::format("SET lock_timeout = {}", lock_timeout_ms));
+  std::vector<std::string> statements;
+  for (int id = 1; id <= common_count; ++id) statements.push_back(make_update(1, id));
+  statements.push_back(make_update(2, 1));
+  for (int count = 0; count < attempt_count; ++count) fail_transaction(client, statements);
+
+  for (const int free_id : {2, 3}) {
+    statements.back() = make_update(2, free_id);
+    const TimePoint start_time = get_time();
+    run_query(client, "BEGIN");
+    for (const std::string& text : statements) run_query(client, text);
+    run_query(client, "COMMIT");
+    EXPECT_LT(get_time() - start_time, free_id == 2 ? 3s : 1s) << "free_id=" << free_id;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, AbandonedRetryTest,
+                         testing::Combine(testing::Values(0, 200, 3000),
+                                          testing::Values(1, 2, 3, 4, 6), testing::Values(1, 3)));
+
+TEST_F(ContentionTest, WaitForARememberedLockCountsTowardsLockTimeout) {
+  SqlClient& holder = connect_client(2);
+  SqlClient& client = connect_client(1);
+  run_query(holder, "BEGIN;" + make_update(2));
+  run_query(client, "SET lock_timeout = '2s'");
+  for (int count = 0; count < 6; ++count) {
+    const TimePoint start_time = get_time();
+    fail_transaction(client, {make_update(1), make_update(2)});
+    EXPECT_GE(get_time() - start_time, 2s) << "count=" << count;
+    EXPECT_LT(get_time() - start_time, 3s) << "count=" << count;
+  }
+}
+
 TEST_F(ContentionTest, LockedRowIsReadAndWrittenAtHome) {
   SqlClient& client = connect_client(1);
   run_query(client, make_update(1));  // The home site decodes the table's descriptor.
