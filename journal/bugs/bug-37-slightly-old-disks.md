@@ -34,4 +34,4 @@ The `ctime` of a file shows a copy into place, but a snapshot restores it too. N
 A site that was moved by copying its files needs all other sites once, or the deletion of its `inode` files.
 
 **Tests.** `test_slightly_old_disk_is_refused_after_a_restart_of_all_sites` in `tests/cluster/storage/test_log_damage.py`; `test_old_disks.py`.
-There, `test_rolled_back_volume_serves_no_old_rows_while_other_sites_are_down` shows the remainder, and is expected to fail.
+There, `test_unnoticed_rollback_is_refused_once_another_site_answers` asserts the remainder, which is a documented limit.

@@ -1,4 +1,4 @@
-# BUG-393 (open): copies from before the upgrade count as original
+# BUG-393: copies from before the upgrade count as original
 
 **Found by** an independent tester (a model). 0.3.0 notices no copies.
 
@@ -12,4 +12,4 @@ Its current disks then returned one at a time, and were refused. After the force
 - Treating every directory without the file as a copy.
 - Comparing the change and modification times of `identity`. An earlier `chown` separates them too, and `cp -r` does not.
 
-**Test.** `test_copy_from_before_the_upgrade_serves_no_old_rows` in `tests/cluster/recovery/test_old_disks.py`, expected to fail.
+**Test.** `test_unnoticed_rollback_is_refused_once_another_site_answers` in `tests/cluster/recovery/test_old_disks.py` asserts this behaviour. The changelog has the upgrade step.
