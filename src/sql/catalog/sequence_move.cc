@@ -268,7 +268,8 @@ CounterPlan SequenceMovePlanner::refuse_reservation(Point received, Point next) 
     // A larger extent is more likely that of a constant, which the next attempt repeats.
     const Point last =
         extent <= (end_ - first) / 2 ? first + extent : std::max(first, next - step_);
-    plan = restart_at(to_bounded_value(last), true, single_next_);
+    // The caller repeats its nextval(), which a single counter would have answered once.
+    plan = restart_at(to_bounded_value(last), true, single_next_ - step_);
     plan.spare_range = {to_bounded_value(first), to_bounded_value(last)};
   }
   plan.has_conflict = true;

@@ -24,6 +24,8 @@ class JobTransaction : public StatementContext {
   virtual Task<StatementResult> run_query(std::string text,
                                           std::shared_ptr<const Catalog> catalog) = 0;
   virtual Task<> commit_writes() = 0;
+  // Gives it the rank of a schema change. Call it before the first round.
+  virtual void raise_priority() = 0;
 
   Task<proto::OperationResult> run_operation(SiteId site, proto::Operation operation);
 };

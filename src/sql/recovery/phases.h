@@ -18,15 +18,15 @@ Task<bool> install_newest_catalog(RecoveryStep& step);
 // Makes the rows of those tables agree with their definition. It adds the entries of new indexes,
 // moves each row that violates a new constraint to `recovered_*`, and copies all rows there if a
 // column was dropped.
-Task<bool> recover_stale_rows(RecoveryStep& step);
+Task<bool> recover_stale_rows(RecoveryStep& step, std::uint32_t row_count);
 // True if recover_stale_rows() has work for rows that were written under the definition `stale`.
 bool needs_row_recovery(const Table& stale, const Table& table);
 // True if a site with the definition `stale` may lack entries that readers of `index` expect.
 bool may_lack_entries(const Table& stale, const Index& index);
 
 // Makes every copy of each replicated table equal that of the first source site. It saves each row
-// that it overwrites or erases.
-Task<bool> recover_replicas(RecoveryStep& step);
+// that it overwrites or erases. With `reads_sites_in_turn`, a round has the page of only one site.
+Task<bool> recover_replicas(RecoveryStep& step, bool reads_sites_in_turn);
 
 // Makes the entries of each global key match its table's rows. A key with a duplicate becomes
 // invalid, and an invalid one without any becomes ready.

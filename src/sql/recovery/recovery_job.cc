@@ -81,6 +81,9 @@ class RecoveryJob final : public Job {
     }
     if (phase_ == Progress::GLOBAL_KEYS && page_size_.record_failure(*failure))
       key_failure_ = failure;
+    if (phase_ == Progress::STALE_ROWS) stale_page_size_.record_failure(*failure);
+    has_exceeded_limit_ |= failure->code == error_code::program_limit_exceeded;
+    has_lost_conflict_ |= failure->code == error_code::deadlock_detected;
     co_await record_status(describe_failure(*failure));
     throw Error(*failure);
   }
@@ -125,6 +128,7 @@ class RecoveryJob final : public Job {
       if (!is_first_step || !status_.starts_with(phase_descriptions[phase_]))
         co_await record_status(std::string(phase_descriptions[phase_]));
       RecoveryStep step(context_, steps, *catalog);
+      if (has_lost_conflict_) step.raise_priority();
       if (phase_ == Progress::COMPLETION) co_return co_await complete_recovery(step);
       if (co_await run_phase(step)) {
         step.get_progress().set_phase(static_cast<Progress::Phase>(phase_ + 1));
@@ -132,6 +136,7 @@ class RecoveryJob final : public Job {
       }
       co_await step.commit(static_cast<double>(phase_) / Progress::Phase_ARRAYSIZE);
       if (phase_ == Progress::GLOBAL_KEYS) page_size_.record_success(context_);
+      if (phase_ == Progress::STALE_ROWS) stale_page_size_.record_success(context_);
       if (phase_ == Progress::CATALOG || !step.get_catalog_change().writes.empty()) catalog.reset();
     }
   }
@@ -171,9 +176,9 @@ class RecoveryJob final : public Job {
       case Progress::CATALOG:
         co_return co_await install_newest_catalog(step);
       case Progress::STALE_ROWS:
-        co_return co_await recover_stale_rows(step);
+        co_return co_await recover_stale_rows(step, stale_page_size_.start_page(step));
       case Progress::REPLICAS:
-        co_return co_await recover_replicas(step);
+        co_return co_await recover_replicas(step, has_exceeded_limit_);
       case Progress::GLOBAL_KEYS:
         if (!key_failure_)
           co_return co_await recover_global_keys(step, page_size_.start_page(step));
@@ -222,6 +227,10 @@ class RecoveryJob final : public Job {
   Progress::Phase phase_ = Progress::START;
   std::string status_;
   PageSize page_size_{PageSize::max_entry_page_factor};
+  PageSize stale_page_size_;  // The entries of a page can be far larger than its rows.
+  // A step locks ranges at all sites, so without priority it loses to continuous writers.
+  bool has_lost_conflict_ = false;
+  bool has_exceeded_limit_ = false;   // As the copies of one large row do together.
   std::optional<Error> key_failure_;  // Why the current global key cannot be rebuilt.
 };
 

@@ -33,6 +33,7 @@ class RecoveryStep {
   // Moves the cursor past the object `id`.
   void finish_object(std::uint64_t id);
   bool is_recovering(SiteId site) const;
+  void raise_priority() { transaction_->raise_priority(); }
 
   Task<OperationResults> run_operations(SiteOperations operations);
   // `text` must return few rows.
@@ -68,7 +69,7 @@ class RecoveryStep {
 // Throws Error.
 proto::RecoveryProgress decode_recovery_progress(const JobSteps& steps);
 
-// The number of keys that a step of SQL queries takes from each site. It shrinks after a failure,
+// The number of keys or rows that a step takes from each site. It shrinks after a failure,
 // because a page may exceed a limit, or conflict with clients each time.
 class PageSize {
  public:

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "kv/transaction_service.h"
 #include "kv/write_batch.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
@@ -73,17 +74,39 @@ void write_copy_difference(RecoveryStep& step, SiteId site, const CopyDifference
   if (!batch.empty()) step.add_operation(site, make_replication_operation(batch));
 }
 
+std::size_t count_bytes(const std::vector<KeyValue>& rows) {
+  std::size_t byte_count = 0;
+  for (const auto& [key, row] : rows) byte_count += key.size() + row.size();
+  return byte_count;
+}
+
+// Returns the result of `scan` at each site.
+Task<OperationResults> scan_copies(RecoveryStep& step, proto::Operation scan,
+                                   bool reads_sites_in_turn) {
+  OperationResults pages;
+  SiteOperations scans;
+  const std::vector<SiteId> sites = step.list_sites();
+  for (const SiteId site : sites) {
+    scans.push_back({site, scan});
+    if (!reads_sites_in_turn && site != sites.back()) continue;
+    Task<OperationResults> round = step.run_operations(std::exchange(scans, {}));
+    OperationResults results = co_await round;
+    for (proto::OperationResult& page : results) pages.push_back(std::move(page));
+  }
+  co_return pages;
+}
+
 // Returns the size of the largest page.
-Task<std::size_t> recover_replica_page(RecoveryStep& step, const Table& table, SiteId source) {
+Task<std::size_t> recover_replica_page(RecoveryStep& step, const Table& table, SiteId source,
+                                       bool reads_sites_in_turn) {
   proto::RecoveryCursor& cursor = step.get_cursor();
   kv::KeyRange range = get_key_range(table.indexes[cursor.index_position()].key_space);
   range.begin = std::max(range.begin, cursor.key());
   proto::Operation scan = make_scan_operation(range);
   scan.set_page_bytes(get_replica_page_bytes(step));
   const std::vector<SiteId> sites = step.list_sites();
-  SiteOperations scans;
-  for (const SiteId site : sites) scans.push_back({site, scan});
-  const OperationResults pages = co_await step.run_operations(std::move(scans));
+  Task<OperationResults> scans = scan_copies(step, std::move(scan), reads_sites_in_turn);
+  const OperationResults pages = co_await scans;
 
   std::string end_key = range.end;  // Of the keys that all pages cover.
   std::size_t byte_count = 0;
@@ -93,9 +116,17 @@ Task<std::size_t> recover_replica_page(RecoveryStep& step, const Table& table, S
     byte_count = std::max(byte_count, pages[index].data().size());
     copies[sites[index]] = decode_scanned_rows(pages[index]);
   }
+  std::string next_key = end_key == range.end ? "" : end_key;
   for (const auto& [site, rows] : copies) {
     CopyDifference difference = compare_copies(copies.at(source), rows, end_key);
     if (difference.added_rows.empty() && difference.removed_rows.empty()) continue;
+    // A large row and its saved version may not fit in one transaction, so the page is repeated.
+    if (!difference.removed_rows.empty() &&
+        count_bytes(difference.removed_rows) + count_bytes(difference.added_rows) >
+            kv::max_transaction_bytes / 2) {
+      difference.added_rows.clear();
+      next_key = range.begin;
+    }
     write_copy_difference(step, site, difference);
     if (cursor.index_position() != 0) continue;
     write_copy_difference(step, site,
@@ -105,7 +136,7 @@ Task<std::size_t> recover_replica_page(RecoveryStep& step, const Table& table, S
     changes.set_added_row_count(changes.added_row_count() + difference.added_rows.size());
     save_rows(step, table, site, std::move(difference.removed_rows));
   }
-  cursor.set_key(end_key == range.end ? "" : end_key);
+  cursor.set_key(next_key);
   co_return byte_count;
 }
 
@@ -124,7 +155,7 @@ void report_replica_changes(RecoveryStep& step, const Table& table, SiteId sourc
 
 }  // namespace
 
-Task<bool> recover_replicas(RecoveryStep& step) {
+Task<bool> recover_replicas(RecoveryStep& step, bool reads_sites_in_turn) {
   proto::RecoveryCursor& cursor = step.get_cursor();
   std::shared_ptr<const Table> table;
   for (const auto& [name, candidate] : step.get_catalog().get_tables()) {
@@ -143,7 +174,7 @@ Task<bool> recover_replicas(RecoveryStep& step) {
   for (std::size_t byte_count = 0; cursor.index_position() < table->indexes.size();) {
     if (byte_count >= max_step_page_count * get_replica_page_bytes(step)) co_return false;
     if (table->indexes[cursor.index_position()].state != IndexState::building)
-      byte_count += co_await recover_replica_page(step, *table, source);
+      byte_count += co_await recover_replica_page(step, *table, source, reads_sites_in_turn);
     if (cursor.key().empty()) cursor.set_index_position(cursor.index_position() + 1);
   }
   report_replica_changes(step, *table, source);

@@ -198,7 +198,7 @@ bool needs_row_recovery(const Table& stale, const Table& table) {
          });
 }
 
-Task<bool> recover_stale_rows(RecoveryStep& step) {
+Task<bool> recover_stale_rows(RecoveryStep& step, std::uint32_t row_count) {
   proto::RecoveryCursor& cursor = step.get_cursor();
   const std::vector<SiteId> sites =
       cursor.site() == 0 ? step.list_sites() : std::vector<SiteId>{cursor.site()};
@@ -233,7 +233,7 @@ Task<bool> recover_stale_rows(RecoveryStep& step) {
   range.begin = std::max(range.begin, cursor.key());
   SiteOperations scan;
   scan.push_back({site, make_scan_operation(range)});
-  scan.back().operation.set_page_bytes(stale_page_bytes_per_row * step.get_max_row_count());
+  scan.back().operation.set_page_bytes(stale_page_bytes_per_row * row_count);
   const OperationResults pages = co_await step.run_operations(std::move(scan));
   StalePage page(step, site, stale, *table);
   co_await page.recover_rows(decode_scanned_rows(pages.front()));

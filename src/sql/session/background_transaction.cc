@@ -55,6 +55,8 @@ class BackgroundTransaction final : public JobTransaction {
     co_await commit;
   }
 
+  void raise_priority() override { requests_priority_ = true; }
+
   Task<> run_on_worker(std::function<void()> slice) override {
     slice();
     co_return;
@@ -101,8 +103,10 @@ class BackgroundTransaction final : public JobTransaction {
   Environment& environment_;
   const std::unique_ptr<kv::Transaction> transaction_;
   DeferredChecks deferred_checks_;
+  bool requests_priority_ = false;  // In the next round.
 
   Task<proto::RoundResult> run_round(proto::Round round) {
+    if (std::exchange(requests_priority_, false)) round.set_is_schema_change(true);
     const Future<Result<proto::RoundResult>> finished;
     transaction_->run_round(std::move(round), finished.get_resolver());
     Result<proto::RoundResult> result = co_await finished;

@@ -183,3 +183,21 @@ def test_range_of_two_transactions_has_no_value_of_other_site(cluster, connectio
     first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
     if try_statement(reserver, f"SELECT setval('{table_name}', {first + 9})") == SUCCESS:
         assert_distinct([*values, *range(first, first + 10)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the values that more than 11 new leaders skipped count as handed out")
+def test_forward_move_after_many_restarts_repeats_no_value(start_cluster):
+    cluster = start_cluster(2, 1)
+    cluster.execute(f"CREATE TABLE loads (site integer, id serial) {BY_SITE}")
+    take_values = "SELECT nextval('loads_id_seq') FROM generate_series(1, {})".format
+    values = [value for value, in cluster.execute(take_values(2000))]
+    for _ in range(18):
+        cluster.run_command("kill", site=1)
+        cluster.run_command("restart", site=1)
+        values += [value for value, in cluster.poll_query(take_values(1), timeout_s=60)]
+    # PostgreSQL skips at most 32 values in a crash, so it is below 2,600.
+    cluster.poll_query("SELECT setval('loads_id_seq', 2600)", timeout_s=60).fetchone()
+    for site in cluster.sites:
+        values += [value for value, in cluster.poll_query(take_values(10), site, timeout_s=60)]
+    assert_distinct(values)
