@@ -273,7 +273,8 @@ void Process::survey_sessions(const proto::SessionRequest& request,
   proto::PeerMessage message;
   message.mutable_session()->set_call_id(call_id);
   *message.mutable_session()->mutable_request() = request;
-  surveys_[call_id] = {{.silent_nodes = topology_->list_nodes()}, std::move(on_survey)};
+  surveys_.try_emplace(call_id, kv::SessionSurvey{.silent_nodes = topology_->list_nodes()},
+                       std::move(on_survey));
   for (const NodeAddress node : topology_->list_nodes()) {
     if (context_.random.draw_chance(scenario_.survey_loss_probability)) continue;
     node == machine_.address ? receive_message(node, message)
