@@ -65,6 +65,7 @@ class Transaction {
   // `listener` runs, possibly more than once, while a commit round waits because the home site has
   // another catalog version than the round. The round continues after accept_catalog() with the
   // site's version, or fails after cancel().
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override keeps the listener.
   virtual void set_catalog_listener(std::function<void()> /*listener*/) {}
   virtual void accept_catalog(std::uint64_t /*version*/) {}
 

@@ -77,6 +77,7 @@ class StatementContext : public RoundRunner {
   virtual void add_notice(std::string message) = 0;
   virtual void add_warning(std::string message) = 0;
   // As add_notice(), but the client gets it at once, even if the statement is later repeated.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override keeps the message.
   virtual void send_progress_notice(std::string /*message*/) {}
   // A statement that sends any number of those awaits this after each. It returns once the client
   // can take more.

@@ -19,8 +19,7 @@ namespace interlock::sql {
 using TimeZone = absl::TimeZone;  // UTC by default. Cheap to copy.
 
 // Accepts an IANA name in any letter case, hours east of UTC ("-8"), or a POSIX offset, which
-// counts westward ("UTC+8", "GMT-05:30", "<-08>+08"). TimeZone::name() is accepted too. Abseil
-// reads each zone from the system's database once.
+// counts westward ("UTC+8", "GMT-05:30", "<-08>+08"). get_zone_name() is accepted too.
 std::optional<TimeZone> find_time_zone(std::string_view name);
 
 // Returns the abbreviation in the name of a POSIX offset, which its TimeZone does not keep.

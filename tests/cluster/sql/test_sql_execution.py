@@ -207,10 +207,12 @@ def test_index_built_online_has_the_rows_written_meanwhile(cluster, table):
         cluster.execute(f"INSERT INTO {table} SELECT {site}, n, 0, 'n' || n "
                         "FROM generate_series(101, 20000) n")
     is_built = threading.Event()
+    # On a busy machine, connecting can take longer than the build.
+    connections = {site: cluster.connect(site) for site in (1, 2, 3)}
 
     def write_rows(site):
         commit_count = 0
-        with cluster.connect(site) as connection:
+        with connections[site] as connection:
             while not is_built.is_set():
                 key = commit_count * 7919 % 20000
                 try:
