@@ -41,6 +41,7 @@ because the audit checks foreign keys before it compares copies.
 
 ## Results
 
-About 1,700 runs of three versions of the workload, before and after the transaction's catalog, with and without mirrors, upgrades and changes of nodes, found no bug in the product.
-The only failures were a mistake in the workload: a trigger that deletes orders was created before the initial rows, whose insertion then
+About 1,700 runs of three versions of the workload, before and after the transaction's catalog, with and without mirrors, upgrades and changes of nodes, found no bug in constraints or triggers.
+A later run with mirrors and changes of nodes, seed 6021, found that [a removed node served](bugs/removed_node_inherited_an_acceptance.md).
+The only other failures were a mistake in the workload: a trigger that deletes orders was created before the initial rows, whose insertion then
 correctly got 23503. A seed commits only about three schema changes, so their races with writes are the least covered part.

@@ -254,6 +254,7 @@ void Consensus::receive_leader_message(NodeId source, proto::RaftMessage& messag
   has_voted_ = true;
   failed_election_count_ = 0;
   leader_contact_time_ = node_.now;
+  if (!node_.is_recovering) node_.options.force_recovery = false;
   reset_election_deadline(node_.options.election_timeout);
   if (has_joined_forced_recovery_) node_.set_forced_recovery_term(state.forced_recovery_term());
   if (!follower_.receive_leader_state(source, message, *incarnations)) {
@@ -406,7 +407,11 @@ void Consensus::become_leader(Quorum quorum) {
         "lost, even if it was acknowledged; the other nodes discard their data when they return",
         voters, last.index, last.term));
   }
+  // Until its first commit, the other disks may be empty, so that only a forced election can
+  // follow.
+  const bool allows_forced_recovery = node_.options.force_recovery;
   node_.finish_recovery();
+  node_.options.force_recovery = allows_forced_recovery;
   campaign_.reset();
   leader_id_ = node_.membership.node;
   failed_election_count_ = 0;
@@ -423,6 +428,7 @@ void Consensus::advance_leader() {
     return start_incarnation();
   }
   leader_->advance_commit_index();
+  if (node_.commit_index >= leader_->get_first_index()) node_.options.force_recovery = false;
   if (leader_->has_quorum() && !leader_->is_disk_stalled()) return leader_->advance_configuration();
   node_.callbacks.log_event(
       fmt::format("resigned as leader of term={}: {}", node_.get_term(),

@@ -103,6 +103,8 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
       log_event_(std::move(log_event)),
       peers_(options.site_count),
       is_accepted_(options.site_count == 1),
+      needs_acceptance_(!is_accepted_),
+      is_acceptance_confirmed_(is_accepted_),
       copy_state_(options.copy_state) {
   if (options.site_count == 1) set_copy_kind(CopyKind::original);
   if (copy_state_.kind == CopyKind::copy) copy_state_.branch_id = options.seed | 1;
@@ -183,6 +185,11 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
   if (is_copy()) {
     set_copy_kind(CopyKind::diverged);
     log_event_(describe_refusal());
+  }
+  // Removed nodes of two sites accept each other, until a current node answers their leaders.
+  if (!is_acceptance_confirmed_) {
+    needs_acceptance_ = true;
+    accepting_sites_ = 0;
   }
   applied_index_ = status.applied_index;
   next_record_time_ = now;
@@ -350,9 +357,7 @@ bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& 
   peer.heard_term = position.term();
   peer.heard_nonce = position.leader_nonce();
   peer.conflict = conflict;
-  const bool was_accepted = is_accepted_;
-  receive_verdict(source, stamp, status);
-  if (is_accepted_ && !was_accepted) objection_deadline_ = now + objection_timeout;
+  receive_verdict(source, stamp, status, now);
   if (peer.conflict != proto::CONFLICT_NONE) {
     report_conflict(describe_site_conflict(source, options_.address.site, peer.conflict), now);
     return false;
@@ -408,7 +413,7 @@ proto::LineageConflict LineageGuard::find_site_conflict(Peer& peer,
 
 // A verdict on another leader may be about a late message, or about a site that this one replaced.
 void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& stamp,
-                                   const raft::Status& status) {
+                                   const raft::Status& status, TimePoint now) {
   const bool is_about_this_node = stamp.heard_nonce() == options_.seed;
   peers_[source - 1].has_accepted_leader =
       is_about_this_node && stamp.heard_term() == status.term &&
@@ -425,7 +430,7 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
        (get_origin() == bootstrap_origin || peers_[source - 1].position.term() != 0));
   const txn::SiteMask bit = txn::get_site_bit(source);
   if (stamp.conflict() == proto::CONFLICT_NONE || is_source_wrong) {
-    is_accepted_ = true;
+    record_acceptance(status.term, now);
     refusing_sites_ &= ~bit;
     accepting_sites_ |= bit;
     if (refusing_sites_ == 0 && std::cmp_equal(std::popcount(accepting_sites_) + 1, peers_.size()))
@@ -435,6 +440,13 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
     problem_ = describe_site_conflict(options_.address.site, source, refusal_);
     log_event_(fmt::format("this site does not serve: {}", problem_));
   }
+}
+
+void LineageGuard::record_acceptance(Term term, TimePoint now) {
+  is_accepted_ = true;
+  if (std::exchange(needs_acceptance_, false)) objection_deadline_ = now + objection_timeout;
+  if (std::exchange(accepted_term_, term) != term) confirmation_time_ = now + objection_timeout;
+  if (now >= confirmation_time_) is_acceptance_confirmed_ = true;
 }
 
 std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
@@ -493,7 +505,7 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
   const bool may_get_objection = now < objection_deadline_ &&
                                  std::cmp_less(std::popcount(accepting_sites_) + 1, peers_.size());
-  return (!is_accepted_ || may_get_objection || is_copy()) && refusing_sites_ == 0 &&
+  return (needs_acceptance_ || may_get_objection || is_copy()) && refusing_sites_ == 0 &&
          !is_fenced() && leadership_ && now < leadership_->start_time + acceptance_timeout;
 }
 

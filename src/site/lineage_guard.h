@@ -119,7 +119,9 @@ class LineageGuard {
                                             TimePoint now) const;
   bool admit_site_message(SiteId source, const proto::LineageStamp& stamp,
                           const raft::Status& status, TimePoint now);
-  void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status);
+  void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status,
+                       TimePoint now);
+  void record_acceptance(Term term, TimePoint now);
   bool is_copy() const { return copy_state_.kind != CopyKind::original; }
   bool is_fenced() const { return is_fenced_ || state_.get_lineage().is_fenced(); }
   bool lacks_required_acceptance() const {
@@ -142,7 +144,13 @@ class LineageGuard {
   std::optional<Leadership> leadership_;
   Term applied_term_ = 0;
   LogIndex applied_index_;
-  bool is_accepted_;
+  bool is_accepted_;  // At any time since this node started.
+  bool needs_acceptance_;
+  // True once the leader of one term has stayed accepted for objection_timeout. Only then does the
+  // acceptance hold for later leaders.
+  bool is_acceptance_confirmed_;
+  Term accepted_term_;
+  TimePoint confirmation_time_ = TimePoint::max();  // For accepted_term_.
   bool is_fenced_ = false;
   TimePoint objection_deadline_;
   CopyState copy_state_;

@@ -289,6 +289,26 @@ TEST(Restart, TwoEmptyDisksNeedForcedRecoveryWhichUsesBestLog) {
   EXPECT_EQ(site.get_process(1).get_applied_count(), 5);
 }
 
+TEST(Restart, ForcedRecoveryRepeatsIfItsLeaderResignsBeforeItsFirstCommit) {
+  TestSite site(3);
+  site.commit_entries(5);
+  site.wait_for_convergence();
+  site.get_image(1) = site.get_image(2) = {};
+  for (NodeId node = 1; node <= 3; ++node) site.start_node(node, node == 3);
+  site.filter = [](const Envelope& envelope) { return !envelope.message.has_leader_state(); };
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(3).role == Role::leader; }));
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(3).role != Role::leader; }));
+  site.heal_network();
+  EXPECT_EQ(site.wait_for_convergence(), 3);
+  EXPECT_EQ(site.get_process(1).get_applied_count(), 5);
+
+  // After the commit, another loss needs another start with force_recovery.
+  site.get_image(1) = site.get_image(2) = {};
+  for (NodeId node = 1; node <= 2; ++node) site.start_node(node);
+  ASSERT_TRUE(site.run_until([&] { return site.get_status(3).role != Role::leader; }));
+  EXPECT_FALSE(site.run_until([&] { return site.get_status(3).role == Role::leader; }));
+}
+
 TEST(Restart, ForcedRecoveryWithIntactMajorityLosesNothing) {
   TestSite site(3);
   commit_without_third_node(site);

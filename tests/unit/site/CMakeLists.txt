@@ -1,1 +1,1 @@
-interlock_add_test(site interlock_site)
+interlock_add_test(site interlock_site interlock_support)

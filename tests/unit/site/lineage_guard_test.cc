@@ -1,0 +1,65 @@
+#include "site/lineage_guard.h"
+
+#include <gtest/gtest.h>
+
+#include "support/memory_row_store.h"
+
+namespace interlock::site {
+namespace {
+
+// The guard of node 1.1, in a cluster of two sites.
+class LineageGuardTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t own_nonce = 11;
+  static constexpr std::uint64_t other_nonce = 22;
+
+  // Delivers a message in which site 2 accepts node `leader` as the leader of `term`.
+  void receive_acceptance(NodeId leader, std::uint64_t term) {
+    proto::PeerMessage message;
+    proto::LineageStamp& stamp = *message.mutable_lineage();
+    stamp.set_site_count(2);
+    stamp.set_heard_term(term);
+    stamp.set_heard_nonce(leader == 1 ? own_nonce : other_nonce);
+    ASSERT_TRUE(guard_.admit_message({2, 1}, message, {.term = term, .leader = leader}, now_));
+  }
+
+  void start_leadership(std::uint64_t term) {
+    guard_.record_leadership_start({.role = raft::Role::leader, .term = term, .leader = 1}, now_);
+  }
+
+  TimePoint now_{1h};
+  Random random_{1};
+  support::RowContents disk_;
+  support::DiskEnvironment disk_environment_{nullptr, nullptr, random_};
+  support::MemoryRowStore rows_{disk_, disk_environment_};
+  ReplicatedState state_{rows_, {}};
+  LineageGuard guard_{{.address = {1, 1},
+                       .site_count = 2,
+                       .node_count = 3,
+                       .seed = own_nonce,
+                       .on_copy_state_changed = [](CopyState) {}},
+                      state_,
+                      [](std::string_view) {}};
+};
+
+TEST_F(LineageGuardTest, NewLeaderWaitsIfEachEarlierLeaderWasAcceptedOnlyBriefly) {
+  receive_acceptance(2, 2);
+  now_ += 2s;
+  receive_acceptance(3, 3);
+  now_ += 2s;
+  start_leadership(4);
+  EXPECT_TRUE(guard_.is_awaiting_acceptance(now_));
+  receive_acceptance(1, 4);
+  EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
+}
+
+TEST_F(LineageGuardTest, NewLeaderDoesNotWaitIfAnEarlierLeaderStayedAccepted) {
+  receive_acceptance(2, 2);
+  now_ += 1s;
+  receive_acceptance(2, 2);
+  start_leadership(3);
+  EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
+}
+
+}  // namespace
+}  // namespace interlock::site
