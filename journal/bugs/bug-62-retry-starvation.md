@@ -75,7 +75,7 @@ The earlier bound applies to half of the seeds, so CI runs twice as many.
 | Shape 3006 | 2,535 (31.9) | 7,709 (3.1) |
 | Shape 3010 | 2,892 (31.8) | 3,699 (3.6) |
 
-On real processes only the whole release was measured against 0.3.0: `booking` lost 5%, `contended` 1% and `corridor` 9% ([figures](../../docs/performance.md#cost-of-the-fixes-in-031)). This fix's share is not known.
+On real processes only the whole release was measured against 0.3.0: `booking` lost 5%, `contended` 1% and `corridor` 9% ([figures](../cost_of_0_3_1.md)). This fix's share is not known.
 
 **Tests.** `tests/cluster/transactions/test_retry_starvation.py`, `tests/unit/simulation/starvation_test.cc`, `tests/unit/txn/starvation_tracker_test.cc`, and
 `simulate --progress-clients` with the planted defect `progress_no_pattern_age`.
