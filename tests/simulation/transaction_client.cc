@@ -19,6 +19,19 @@ Step make_fixed_step(std::string text) {
   return {.start = [text = std::move(text)] { return Statement{text}; }};
 }
 
+// True if the added node `address` is not yet in its leader's configuration, and a fault since
+// `time` can have delayed the commit of the topology at its site. Such a node is isolated, although
+// its own site has no fault.
+bool is_join_delayed_by_fault(Cluster& cluster, NodeAddress address, TimePoint time) {
+  const Node* leader = cluster.find_leader(address.site);
+  if (leader == nullptr || !leader->process) return false;
+  const raft::Status status = leader->process->get_status().raft;
+  if ((status.voters | status.learners).contains(address.node)) return false;
+  return std::ranges::any_of(cluster.get_topology().get_sites(), [&](SiteId site) {
+    return !cluster.is_undisturbed_since(address.site, site, time);
+  });
+}
+
 }  // namespace
 
 bool is_retryable_abort(const Response& response) {
@@ -267,8 +280,11 @@ void TransactionClient::check_answer(TransactionNumber number, const Response& r
   } else if (response.error_code == error_code::statement_completion_unknown) {
     is_allowed = has_commit && has_home_fault;
   } else if (is_unknown_outcome(response)) {
-    is_allowed = has_interrupted_ || has_home_fault ||
-                 cluster_.has_been_leaving(client_.get_node()->machine.address);
+    is_allowed =
+        has_interrupted_ || has_home_fault ||
+        cluster_.has_been_leaving(client_.get_node()->machine.address) ||
+        (response.error_code == error_code::admin_shutdown &&
+         is_join_delayed_by_fault(cluster_, client_.get_node()->machine.address, start_time));
   }
   if (!is_allowed) {
     throw Violation("unexpected error: T{} received {} {}", number, response.error_code,
