@@ -25,6 +25,10 @@
 | `pg_type` had two rows `_f` if the enums `_f` and `f` existed | An array's name had one underscore | It gets more until it is unique |
 | `int4($1)` was a cast although an earlier use had given `$1` its type | Every undeclared parameter counted as untyped, so that binding the call again gave the same result | The binder records the calls that had an untyped parameter |
 | A subquery or `STABLE` function did not run for a row that `OFFSET` skips, so its error was lost | It was left out to save rounds | It runs unless `may_fail_in_plan()` finds only plain reads without computations, with at most one row for a scalar |
+| `true::name` was `true` | It shared the cast to `text` | It uses the output format |
+| `'1:30 PM-5'` was 13:30 at UTC-5, and PostgreSQL has 01:30 in a POSIX zone named `PM` | The word ended at the hyphen | It is refused, like other unknown POSIX names. So is a `time` without a date in a zone whose offset varies |
+| `name_column IN (long_text, ...)` did not truncate the items | The list used the type of a single comparison | Several items without columns are cast to the common type first, if that is `name` |
+| A `void` SQL function that calls another was NULL | PostgreSQL's value is NULL too, unless it inlines the function | The binder tests the conditions for inlining. It ignores those on the use of parameters, so with an unused parameter of a strict function, or a volatile argument that is used twice, the value is `''` and PostgreSQL's NULL |
 
 Running every subquery for skipped rows was tried first. A remote lookup by key at `OFFSET 90000` then took 2.9 s at a round trip of 10 ms, against 0.06 s with the test.
 A subquery that may fail has that cost. Aggregates count as plain reads, so an overflow of `sum()` in a skipped row is not raised.
@@ -44,7 +48,6 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k17_array_of_vectors`, `test_k19_untyped_*` | `int2vector[]` is refused, which is open. The manual lists as a difference that an undetermined parameter is `text`. [`xid` and `void` are types now](../binder_versions.md) |
 | `test_domain_is_checked_before_trigger` | Open, not tried. A value that violates its domain is accepted if a `BEFORE` trigger replaces it. The stored value is checked. The earlier check would fail the programs of 0.3.0 whose trigger fills a `NOT NULL` domain |
 | `test_schema_block_rejects_invalid_step` | Open, not tried. A `DO` block that changes the schema discards the rows of `SELECT` and `RETURNING`, and casts a condition to `boolean` |
-| `test_boolean_is_cast_to_name_*` | Open, not tried. `true::name` is `true`, as for `text`, and `t` in PostgreSQL |
 | `test_row_limit_skips_later_rows` | Open, not tried. With a row limit of 1, a later term of `UNION ALL` can fail. A set-returning SQL function likewise calls `nextval()` for all its rows |
 
 **Tests.** `tests/cluster/sql/test_statement_semantics.py`, `test_edge_cases.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.

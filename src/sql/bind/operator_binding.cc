@@ -31,6 +31,27 @@ bool has_one_comparison_type(const Expression& operand, const std::vector<Expres
   return std::ranges::count(values, get_type(values.front()), get_type) == std::ssize(values);
 }
 
+// PostgreSQL converts several items without columns to the common type of them and the operand.
+// Among strings that matters if it is name, which truncates them.
+void convert_items_to_name(const Expression& operand, std::vector<Expression>& values) {
+  std::vector<Expression*> items;
+  std::vector<Type> types = {operand.type};
+  for (Expression& value : values) {
+    if (contains_kind(value, ExpressionKind::column)) continue;
+    items.push_back(&value);
+    types.push_back(value.type);
+  }
+  const auto is_string = [](Type type) {
+    return can_cast(type.id, TypeId::name, CastContext::implicit);
+  };
+  if (items.size() < 2 || !std::ranges::all_of(types, is_string) ||
+      find_common_type(types, "IN").id != TypeId::name) {
+    return;
+  }
+  for (Expression* item : items)
+    *item = make_cast(std::move(*item), TypeId::name, CastContext::implicit);
+}
+
 // Compares fields of nested rows, in which NULL equals NULL and is greater than any other value.
 Expression compare_with_nulls_last(std::string_view name, const Expression& left,
                                    const Expression& right) {
@@ -108,6 +129,7 @@ Expression ExpressionBinder::bind_in_list(const Node& operand, NodeList items) {
   if (!is_row(operand)) {
     Expression bound_operand = bind_expression(operand);
     std::vector<Expression> values = bind_list(items);
+    convert_items_to_name(bound_operand, values);
     const auto has_column = [](const Expression& value) {
       return contains_kind(value, ExpressionKind::column);
     };

@@ -109,6 +109,51 @@ void check_argument_domains(BindContext& context, const Signature& signature, Lo
   if (!checks.outputs.empty()) add_routine_statement(context, std::move(checks), call);
 }
 
+// True if `source` is RETURN, or a SELECT without clauses, and has no subquery.
+bool is_plain_expression(const Node& source) {
+  if (source.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
+    const PgQuery__SelectStmt& select = *source.select_stmt;
+    if (select.n_target_list != 1 || select.n_from_clause != 0 || select.n_distinct_clause != 0 ||
+        select.n_group_clause != 0 || select.n_sort_clause != 0 || select.with_clause != nullptr ||
+        select.where_clause != nullptr || select.having_clause != nullptr ||
+        select.limit_count != nullptr || select.limit_offset != nullptr) {
+      return false;
+    }
+  } else if (source.node_case != PG_QUERY__NODE__NODE_RETURN_STMT) {
+    return false;
+  }
+  bool is_plain = true;
+  visit_messages(source.base, [&](const ProtobufCMessage& message) {
+    is_plain = is_plain && message.descriptor != &pg_query__sub_link__descriptor;
+  });
+  return is_plain;
+}
+
+// A SQL function that returns void has the value NULL, unless PostgreSQL inlines it. It then has
+// that of its expression. `statement` is the bound form of `source`, its only statement.
+bool has_inlined_void_result(const BindContext& context, const Signature& signature,
+                             const Node& source, BoundQuery& statement) {
+  if (!signature.results.empty() || signature.is_security_definer || signature.search_path ||
+      signature.returns_set || statement.outputs.size() != 1 ||
+      statement.outputs[0].type.id != TypeId::void_type || !is_plain_expression(source)) {
+    return false;
+  }
+  const Expression& result = statement.outputs[0];
+  if (!signature.is_volatile && is_declared_volatile(result)) return false;
+  // A strict function needs a strict expression. The built-in functions that return void are.
+  if (signature.is_strict &&
+      (result.kind != ExpressionKind::subquery ||
+       context.get_plan().subqueries[result.index].use != SubqueryUse::session_function)) {
+    return false;
+  }
+  bool has_aggregate = false;
+  visit_tree(statement.node, [&](const LogicalNode& node) {
+    has_aggregate = has_aggregate || node.get_if<logical::Group>() != nullptr ||
+                    node.get_if<logical::Window>() != nullptr;
+  });
+  return !has_aggregate;
+}
+
 // Precedes each statement of a routine.
 void begin_statement(BindContext& context) {
   *context.assumptions = {context.path_frame, context.shared->scopes.add_statement(),
@@ -130,10 +175,15 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
   if (body.empty()) body.push_back(nullptr);
   check_argument_domains(context, signature, call);
   ColumnIds& result_columns = call.get_if<logical::Call>()->result_columns;
+  std::size_t result_count = signature.results.size() + (signature.has_row_flag() ? 1 : 0);
   for (const Node* source : body) {
     BoundQuery statement =
         source != nullptr ? bind_body_statement(context, *source) : BoundQuery{make_single_row()};
-    if (source == body.back()) {
+    if (body.size() == 1 && source != nullptr && node.is_procedure == 0 &&
+        has_inlined_void_result(context, signature, *source, statement)) {
+      call.get_if<logical::Call>()->returns_rows = true;
+      result_count = 1;
+    } else if (source == body.back()) {
       convert_results(context, signature, statement.outputs);
       check_result_domains(context, signature, statement);
       if (signature.has_row_flag())
@@ -142,7 +192,7 @@ void bind_sql_body(BindContext& context, const PgQuery__CreateFunctionStmt& node
     result_columns = add_routine_statement(context, std::move(statement), call);
     call.inputs.back() = make_gate(std::move(call.inputs.back()), null_tests);
   }
-  result_columns.resize(signature.results.size() + (signature.has_row_flag() ? 1 : 0));
+  result_columns.resize(result_count);
   // As in PostgreSQL, the names of all statements are resolved when the routine starts.
   std::vector<logical::RoutineStatement>& statements = call.get_if<logical::Call>()->statements;
   for (const logical::RoutineStatement& statement : std::span(statements).subspan(1)) {
@@ -310,9 +360,11 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
     call.arguments[index].value = std::move(values[index]);
   }
   if (!routine->is_procedure && query.outputs.empty()) {
-    // The value of void is NULL in SQL, and an empty string in PL/pgSQL.
+    // The value of void is an empty string in PL/pgSQL. See has_inlined_void_result() for SQL.
     query.outputs.push_back(
-        make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::void_type));
+        call.returns_rows
+            ? make_column(call.result_columns[0], TypeId::void_type)
+            : make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::void_type));
     query.names.push_back(routine->name);
   }
   return query;

@@ -226,7 +226,9 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
     case TypeId::timestamptz:
       return Value(cast_datetime(value.get_integer(), from, to, environment.time_zone));
     default:
-      if (from == TypeId::boolean) return Value(std::string(value.is_true() ? "true" : "false"));
+      // PostgreSQL has no function for the cast of a boolean to name, so it uses the output format.
+      if (from == TypeId::boolean && to != TypeId::name)
+        return Value(std::string(value.is_true() ? "true" : "false"));
       return Value(format_text(value, from, environment.time_zone));
   }
 }

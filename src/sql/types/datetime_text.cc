@@ -128,7 +128,10 @@ std::int64_t consume_time_of_day(std::string_view& text) {
   if (!time) return 0;
   text = trim_whitespace(rest);
   constexpr std::int64_t noon = 12 * microseconds_per_hour;
-  if (const bool is_pm = consume_word(text, "pm"); is_pm || consume_word(text, "am")) {
+  // PostgreSQL reads PM-5 as a POSIX zone that is named PM, so it stays for the caller to refuse.
+  const bool is_zone = text.find('-') == std::string_view("pm").size();
+  if (const bool is_pm = !is_zone && consume_word(text, "pm");
+      is_pm || (!is_zone && consume_word(text, "am"))) {
     if (*time >= noon + microseconds_per_hour) throw_field_overflow(whole_text);
     time = *time % noon + (is_pm ? noon : 0);
   }
@@ -151,6 +154,14 @@ std::optional<std::int64_t> convert_from_zone(std::int64_t timestamp, std::strin
        find_abbreviated_zone(zone_text, timestamp, true) || find_time_zone(zone_text));
   if (!is_name) return std::nullopt;
   return convert_to_utc(timestamp, get_zone_by_name_or_abbreviation(zone_text, timestamp, true));
+}
+
+// True if `zone_text` is the full name of a zone whose offset depends on the date.
+bool has_varying_offset(std::string_view zone_text) {
+  if (find_abbreviated_zone(zone_text, 0, true)) return false;
+  const std::optional<TimeZone> zone = find_time_zone(zone_text);
+  TimeZone::CivilTransition transition;
+  return zone && zone->NextTransition(absl::InfinitePast(), &transition);
 }
 
 std::optional<std::int64_t> find_special_value(std::string_view text, TypeId type,
@@ -207,12 +218,13 @@ std::optional<std::int64_t> parse_time_of_day(std::string_view text,
   if (equals_ignoring_case(text, "now")) {
     return split_timestamp(*find_special_value(text, TypeId::timestamp, environment)).time_of_day;
   }
-  if (text.find_first_of("-/") < text.find(':') && !consume_day(text, environment))
-    return std::nullopt;
+  const bool has_day = text.find_first_of("-/") < text.find(':');
+  if (has_day && !consume_day(text, environment)) return std::nullopt;
   text = trim_whitespace(text);
   const std::size_t size = text.size();
   const std::int64_t time_of_day = consume_time_of_day(text);
   if (text.size() == size || (!text.empty() && !convert_from_zone(0, text))) return std::nullopt;
+  if (!has_day && !text.empty() && has_varying_offset(text)) return std::nullopt;
   return time_of_day;
 }
 

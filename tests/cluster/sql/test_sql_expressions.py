@@ -91,6 +91,7 @@ SAMPLES = ["3", "4::bigint", "2.50", "2.5::float8", "'3'", "NULL", *STRINGS[1:],
 NAME_CALLS = ["current_user", "session_user", "current_role", "user", "current_database()",
               "current_catalog", "current_schema"]
 LONG_STRINGS = expand("repeat('a', 70)::{}", ["text", "varchar", "char(70)", "name"])
+LIST_STRINGS = LONG_STRINGS + [f"'{'a' * 70}'", "repeat('a', 63)", "'b '::text", "'b'::char(2)"]
 VOID_CALLS = ["pg_sleep(0)", "pg_advisory_xact_lock(1)", "pg_advisory_xact_lock_shared(1, 2)",
               "pg_advisory_unlock_all()", "pg_stat_clear_snapshot()", "NULL::void", "'a'::void"]
 XIDS = ["'7'::xid", "'4294967295'::xid", "NULL::xid", "'4294967303'::xid8::xid"]
@@ -102,7 +103,9 @@ EXPRESSIONS = {
     + expand("CASE WHEN true THEN {} ELSE {} END", LONG_STRINGS, NAME_CALLS)
     + expand("{1} WHERE false UNION ALL SELECT {0}", LONG_STRINGS, NAME_CALLS)
     + expand("(ARRAY[{}, current_user])[1]", LONG_STRINGS)
-    + expand("{} {} {}", LONG_STRINGS, ["=", "<", ">"], LONG_STRINGS),
+    + expand("{} {} {}", LONG_STRINGS, ["=", "<", ">"], LONG_STRINGS)
+    + expand("{} {} ({}{})", LIST_STRINGS, ["IN", "NOT IN"], LIST_STRINGS,
+             ["", ", 'b'", ", 'b'::text", ", 'b'::name"]),
     "void": VOID_CALLS + expand("* FROM {}", VOID_CALLS[:5])
     + expand("{}({})", ["length", "concat", "coalesce", "count", "max", "array_agg", "to_json"],
              VOID_CALLS[:2])
@@ -115,8 +118,9 @@ EXPRESSIONS = {
     + expand("{}::{}", XIDS, ["text", "integer", "bigint", "oid"]) + ["'{1,NULL}'::xid[]"],
     "literals": [f"'{text}'::{name}" for name, texts in LITERALS.items() for text in texts],
     "casts": expand("({})::{}", NUMBERS + TIMES + STRINGS + OTHERS,
-                    [name for name in LITERALS if name not in ("name", "xid")])
-    + expand("({})::name", NUMBERS + TIMES + STRINGS),
+                    [name for name in LITERALS if name != "xid"])
+    + expand("{}::{}", ["true", "false"], ["name", "bpchar", "varchar(1)"])
+    + ["ARRAY[true, false]::name[]"],
     "arithmetic": expand("{} {} {}", NUMBERS, "+-*/%", NUMBERS),
     "decimals": expand("{} {} {}", draw_decimals(14), "+-*/%<", draw_decimals(14)),
     "bits": expand("{} {} {}", NUMBERS[:8], ["&", "|", "#", "<<", ">>"], ["3", "33"]),

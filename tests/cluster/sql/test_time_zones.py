@@ -10,9 +10,10 @@ SYSTEM_ZONE_DIRECTORY = pathlib.Path("/usr/share/zoneinfo")
 DATES = ["2027-07-03", "20270703", "Jul 03 2027", "3 Jul 2027", "7/3/2027", "2027.07.03"]
 TIMES = ["", " 08:15", "T08:15:30", "-08:15:30", "-08:15", "-08", " -08:15", "+08:15", " 8:15 PM",
          " 081530", "T0815", " 08.15.30", " 8:15.5", " 08:15:", ",08:15", "_08:15"]
-ZONES = ["+03", "-0330", "+330", "+03:30", "+03:", "+3:5", "+03:30:15", "+033015", "Z", "UTC",
+CLOCK_TIMES = ["13:30", "1:30 PM", "1:30pm", "12:30:15.5 AM"]
+ZONES = ["+03", "-5", "-5:30", "-0330", "+330", "+03:30", "+03:", "+3:5", "+03:30:15", "+033015",
          "GMT+3", "GMT+0300", "GMT-330", "UTC+03:30", "UTC-0530", "<+03>-0300", "Etc/GMT+3",
-         "Europe/Berlin", "CEST", "Fixed/UTC+03:00:00"]
+         "Z", "UTC", "Europe/Berlin", "CEST", "Fixed/UTC+03:00:00"]
 
 
 def list_spellings():
@@ -21,6 +22,10 @@ def list_spellings():
     for zone in ZONES:
         for separator, time in itertools.product(("", " "), ("", " 12:00", "T12:00:00")):
             yield f"'2027-07-03{time}{separator}{zone}'::timestamptz"
+        for separator, time in itertools.product(("", " "), CLOCK_TIMES):
+            yield f"'{time}{separator}{zone}'::time"
+            yield from (f"'2027-07-03 {time}{separator}{zone}'::{name}"
+                        for name in ("time", "date", "timestamp", "timestamptz"))
         yield f"timestamptz '2027-07-03 12:00Z' AT TIME ZONE '{zone}'"
         yield f"make_timestamptz(2027, 7, 3, 12, 0, 0, '{zone}')"
         yield f"date_trunc('day', timestamptz '2027-07-03 12:00Z', '{zone}')"
