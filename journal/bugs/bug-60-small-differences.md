@@ -48,6 +48,6 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k17_array_of_vectors`, `test_k19_untyped_*` | `int2vector[]` is refused, which is open. The manual lists as a difference that an undetermined parameter is `text`. [`xid` and `void` are types now](../binder_versions.md) |
 | `test_domain_is_checked_before_trigger` | Open, not tried. A value that violates its domain is accepted if a `BEFORE` trigger replaces it. The stored value is checked. The earlier check would fail the programs of 0.3.0 whose trigger fills a `NOT NULL` domain |
 | `test_schema_block_rejects_invalid_step` | Open, not tried. A `DO` block that changes the schema discards the rows of `SELECT` and `RETURNING`, and casts a condition to `boolean` |
-| `test_row_limit_skips_later_rows` | Open, not tried. With a row limit of 1, a later term of `UNION ALL` can fail. A set-returning SQL function likewise calls `nextval()` for all its rows |
+| `test_row_limit_skips_later_rows[two_sets]` | Open, not tried. Several set-returning calls of one select list are numbered and joined, so each runs to its end before the first row. A single one [is incremental](set_returning_call_ran_to_its_end.md) |
 
 **Tests.** `tests/cluster/sql/test_statement_semantics.py`, `test_edge_cases.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.

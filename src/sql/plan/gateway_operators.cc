@@ -183,11 +183,19 @@ class RoutineCall final : public Operator {
     if (!plan_.materialized_columns) return plan_.last_statement->run(frame, consumer);
     const ColumnIds& columns = *plan_.materialized_columns;
     Spool rows(frame);
-    plan_.last_statement->run(frame, [&] {
-      rows.add_row(columns);
-      return true;
-    });
-    return rows.replay_rows(columns, consumer);
+    std::optional<Error> failure;
+    try {
+      plan_.last_statement->run(frame, [&] {
+        rows.add_row(columns);
+        return true;
+      });
+    } catch (const Error& error) {
+      if (!plan_.defers_error || !Execution::from(frame).can_defer_error(error)) throw;
+      failure = error;
+    }
+    if (!rows.replay_rows(columns, consumer)) return false;
+    if (failure) throw *failure;
+    return true;
   }
 
   CallPlan plan_;

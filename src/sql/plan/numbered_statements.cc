@@ -43,12 +43,16 @@ class NumberedStatement final : public UnaryOperator {
 
 }  // namespace
 
-void NumberedStatements::begin_statement(Execution& execution, std::uint32_t index,
-                                         bool is_cursor) {
+void NumberedStatements::begin_statement(Execution& execution, std::uint32_t index) {
   const auto number = execution.get_from_context<std::uint64_t>(
-      [&](StatementContext& context) { return allocate_number(context, is_cursor); });
+      [&](StatementContext& context) { return allocate_number(context, is_cursor_); });
   statements_.resize(std::max<std::size_t>(statements_.size(), index + 1));
-  statements_[index] = {number, execution.get_write_count(), !is_cursor};
+  statements_[index] = {number, execution.get_write_count(), !is_cursor_};
+}
+
+void NumberedStatements::begin_cursor(Execution& execution) {
+  is_cursor_ = true;
+  begin_statement(execution, 0);
 }
 
 void NumberedStatements::annotate_writes(SiteOperations& operations) const {

@@ -18,8 +18,10 @@ class Execution;
 // Those of one Execution, by logical::Scan::statement_index.
 class NumberedStatements {
  public:
-  // The number of a cursor also applies to the writes of the session's later statements.
-  void begin_statement(Execution& execution, std::uint32_t index, bool is_cursor = false);
+  // For a query without a write. Its number, and those of its routines' statements, also apply to
+  // the writes of the session's later statements.
+  void begin_cursor(Execution& execution);
+  void begin_statement(Execution& execution, std::uint32_t index);
   void end_statement(std::uint32_t index) { statements_[index].may_read = false; }
 
   // Sets the statement_number and min_read_statement_number of `operations`, which may write.
@@ -36,6 +38,7 @@ class NumberedStatements {
   };
 
   std::vector<Entry> statements_;
+  bool is_cursor_ = false;
 };
 
 // Gives `statement` a new number each time that it starts.

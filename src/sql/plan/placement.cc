@@ -15,6 +15,7 @@
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/estimation.h"
 #include "sql/rewrite/invariant_sources.h"
+#include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
 namespace {
@@ -552,14 +553,22 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
     if (!is_result) {
       plan.statements.push_back(compile(statement, outputs));
     } else if (call.returns_set || must_run_to_end(statement)) {
-      plan.last_statement = compile(statement, outputs);
-      // The statement of a VOLATILE routine ends before anything that follows its first row writes.
+      // The statement of a VOLATILE routine sees no write that follows its first row. So it ends
+      // first, unless it has a number (assign_statement_indexes()).
       const bool may_overlap_write =
           call.is_volatile && call.returns_set && (is_for_cursor_ || !allows_paging_);
-      if (may_overlap_write ||
-          (summary.has_side_effects && (call.returns_set || !summary.subqueries.empty()))) {
+      const bool has_effects =
+          summary.has_side_effects && (call.returns_set || !summary.subqueries.empty());
+      const bool is_incremental = is_incremental_call(node);
+      if (is_incremental &&
+          (!may_overlap_write || (has_effects && version_ >= ClusterVersion::v5))) {
+        outputs.row_bound = demand.row_bound;
+        outputs.may_stop_early = demand.may_stop_early;
+      } else if (may_overlap_write || has_effects) {
         plan.materialized_columns = select_output_columns(statement, demand.columns);
+        plan.defers_error = is_incremental && !has_effects;
       }
+      plan.last_statement = compile(statement, outputs);
     } else {
       plan.last_statement = compile_leading_rows(statement, outputs, 1);
     }

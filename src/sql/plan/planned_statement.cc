@@ -82,7 +82,7 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
   ResultSender sender(execution, plan.late_reads);
   if (execution.has_cursor && !plan.has_write) {
     execution.routine_subqueries = plan.routine_subqueries;
-    execution.numbered_statements.begin_statement(execution, 0, true);
+    execution.numbered_statements.begin_cursor(execution);
     for (const VirtualTable* table : plan.catalog_tables) preload_catalog_table(execution, *table);
   }
   if (plan.pauses_before_rows && execution.cursor_state.requested_row_count == 0)

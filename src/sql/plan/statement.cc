@@ -15,6 +15,7 @@
 #include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/rewrite/rewrite.h"
+#include "sql/rewrite/statement_visibility.h"
 
 namespace interlock::sql {
 namespace {
@@ -50,6 +51,7 @@ ExplainMode bind_explain_options(const PgQuery__ExplainStmt& explain) {
 
 // True if PostgreSQL would not write for the rows of `query` that are never fetched.
 bool writes_for_each_row(const LogicalPlan& plan, const LogicalNode& query) {
+  if (is_incremental_call(query)) return writes_for_each_row(plan, query.inputs.back());
   // These nodes do all their work before their first row.
   if (query.get_if<logical::Sort>() != nullptr || query.get_if<logical::Group>() != nullptr ||
       query.get_if<logical::Call>() != nullptr) {

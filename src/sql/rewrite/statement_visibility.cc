@@ -4,6 +4,7 @@
 
 #include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/tree_summary.h"
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
@@ -102,10 +103,10 @@ class ScanMarker {
   ScanMarker(LogicalPlan& plan, std::uint32_t statement_index)
       : plan_(plan), statement_index_(statement_index) {}
 
-  // Returns true if a scan might follow a write of the statement.
-  bool mark_scans(LogicalNode& statement) {
-    const WriteCounts writes = find_effects(plan_, statement).write_counts;
-    may_have_cursor_ = writes.empty() && &statement == &plan_.root;
+  // Returns true if a scan might follow a write of `writer`, which is or contains `statement`.
+  bool mark_scans(LogicalNode& statement, LogicalNode& writer) {
+    const WriteCounts writes = find_effects(plan_, writer).write_counts;
+    may_have_cursor_ = writes.empty() && &writer == &plan_.root;
     if (writes.empty() && !may_have_cursor_) return false;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
@@ -155,7 +156,10 @@ class ScanMarker {
 
   // `node` is `scan`, or a Filter above it.
   void mark_scan(LogicalNode& node, logical::Scan& scan, const WriteCounts& writes) {
-    if (may_have_cursor_) scan.statement_index = statement_index_;
+    if (may_have_cursor_) {
+      scan.statement_index = statement_index_;
+      reads_after_write_ |= statement_index_ != 0;  // A cursor takes the number of index 0 itself.
+    }
     const auto write_count = writes.find(scan.table->id);
     const auto entry = targets_.find(scan.first_column);
     const Target* target = entry != targets_.end() ? &entry->second : nullptr;
@@ -197,6 +201,19 @@ void infer_volatility(LogicalPlan& plan) {
   }
 }
 
+bool is_incremental_call(const LogicalNode& node) {
+  const auto* call = node.get_if<logical::Call>();
+  if (call == nullptr || !call->returns_set || !call->returns_rows || call->is_in_from ||
+      call->procedure) {
+    return false;
+  }
+  bool has_write = false;
+  visit_statement_nodes(node.inputs.back(), [&](const LogicalNode& member) {
+    has_write |= find_written_table(member) != nullptr;
+  });
+  return !has_write;
+}
+
 void assign_statement_indexes(LogicalPlan& plan) {
   std::vector<LogicalNode*> calls;
   visit_tree_and_subqueries(plan, plan.root, [&](LogicalNode& node) {
@@ -205,11 +222,14 @@ void assign_statement_indexes(LogicalPlan& plan) {
   std::uint32_t next_index = 1;
   for (LogicalNode* call : calls) {
     for (std::size_t position = 0; position < call->inputs.size(); ++position) {
-      if (ScanMarker(plan, next_index).mark_scans(call->inputs[position]))
+      LogicalNode& statement = call->inputs[position];
+      const bool is_suspended = &statement == &call->inputs.back() && is_incremental_call(*call) &&
+                                summarize_tree(plan, statement).has_side_effects;
+      if (ScanMarker(plan, next_index).mark_scans(statement, is_suspended ? plan.root : statement))
         call->get_if<logical::Call>()->statements[position].index = next_index++;
     }
   }
-  plan.reads_after_write = ScanMarker(plan, 0).mark_scans(plan.root);
+  plan.reads_after_write = ScanMarker(plan, 0).mark_scans(plan.root, plan.root);
 }
 
 }  // namespace interlock::sql

@@ -368,7 +368,7 @@ CursorState PendingStatement::get_cursor_state() const { return cursor_->get_sta
 
 std::uint64_t PendingStatement::allocate_statement_number(bool is_cursor) {
   const auto number = session_.get_scheduler().get_statement_numbers().allocate_number(is_cursor);
-  if (!first_number_) first_number_ = number;
+  (first_number_ ? last_number_ : first_number_) = number;
   return *number;
 }
 

@@ -147,7 +147,9 @@ class PendingStatement final : public StatementContext {
   std::shared_ptr<const Statement> statement_;
   bool is_whole_transaction_;
   Cursor* cursor_;
-  std::shared_ptr<const std::uint64_t> first_number_;  // Of allocate_statement_number().
+  // Of allocate_statement_number(). For a cursor they keep the whole range readable.
+  std::shared_ptr<const std::uint64_t> first_number_;
+  std::shared_ptr<const std::uint64_t> last_number_;
   std::uint64_t position_;
   std::size_t round_count_ = 0;
   std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.

@@ -109,6 +109,67 @@ COMMIT
 FETCH held
 -- expected: 2
 """,
+    "set_returning_call_in_cursor": """
+CREATE FUNCTION number_jobs() RETURNS SETOF bigint LANGUAGE sql
+  AS 'SELECT 100 * nextval(''numbers'') + (SELECT n FROM jobs other WHERE other.id = jobs.id)
+    FROM jobs WHERE id < 3 UNION ALL SELECT sum(n) FROM jobs'
+CREATE FUNCTION divide_jobs() RETURNS SETOF integer LANGUAGE sql
+  AS 'SELECT 6 / (3 - id) FROM jobs ORDER BY site, id'
+BEGIN
+DECLARE numbered CURSOR FOR SELECT number_jobs() FROM generate_series(1, 2)
+DECLARE divided CURSOR FOR SELECT divide_jobs()
+UPDATE jobs SET n = 1
+FETCH numbered
+-- expected: 101
+UPDATE jobs SET n = 2
+SELECT nextval('numbers')
+-- expected: 2
+FETCH 3 FROM numbered
+-- expected: 301 / 6 / 402
+UPDATE jobs SET n = 3
+FETCH ALL FROM numbered
+-- expected: 502 / 12
+FETCH 2 FROM divided
+-- expected: 3 / 6
+FETCH divided
+-- expected: ERROR 22012
+ROLLBACK
+""",
+    "set_returning_call_below_limit": """
+CREATE FUNCTION number_jobs() RETURNS SETOF bigint LANGUAGE sql
+  AS 'SELECT nextval(''numbers'') FROM jobs'
+CREATE FUNCTION divide_jobs() RETURNS SETOF integer LANGUAGE sql
+  AS 'SELECT 6 / (3 - id) FROM jobs ORDER BY site, id'
+CREATE FUNCTION touch_job(job integer) RETURNS integer LANGUAGE sql
+  AS 'UPDATE jobs SET n = n + 1 WHERE site = 2 AND id = job RETURNING id'
+CREATE FUNCTION touch_jobs() RETURNS SETOF integer LANGUAGE sql
+  AS 'SELECT touch_job(id) FROM jobs ORDER BY site, id'
+CREATE FUNCTION touch_all() RETURNS SETOF integer LANGUAGE sql
+  AS 'UPDATE jobs SET n = n + 10 RETURNING 0'
+CREATE FUNCTION list_sums() RETURNS SETOF bigint LANGUAGE sql
+  AS 'SELECT 0 * nextval(''numbers'') + (SELECT sum(n) FROM jobs WHERE id >= k)
+    FROM generate_series(1, 2) k'
+SELECT number_jobs() LIMIT 2
+-- expected: 1 / 2
+SELECT number_jobs() FROM jobs LIMIT 1
+-- expected: 3
+SELECT * FROM number_jobs() LIMIT 1
+-- expected: 4
+SELECT currval('numbers')
+-- expected: 9
+SELECT divide_jobs() LIMIT 2
+-- expected: 3 / 6
+SELECT divide_jobs() FROM generate_series(1, 2) LIMIT 2
+-- expected: 3 / 6
+SELECT touch_jobs() LIMIT 2
+-- expected: 1 / 2
+SELECT touch_all() LIMIT 1
+-- expected: 0
+SELECT sum(n) FROM jobs
+-- expected: 62
+SELECT total, touch_job(6) FROM (SELECT list_sums() total) sums
+-- expected: 62 | 6 / 51 | 6
+""",
     "rename_between_fetches": """
 BEGIN
 DECLARE states CURSOR FOR SELECT get_n(id) FROM jobs
