@@ -11,6 +11,11 @@ PostgreSQL rejects it. Of 66 statement shapes, only the two that save the time i
 
 **Rejected without a trial.** Waiting for any queued operation would cost a round for each row of an audit trigger that saves the time and then inserts. Waiting before a write that only stores the time would add a round to bookings.
 
-**Open.** The locking statement may be an earlier one of the batch, which the routine's queue does not hold. Or a mirror may answer it, so that it takes no lock before `COMMIT`. Both were reproduced. Only the first has an expected-failure test.
+**Two more shapes.** The locking statement may be an earlier one of the batch, which the routine's queue does not hold. Or a mirror may answer it, so that it takes no lock before `COMMIT`. Routines in SQL,
+the arguments of a call, a `RETURN` in a block with handlers and a plain `SELECT clock_timestamp()` had the same fault. Now every statement or step with `TreeSummary::observes_clock` calls
+`Execution::wait_for_locks()`, which sends the queue and the batch's round, and locks the speculated writes. The statement's own rounds are locked likewise.
+
+**Rejected.** Validating at `COMMIT` that the speculated rows are unchanged would save that round trip. But it misses a holder that saw the lease expire and changed nothing, and it would fail on hot counters.
+A hook inside `clock_timestamp()` itself would need no analysis, but by then the statement may have promised that it needs no further round.
 
 **Test.** `tests/cluster/sql/test_deadline_conditions.py`.

@@ -13,6 +13,13 @@ class Summarizer {
     visit_defined_columns(node, [&](ColumnId column) { defined_columns_.push_back(column); });
     visit_read_columns(node, [&](ColumnId column) { summary_.free_columns.insert(column); });
     const auto* call = node.get_if<logical::Call>();
+    const bool is_write =
+        node.get_if<logical::Insert>() != nullptr || node.get_if<logical::Modify>() != nullptr;
+    if (call != nullptr) {
+      for (const ComputedColumn& argument : call->arguments) add_expression(argument.value);
+    }
+    const bool was_in_write_or_body = is_in_write_or_body_;
+    is_in_write_or_body_ |= is_write || call != nullptr;
     const bool was_in_routine = is_in_volatile_routine_;
     is_in_volatile_routine_ |= call != nullptr && call->is_volatile;
     summary_.has_routine_read |=
@@ -28,9 +35,9 @@ class Summarizer {
     if (const auto* recursion = node.get_if<logical::Recursion>()) {
       defined_tables_.push_back(recursion->table_index);
     }
-    const bool is_write =
-        node.get_if<logical::Insert>() != nullptr || node.get_if<logical::Modify>() != nullptr;
     summary_.has_write |= is_write;
+    if (const auto* insert = node.get_if<logical::Insert>())
+      summary_.has_upsert |= insert->conflict_action == ConflictAction::do_update;
     summary_.has_side_effects |= is_write || (call != nullptr && call->procedure &&
                                               procedure::has_side_effects(*call->procedure));
     summary_.needs_gateway |= is_write || call != nullptr ||
@@ -43,6 +50,7 @@ class Summarizer {
     }
     is_in_first_source_ = was_in_first_source;
     is_in_volatile_routine_ = was_in_routine;
+    is_in_write_or_body_ = was_in_write_or_body;
   }
 
   TreeSummary take_summary() {
@@ -60,7 +68,9 @@ class Summarizer {
         summary_.free_columns.insert(node.index);
       }
       if (node.function != nullptr) {
-        summary_.reads_clock |= node.function->volatility == Volatility::clock;
+        const bool is_clock = node.function->volatility == Volatility::clock;
+        summary_.reads_clock |= is_clock;
+        summary_.observes_clock |= is_clock && !is_in_write_or_body_;
         summary_.shares_volatile_value |=
             !is_in_first_source_ && node.function->volatility == Volatility::per_call;
       }
@@ -86,6 +96,7 @@ class Summarizer {
   TreeSummary summary_;
   bool is_in_first_source_ = true;
   bool is_in_volatile_routine_ = false;
+  bool is_in_write_or_body_ = false;
   ColumnIds defined_columns_;
   std::vector<std::uint32_t> defined_tables_;
 };

@@ -1,5 +1,7 @@
 #include "sql/plan/clock_wait.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -38,7 +40,39 @@ class ClockWait final : public UnaryOperator {
   }
 };
 
+class LockWaitBeforeClock final : public UnaryOperator {
+ public:
+  explicit LockWaitBeforeClock(OperatorPointer statement)
+      : UnaryOperator(std::move(statement), Continuation::cannot_fail) {}
+
+  void discard_rows(Frame& frame) const override { input_->discard_rows(frame); }
+
+ private:
+  static auto observe_clock(Execution& execution) {
+    ++execution.clock_observer_count;
+    return absl::Cleanup([&execution] { --execution.clock_observer_count; });
+  }
+
+  Continuation start_inputs(Frame& frame) const override {
+    Execution& execution = Execution::from(frame);
+    execution.wait_for_locks();
+    const auto observation = observe_clock(execution);
+    return input_->start(frame);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    Execution& execution = Execution::from(frame);
+    execution.wait_for_sent_locks();  // Another statement's round may have had its operations.
+    const auto observation = observe_clock(execution);
+    return input_->run(frame, consumer);
+  }
+};
+
 }  // namespace
+
+OperatorPointer add_lock_wait(OperatorPointer statement) {
+  return std::make_unique<LockWaitBeforeClock>(std::move(statement));
+}
 
 OperatorPointer add_clock_wait(OperatorPointer write) {
   return std::make_unique<ClockWait>(std::move(write));

@@ -12,4 +12,8 @@ namespace interlock::sql {
 // passed every value that the sites used. So no other session reads a time that is yet to come.
 OperatorPointer add_clock_wait(OperatorPointer write);
 
+// For a `statement` with TreeSummary::observes_clock. Its time follows the lock waits of the
+// earlier statements, and those of the rows that it has received.
+OperatorPointer add_lock_wait(OperatorPointer statement);
+
 }  // namespace interlock::sql

@@ -366,6 +366,16 @@ void Execution::wait_for_queue() {
   run_round(has_paused_read_ ? Continuation::more_rounds : continuation);
 }
 
+void Execution::wait_for_locks() {
+  if (are_locks_queued_) wait_for_queue();
+  wait_for_sent_locks();
+}
+
+void Execution::wait_for_sent_locks() {
+  if (is_dry_run || std::exchange(are_sent_locks_granted_, true)) return;
+  use_context([](StatementContext& context) { return context.wait_for_locks(); });
+}
+
 RequestPointer Execution::find_read(const std::string& key) const {
   for (const ReadMemo* memo : read_memos) {
     for (const auto* requests : {&memo->requests, &memo->numbered_requests}) {
@@ -443,6 +453,8 @@ void Execution::send_queue(Continuation later_work, const ReplicationRound* repl
     next_result += count;
   }
   clear_queue();
+  are_sent_locks_granted_ = false;
+  if (clock_observer_count != 0) wait_for_sent_locks();
   if (replication == nullptr || (copies.empty() && !is_dry_run)) return;
   if (trace) trace->add_step(replication->describe_step(site_count), 0, copies.size());
   queued_operations_ = std::move(copies);
@@ -454,7 +466,7 @@ void Execution::clear_queue() {
   last_primary_index_.reset();
   replication_ = {};
   queued_bytes_ = 0;
-  is_clock_sample_queued_ = false;
+  is_clock_sample_queued_ = are_locks_queued_ = false;
 }
 
 }  // namespace interlock::sql

@@ -88,6 +88,13 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
     if (is_clock_sample_queued_) wait_for_queue();
   }
 
+  // Follows the start of a routine's statement that reads or changes existing rows.
+  void record_queued_locks() { are_locks_queued_ = has_queued_operations(); }
+  // Returns once the earlier statements have their locks. A clock_timestamp() from before a lock
+  // wait would accept a lease that the lock's holder has revoked.
+  void wait_for_locks();
+  void wait_for_sent_locks();  // The same, but it leaves the queue.
+
   std::size_t get_submitted_count() const { return submitted_count_; }
   // Returns the operation that was submitted since get_submitted_count() was `previous_count`, if
   // there is only one, it has not been sent, and it returns all its rows at once.
@@ -154,6 +161,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_nested = false;  // Its rows are not for the client.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
+  int clock_observer_count = 0;  // While it is not 0, wait_for_sent_locks() follows each round.
   CursorState cursor_state;
   std::span<const std::uint32_t> routine_subqueries;  // A write beside the cursor outdates these.
   NumberedStatements numbered_statements;
@@ -196,6 +204,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool needs_rollback_ = false;
   bool has_paused_read_ = false;
   bool is_clock_sample_queued_ = false;
+  bool are_locks_queued_ = false;
+  bool are_sent_locks_granted_ = false;
   MemoryReservation admission_ = make_reservation();
   kv::QueryMeter meter_{get_resources().get_measured_memory(), *this};
 

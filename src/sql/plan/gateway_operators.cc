@@ -165,6 +165,7 @@ class RoutineCall final : public Operator {
       plan_.statements[index]->start(frame);
       plan_.statements[index]->discard_rows(frame);
       Execution::from(frame).wait_for_clock_samples();
+      if (plan_.may_lock_rows) Execution::from(frame).record_queued_locks();
     }
     return plan_.last_statement ? plan_.last_statement->start(frame) : Continuation::cannot_fail;
   }

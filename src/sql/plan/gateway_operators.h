@@ -50,7 +50,8 @@ struct CallPlan {
   std::vector<std::uint32_t> subqueries;    // Of the body.
   // Set if `last_statement` must run to its end, however few rows the caller reads.
   std::optional<ColumnIds> materialized_columns;
-  bool defers_error = false;  // Its error is raised only if the caller reads all rows before it.
+  bool defers_error = false;   // Its error is raised only if the caller reads all rows before it.
+  bool may_lock_rows = false;  // A statement reads or changes existing rows.
 };
 
 // A write whose rows nothing needs only queues its operations, so the statements of the body share

@@ -7,6 +7,7 @@
 #include "sql/operators/row_operators.h"
 #include "sql/operators/row_sources.h"
 #include "sql/parse/nodes.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/numbered_statements.h"
@@ -572,6 +573,9 @@ OperatorPointer GatewayCompiler::compile_call(const LogicalNode& node, const Dem
     } else {
       plan.last_statement = compile_leading_rows(statement, outputs, 1);
     }
+    OperatorPointer& root = is_result ? plan.last_statement : plan.statements.back();
+    if (summary.observes_clock) root = add_lock_wait(std::move(root));
+    plan.may_lock_rows |= summary.may_lock_existing_rows();
   }
   return make_routine_call(std::move(plan));
 }

@@ -4,6 +4,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/nodes.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/placement.h"
@@ -264,6 +265,7 @@ class PlannedStatement final : public Statement {
     plan->pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
     if (plan->pauses_before_rows) prepare_pauses(logical, summary, *plan);
     plan->reads_clock = summary.reads_clock;
+    if (summary.observes_clock) plan->root = add_lock_wait(std::move(plan->root));
     if (!plan->returns_rows && plan->definition_checks.empty() && !plan->reads_clock) {
       plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
     }

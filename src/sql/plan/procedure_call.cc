@@ -75,7 +75,6 @@ class ProcedureRun {
     rows_.clear();
     last_assignment_ = nullptr;
     protected_depth_ = 0;
-    may_await_locks_ = false;
     execution_.begin_routine(call_);
     for (const Variable variable : procedure_.variables) execution_.values[variable] = Value();
     if (std::optional<Error> error = catch_error([&] { run_steps(procedure_.block.body); })) {
@@ -170,7 +169,10 @@ class ProcedureRun {
         return jump != nullptr && jump->label == step.label ? nullptr : jump;
       }
       case StepKind::finish:
-        if (protected_depth_ > 0) assign_values(step);
+        if (protected_depth_ > 0) {
+          wait_for_locks_before(step);
+          assign_values(step);
+        }
         last_assignment_ = protected_depth_ > 0 ? nullptr : &step;
         return &step;
       case StepKind::return_row: {
@@ -287,11 +289,8 @@ class ProcedureRun {
     });
   }
 
-  // A time from before a lock wait would accept a lease that the lock's holder has revoked.
   void wait_for_locks_before(const Step& step) {
-    if (!may_await_locks_ || !clock_steps_.contains(&step)) return;
-    may_await_locks_ = false;
-    execution_.wait_for_queue();
+    if (clock_steps_.contains(&step)) execution_.wait_for_locks();
   }
 
   void wait_for_variables(const Expression& expression) {
@@ -412,7 +411,7 @@ class ProcedureRun {
     execution_.clear_subquery_results(statement.subqueries);
     const Continuation work = statement.root->start(execution_);
     execution_.wait_for_clock_samples();
-    may_await_locks_ |= statement.may_lock_rows;
+    if (statement.may_lock_rows) execution_.record_queued_locks();
     return work;
   }
 
@@ -582,7 +581,6 @@ class ProcedureRun {
   const procedure::Procedure& procedure_;
   std::span<const ProcedureStatement> statements_;
   const ClockSteps& clock_steps_;
-  bool may_await_locks_ = false;  // A statement with `may_lock_rows` may still be queued.
   std::vector<PendingQuery> pending_;
   absl::node_hash_map<Variable, OpenCursor> cursors_;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.

@@ -20,7 +20,7 @@ struct ProcedureStatement {
   bool may_lock_rows = false;     // It reads or changes existing rows.
 };
 
-// True if the step's clock_timestamp() must follow the lock waits of the earlier statements.
+// True if the step's own expressions observe the clock, which must follow the earlier lock waits.
 using ClockStepPredicate = absl::FunctionRef<bool(const procedure::Step&)>;
 
 // Runs the procedure of `call`. A statement only queues its operations, and the routine waits for

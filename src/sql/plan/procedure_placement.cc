@@ -1,6 +1,7 @@
 // The part of GatewayCompiler that compiles a PL/pgSQL routine.
 
 #include "sql/parse/nodes.h"
+#include "sql/plan/clock_wait.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/procedure_call.h"
 
@@ -11,12 +12,6 @@ bool is_write(const LogicalNode& statement) {
   if (statement.get_if<logical::Project>() != nullptr) return is_write(statement.inputs.front());
   return statement.get_if<logical::Insert>() != nullptr ||
          statement.get_if<logical::Modify>() != nullptr;
-}
-
-bool has_upsert(const LogicalNode& statement) {
-  const auto* insert = statement.get_if<logical::Insert>();
-  return (insert != nullptr && insert->conflict_action == ConflictAction::do_update) ||
-         std::ranges::any_of(statement.inputs, has_upsert);
 }
 
 bool has_statement(const procedure::Step& step) {
@@ -77,14 +72,12 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
         .is_write = is_write(input),
         .is_counted_at_site = is_write(input) || is_plain_read(input),
         .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input),
-        .may_lock_rows = !summary.scans.empty() || has_upsert(input)};
+        .may_lock_rows = summary.may_lock_existing_rows()};
+    OperatorPointer& root = statements[step.index].root;
+    if (summary.observes_clock) root = add_lock_wait(std::move(root));
   });
   return make_procedure_call(call, std::move(statements), [&](const procedure::Step& step) {
-    if (!has_statement(step))
-      return summarize(LogicalNode{logical::Filter{step.values}}).reads_clock;
-    // A write either reads the clock of its site, or only stores the time (clock_wait.h).
-    const LogicalNode& input = node.inputs[step.index];
-    return !is_write(input) && summarize(input).reads_clock;
+    return summarize(LogicalNode{logical::Filter{step.values}}).observes_clock;
   });
 }
 

@@ -171,6 +171,8 @@ class StatementContext : public RoundRunner {
 
   // Returns once Environment::min_clock_time covers the earlier statements.
   virtual Task<> wait_for_clock_samples() { co_return; }
+  // Returns once the sites have granted the locks of all earlier writes and locking clauses.
+  virtual Task<> wait_for_locks() { co_return; }
   // Throws Error if the statement is canceled.
   virtual Task<> sleep_for(Duration duration) = 0;
 

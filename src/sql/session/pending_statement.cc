@@ -234,6 +234,13 @@ Task<> PendingStatement::wait_for_clock_samples() {
   return request_void_task(make_empty_task(), TaskOrder::after_earlier_statements);
 }
 
+Task<> PendingStatement::wait_for_locks() {
+  Scheduler& scheduler = session_.get_scheduler();
+  if (!scheduler.has_outstanding_locks()) return make_empty_task();
+  return request_void_task(scheduler.acquire_outstanding_locks(),
+                           TaskOrder::after_earlier_statements);
+}
+
 Task<> PendingStatement::sleep_for(Duration duration) {
   return request_void_task(session_.get_scheduler().sleep_for(duration, !is_whole_transaction_),
                            TaskOrder::after_earlier_statements);

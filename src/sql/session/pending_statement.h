@@ -69,6 +69,7 @@ class PendingStatement final : public StatementContext {
   SiteId get_site_count() const override;
   ClusterVersion get_cluster_version() const override;
   Task<> wait_for_clock_samples() override;
+  Task<> wait_for_locks() override;
   Task<> sleep_for(Duration duration) override;
   Environment& get_environment() override;
   DeferredChecks& get_deferred_checks() override;

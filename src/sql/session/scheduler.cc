@@ -145,6 +145,17 @@ Task<> Scheduler::validate_speculation() {
   if (!result.has_value()) report_failure(result.error());
 }
 
+bool Scheduler::has_outstanding_locks() const {
+  return has_speculated_locks_ || std::ranges::any_of(statements_, [](const auto& statement) {
+           return statement->get_state() == State::awaiting_round && may_write(*statement);
+         });
+}
+
+Task<> Scheduler::acquire_outstanding_locks() {
+  if (has_speculated_locks_) co_await lock_speculative_results();
+  has_speculated_locks_ = false;
+}
+
 Task<> Scheduler::commit(bool withholds_last_result) {
   release_last_result();
   while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
@@ -309,6 +320,7 @@ Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(proto::Round roun
   for (const proto::Part& part : round.parts()) sites |= std::uint64_t{1} << part.site();
   const bool survives_errors = round.has_savepoint();
   const bool is_commit = round.commit();
+  const bool may_lock = round.may_write();
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
   const Future<Result<proto::RoundResult>> finished;
@@ -325,6 +337,7 @@ Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(proto::Round roun
   round_trips_ += transaction.take_round_trips();
   if (result.has_value() && result->is_speculative()) {
     has_speculated_ = true;
+    has_speculated_locks_ |= may_lock;
     speculative_sites_ |= sites;
   }
   has_attempt_ended_ =
@@ -332,7 +345,10 @@ Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(proto::Round roun
       (!survives_errors && std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
   is_outcome_unknown_ = is_commit && !result.has_value() &&
                         result.error().code == error_code::statement_completion_unknown;
-  if (has_attempt_ended_ || is_commit) speculative_sites_ = 0;
+  if (has_attempt_ended_ || is_commit) {
+    speculative_sites_ = 0;
+    has_speculated_locks_ = false;
+  }
   co_return result;
 }
 
@@ -436,7 +452,7 @@ void Scheduler::abort() {
   discard_statements();
   release_attempt();
   has_written_ = false;
-  has_speculated_ = false;
+  has_speculated_ = has_speculated_locks_ = false;
   can_restart_ = true;
   is_id_revealed_ = false;
   has_attempt_ended_ = false;

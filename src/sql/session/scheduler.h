@@ -96,6 +96,8 @@ class Scheduler {
   // See StatementContext::lock_schema(). The attempt's end releases it.
   bool has_schema_lock() const { return has_schema_lock_; }
   void record_schema_lock() { has_schema_lock_ = true; }
+  // True if a write or a locking clause awaits its round, or a mirror has answered it.
+  bool has_outstanding_locks() const;
   bool has_written() const { return has_written_; }
   // True if the pending statements have committed observably, so none of them may fail.
   bool has_committed() const { return has_committed_; }
@@ -155,6 +157,7 @@ class Scheduler {
   Task<TransactionId> reveal_transaction_id();
   // Validates and locks the attempt's speculative results, so that they are true in the present.
   Task<> lock_speculative_results();
+  Task<> acquire_outstanding_locks();  // Requires that the earlier statements have ended.
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds);
   Task<> sleep_for(Duration duration, bool has_deadline = true);
   Task<> deliver_page(RowPage page);
@@ -219,7 +222,8 @@ class Scheduler {
   // The consecutive attempts that schema changes have ended, before this attempt and the next one.
   int schema_conflict_count_ = 0;
   int next_schema_conflict_count_ = 0;
-  bool has_speculated_ = false;  // So its commit may fail, even if it has not written.
+  bool has_speculated_ = false;        // So its commit may fail, even if it has not written.
+  bool has_speculated_locks_ = false;  // See has_outstanding_locks().
   // Bit N is set if the pending statements have results of site N that no lock protects.
   std::uint64_t speculative_sites_ = 0;
   bool can_restart_ = true;

@@ -90,19 +90,69 @@ def test_clock_of_routine_follows_lock_wait(start_cluster, options):
         assert run_beside_revocation(revoker, waiter, observer, statement) == 0, lock
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="The clock is read before the batch's earlier statement has its lock")
-def test_clock_follows_lock_wait_of_batch(start_cluster):
+@pytest.mark.parametrize("options", [BY_SITE, MIRRORED])
+def test_saved_clock_follows_lock_wait_of_earlier_statement(start_cluster, options):
     cluster = start_cluster(2)
     revoker, waiter, observer = cluster.connect(2), cluster.connect(1), cluster.connect(2)
-    create_leases(revoker, BY_SITE)
+    create_leases(revoker, options)
+    lock = f"SELECT id FROM leases WHERE {KEY} FOR UPDATE"
+    use = f"UPDATE leases SET use_count = 1 WHERE {KEY} AND expires_at > checked_at"
     revoker.execute(f"""
         CREATE FUNCTION use_lease() RETURNS void LANGUAGE plpgsql AS $$
-        DECLARE checked_at timestamptz := clock_timestamp(); BEGIN
-            UPDATE leases SET use_count = 1 WHERE {KEY} AND expires_at > checked_at; END $$""")
-    run_beside_revocation(revoker, waiter, observer,
-                          f"SELECT * FROM leases WHERE {KEY} FOR UPDATE; SELECT use_lease()")
-    assert fetch_value(observer, "SELECT use_count FROM leases") == 0
+        DECLARE checked_at timestamptz := clock_timestamp(); BEGIN {use}; END $$;
+        CREATE FUNCTION use_lease_at(checked_at timestamptz) RETURNS void LANGUAGE sql
+        AS '{use}';
+        CREATE FUNCTION get_locked_time() RETURNS timestamptz LANGUAGE sql
+        AS 'UPDATE leases SET expires_at = expires_at WHERE {KEY}; SELECT clock_timestamp()';
+        CREATE FUNCTION get_protected_time() RETURNS timestamptz LANGUAGE plpgsql AS $$
+        BEGIN RETURN clock_timestamp(); EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$""")
+    revoker.execute("SET interlock.speculation = off")
+
+    def make_block(steps):
+        return f"DO $$ DECLARE checked_at timestamptz; BEGIN {steps}; {use}; END $$"
+
+    for statement in [
+            f"{lock}; SELECT use_lease()",
+            f"{lock}; SELECT use_lease_at(clock_timestamp())",
+            f"{lock}; SELECT use_lease_at(get_protected_time())",
+            "SELECT use_lease_at(get_locked_time())",
+            make_block(f"PERFORM FROM leases WHERE {KEY} FOR UPDATE; "
+                       "checked_at := clock_timestamp()"),
+            make_block("SELECT clock_timestamp() INTO checked_at "
+                       f"FROM leases WHERE {KEY} FOR UPDATE"),
+            make_block(f"UPDATE leases SET expires_at = expires_at WHERE {KEY} "
+                       "RETURNING clock_timestamp() INTO checked_at")]:
+        try:
+            run_beside_revocation(revoker, waiter, observer, statement)
+        except psycopg.errors.SerializationFailure:
+            assert options == MIRRORED  # A mirror that lacked the revocation answered the UPDATE.
+            waiter.rollback()
+        assert fetch_value(observer, "SELECT use_count FROM leases") == 0, statement
+
+
+def test_only_an_observed_clock_locks_speculated_writes(start_cluster):
+    cluster = start_cluster(2)
+    connection, observer = cluster.connect(1), cluster.connect(2)
+    create_leases(observer, MIRRORED)
+    observer.execute("""
+        CREATE FUNCTION stamp_lease() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN NEW.expires_at := clock_timestamp(); RETURN NEW; END';
+        CREATE TRIGGER stamp BEFORE UPDATE ON leases FOR EACH ROW EXECUTE FUNCTION stamp_lease();
+        INSERT INTO leases VALUES (2, 1, 'a', now())""")
+
+    def is_row_locked():
+        return not observer.execute(
+            f"SELECT FROM leases WHERE {KEY} FOR UPDATE SKIP LOCKED").rowcount
+
+    def run_unlocked_writes():
+        connection.rollback()
+        connection.execute(f"BEGIN; UPDATE leases SET use_count = 1 WHERE {KEY}")
+        connection.execute("INSERT INTO leases VALUES (2, 2, 'b', clock_timestamp())")
+        return not is_row_locked()
+
+    assert poll_until(run_unlocked_writes, 20)  # Once the mirror is ready.
+    connection.execute("SELECT clock_timestamp()")
+    assert is_row_locked()
 
 
 @pytest.mark.parametrize("options", [BY_SITE, MIRRORED, "WITH (replicated = true)"])
