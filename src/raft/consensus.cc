@@ -140,6 +140,8 @@ void Consensus::reject_leader(NodeId leader) const {
 }
 
 bool Consensus::request_stop() {
+  // A leader offers the record without an election, and another voter's message may be a late one.
+  if (!stop_ && leader_id_ != 0 && leader_id_ != node_.membership.node) contact_node_ = leader_id_;
   // The leader would not resend the chunks that this incarnation has acknowledged.
   if (!stop_ && !node_.is_recovering && node_.get_configuration().voters.contains(contact_node_) &&
       !follower_.is_receiving_snapshot()) {

@@ -503,8 +503,9 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 }
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
-  const bool may_get_objection = now < objection_deadline_ &&
-                                 std::cmp_less(std::popcount(accepting_sites_) + 1, peers_.size());
+  const bool may_get_objection =
+      now < objection_deadline_ &&
+      (has_silent_node_ || std::cmp_less(std::popcount(accepting_sites_) + 1, peers_.size()));
   return (needs_acceptance_ || may_get_objection || is_copy()) && refusing_sites_ == 0 &&
          !is_fenced() && leadership_ && now < leadership_->start_time + acceptance_timeout;
 }

@@ -74,9 +74,12 @@ class LineageGuard {
   // as a commit does on a prepare, so the evidence of that entry must become durable no later.
   void add_heard_positions(proto::EntryPayload& entry);
 
-  // True for a moment after a whole site has started, until all other sites have accepted its data,
-  // or one has and no other objects. If none answers, it serves anyway, unless its files are
-  // copies, or with Options::requires_acceptance.
+  // A silent node of any site may be a current one, which answers a removed node only with the
+  // topology. The leaders that accept this site may then be removed nodes too.
+  void set_has_silent_node(bool has_silent_node) { has_silent_node_ = has_silent_node; }
+  // True for a moment after a whole site has started, until all other sites have accepted its data
+  // and no node is silent, or one has and no other objects. If none answers, it serves anyway,
+  // unless its files are copies, or with Options::requires_acceptance.
   bool is_awaiting_acceptance(TimePoint now) const;
   // True if another site refuses this site's data, if that is a copy that not all other sites have
   // accepted, or if it lacks a required acceptance. It must then not be served.
@@ -153,6 +156,7 @@ class LineageGuard {
   TimePoint confirmation_time_ = TimePoint::max();  // For accepted_term_.
   bool is_fenced_ = false;
   TimePoint objection_deadline_;
+  bool has_silent_node_ = false;
   CopyState copy_state_;
   bool has_log_entries_ = false;  // At the last message from this site.
   txn::SiteMask accepting_sites_ = 0;

@@ -82,6 +82,13 @@ NodeMask NodeMonitor::get_heard_nodes(SiteId site) const {
   return nodes;
 }
 
+bool NodeMonitor::hears_all_nodes() const {
+  for (SiteId site = 1; site <= site_nodes_.size(); ++site) {
+    if (get_heard_nodes(site) != site_nodes_[site - 1].get_mask()) return false;
+  }
+  return true;
+}
+
 NodeMask NodeMonitor::get_silent_nodes() const {
   return get_own_nodes().get_mask() & ~get_heard_nodes(address_.site);
 }

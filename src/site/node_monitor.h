@@ -60,6 +60,7 @@ class NodeMonitor {
 
   // Returns the nodes of `site` that this node hears.
   NodeMask get_heard_nodes(SiteId site) const;
+  bool hears_all_nodes() const;  // Of every site.
   // Returns the nodes of this site that are silent, or have not caught up.
   std::vector<NodeId> list_unavailable_nodes() const;
   // The same, by cause, and with this node.

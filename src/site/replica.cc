@@ -328,6 +328,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void update_membership() {
     node_monitor_.set_building_mirrors(mirror_controller_.is_building_mirrors());
     membership_.update_target(environment_.get_time());
+    lineage_guard_.set_has_silent_node(!node_monitor_.hears_all_nodes());
     node_monitor_.set_drained(membership_.is_own_node_replaced() && !has_clients_);
   }
 

@@ -81,7 +81,7 @@ add_test(NAME simulation_with_node_changes
                  --require "node changes canceled=20" --require "removed nodes restarted=100")
 add_test(NAME simulation_with_node_changes_and_mirrors
          COMMAND simulate --node-changes --mirrors --seeds 1:60 --require "node changes finished=30")
-add_test(NAME simulation_of_node_races COMMAND simulate --node-races --seeds 1:24)
+add_test(NAME simulation_of_node_races COMMAND simulate --node-races --seeds 1:27)
 add_test(NAME simulation_of_site_loss
          COMMAND simulate --site-loss --seeds 1:100 --require "commits adopted=200" --require "forced recoveries=8"
                  --require "half-applied transactions listed=400" --require "returns of fenced disks=8")

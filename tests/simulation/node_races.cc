@@ -13,17 +13,17 @@ namespace {
 constexpr LinkFault total_loss{.loss_probability = 1};
 constexpr Duration node_cut_duration = 8s;
 
-Scenario make_node_race_scenario(NodeId node_count) {
-  Scenario scenario = make_healthy_scenario(3, node_count, 20ms);
+Scenario make_node_race_scenario(SiteId site_count, NodeId node_count) {
+  Scenario scenario = make_healthy_scenario(site_count, node_count, 20ms);
   scenario.has_job_runner = true;
   return scenario;
 }
 
-// Three sites. Site 1 has a table with one row, which starts at 0.
+// Site 1 has a table with one row, which starts at 0.
 class NodeRace {
  public:
-  NodeRace(std::uint64_t seed, NodeId node_count, TraceLevel trace_level)
-      : script_(seed, make_node_race_scenario(node_count), trace_level) {
+  NodeRace(std::uint64_t seed, SiteId site_count, NodeId node_count, TraceLevel trace_level)
+      : script_(seed, make_node_race_scenario(site_count, node_count), trace_level) {
     script_.run_setup("CREATE TABLE items (amount integer)");
     script_.run_setup("INSERT INTO items VALUES (0)");
     run_for(1s);
@@ -88,6 +88,36 @@ class NodeRace {
     }
   }
 
+  // The removed founding nodes of both sites return on old disks, and accept each other. Their
+  // topology has a current node, whose answer is late.
+  void read_from_removed_nodes_of_all_sites() {
+    const std::vector<Node*> founders = script_.list_nodes(2);
+    start_change(1, {1}, /*site=*/2);
+    const std::array old_disks = {founders[0]->machine.disk, founders[1]->machine.disk};
+    finish_change();
+    start_change(1, {1});
+    finish_change();
+    run_for(1s);
+    script_.run_setup("UPDATE items SET amount = 1");
+
+    std::vector<Node*> others = script_.list_nodes(2);
+    for (Node* node : founders) std::erase(others, node);
+    const Duration delay = script_.get_context().draw_duration(300ms, 800ms);
+    script_.add_node_fault(founders, others,
+                           {.hold_until = script_.get_context().get_time() + delay}, delay);
+    for (std::size_t index = 0; Node * node : founders) {
+      cluster_.ignore_raft_state(node->machine.address);
+      cluster_.stop_node(*node);
+      node->machine.disk = old_disks.at(index++);
+      cluster_.start_node(*node);
+    }
+    for (int count = 0; count < 40 && founders.front()->process; ++count) {
+      run_for(20ms);
+      if (read_amount(*founders.front()) == 0)
+        throw Violation("stale read: a removed node answered before a current node could object");
+    }
+  }
+
  private:
   void run_for(Duration duration) { script_.get_context().loop.run_for(duration); }
 
@@ -107,10 +137,12 @@ class NodeRace {
     return std::stoi(response.results.at(0).rows.at(0).at(0));
   }
 
-  // The added nodes of site 1 then exist, but do not run.
-  void start_change(std::size_t added_count, NodeSet removed_nodes) {
-    script_.run_setup(fmt::format("SELECT interlock_change_nodes(0, 1, {}, '{{{}}}')",
-                                  format_node_list(0, added_count), fmt::join(removed_nodes, ",")));
+  // The added nodes then exist, but do not run.
+  void start_change(std::size_t added_count, NodeSet removed_nodes, SiteId site = 1) {
+    const std::uint64_t epoch = cluster_.get_topology().epoch;
+    script_.run_setup(fmt::format("SELECT interlock_change_nodes({}, {}, {}, '{{{}}}')", epoch,
+                                  site, format_node_list(epoch, added_count),
+                                  fmt::join(removed_nodes, ",")));
     run_for(300ms);
   }
 
@@ -133,6 +165,7 @@ class NodeRace {
 struct NodeRaceScript {
   void (*run_race)(NodeRace&);
   NodeId node_count;
+  SiteId site_count = 3;
 };
 
 template <bool has_current_file, bool are_removed>
@@ -140,7 +173,7 @@ void read_from_founding_nodes(NodeRace& race) {
   race.read_from_founding_nodes(has_current_file, are_removed);
 }
 
-constexpr std::array<NodeRaceScript, 8> node_race_scripts = {{
+constexpr std::array<NodeRaceScript, 9> node_race_scripts = {{
     {[](NodeRace& race) { race.write_in_minority(/*has_learner=*/false); }, 1},
     {[](NodeRace& race) { race.write_in_minority(/*has_learner=*/true); }, 3},
     {read_from_founding_nodes<true, false>, 1},
@@ -149,6 +182,7 @@ constexpr std::array<NodeRaceScript, 8> node_race_scripts = {{
     {read_from_founding_nodes<false, false>, 3},
     {read_from_founding_nodes<false, true>, 1},
     {read_from_founding_nodes<false, true>, 3},
+    {[](NodeRace& race) { race.read_from_removed_nodes_of_all_sites(); }, 1, 2},
 }};
 
 }  // namespace
@@ -156,7 +190,7 @@ constexpr std::array<NodeRaceScript, 8> node_race_scripts = {{
 SimulationResult run_node_race(std::uint64_t seed, TraceLevel trace_level) {
   try {
     const NodeRaceScript& script = node_race_scripts[seed % node_race_scripts.size()];
-    NodeRace race(seed, script.node_count, trace_level);
+    NodeRace race(seed, script.site_count, script.node_count, trace_level);
     script.run_race(race);
     return {.statistics = race.get_statistics()};
   } catch (const Violation& violation) {

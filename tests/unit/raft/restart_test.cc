@@ -103,6 +103,22 @@ TEST(Restart, NodeThatStopsAfterItsLeadersCrashResumes) {
   }
 }
 
+TEST(Restart, StoppingFollowerPrefersItsLeaderAsWitness) {
+  TestSite site(3);
+  ASSERT_EQ(site.wait_for_convergence(), 1);
+  NodeId witness = 0;
+  site.filter = [&](const Envelope& envelope) {
+    if (envelope.message.has_stop_record()) witness = envelope.destination;
+    return true;
+  };
+  Envelope late_response{.source = 3, .destination = 2};
+  late_response.message.mutable_vote_response();
+  site.deliver_message(late_response);
+  site.run_for(1ms);
+  stop_gracefully(site, 2);
+  EXPECT_EQ(witness, 1);
+}
+
 TEST(Restart, StopRecordDoesNotAdmitOldDisk) {
   TestSite site(3);
   const DiskImage old_image = commit_without_third_node(site);
