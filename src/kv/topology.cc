@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -48,6 +49,11 @@ void encode_node(const Topology::Node& node, proto::TopologyNode& encoded) {
 }
 
 }  // namespace
+
+std::string_view get_state_name(SiteState state) {
+  constexpr std::array names = {"joining", "copying", "active", "draining", "closed", "retired"};
+  return names.at(static_cast<std::size_t>(state) - 1);
+}
 
 std::string_view get_state_name(NodeState state) {
   constexpr std::array names = {"joining", "active", "leaving", "removed"};
@@ -98,9 +104,21 @@ Topology::Site& Topology::get_site(SiteId site) {
   return sites[site - 1];
 }
 
+SiteSet Topology::get_sites(SiteState first, SiteState last) const {
+  SiteSet result;
+  for (SiteId site = 1; site <= sites.size(); ++site) {
+    if (sites[site - 1].state >= first && sites[site - 1].state <= last) result.insert(site);
+  }
+  return result;
+}
+
+SiteId Topology::get_founding_site_count() const {
+  return std::ranges::count(sites, false, &Site::is_added);
+}
+
 std::vector<NodeAddress> Topology::list_nodes(NodeState first, NodeState last) const {
   std::vector<NodeAddress> addresses;
-  for (const SiteId site : get_sites()) {
+  for (const SiteId site : get_sites(SiteState::joining, SiteState::retired)) {
     for (const NodeId node : get_site(site).get_nodes(first, last))
       addresses.push_back({site, node});
   }
@@ -127,7 +145,9 @@ bool Topology::are_in_different_regions(NodeAddress first, NodeAddress second) c
 SiteId Topology::find_changing_site() const {
   for (const SiteId id : get_sites()) {
     const Site& site = get_site(id);
-    if (site.get_connected_nodes() != site.get_nodes(NodeState::active)) return id;
+    if (site.state != SiteState::active ||
+        site.get_connected_nodes() != site.get_nodes(NodeState::active))
+      return id;
   }
   return 0;
 }
@@ -148,6 +168,11 @@ proto::Topology encode_topology(const Topology& topology, std::uint64_t origin) 
   for (const Topology::Site& site : topology.sites) {
     proto::TopologySite& encoded_site = *encoded.add_sites();
     encoded_site.set_founding_node_count(site.founding_node_count);
+    if (site.state != SiteState::active)
+      encoded_site.set_state(static_cast<std::uint32_t>(site.state));
+    encoded_site.set_is_added(site.is_added);
+    encoded_site.set_successor(site.successor);
+    encoded_site.set_removal_mode(static_cast<std::uint32_t>(site.removal_mode));
     for (const Topology::Node& node : site.nodes) encode_node(node, *encoded_site.add_nodes());
   }
   return encoded;
@@ -163,11 +188,21 @@ Topology decode_topology(const proto::Topology& encoded) {
   for (const proto::TopologySite& encoded_site : encoded.sites()) {
     Topology::Site& site = topology.sites.emplace_back();
     site.founding_node_count = encoded_site.founding_node_count();
+    check_topology_field(
+        encoded_site.state() <= static_cast<std::uint32_t>(SiteState::retired) &&
+            encoded_site.removal_mode() <= static_cast<std::uint32_t>(RemovalMode::discard_rows),
+        "site state");
+    check_topology_field(std::cmp_less_equal(encoded_site.successor(), encoded.sites_size()),
+                         "successor");
+    if (encoded_site.state() != 0) site.state = static_cast<SiteState>(encoded_site.state());
+    site.is_added = encoded_site.is_added();
+    site.successor = encoded_site.successor();
+    site.removal_mode = static_cast<RemovalMode>(encoded_site.removal_mode());
     for (const proto::TopologyNode& node : encoded_site.nodes())
       site.nodes.push_back(decode_node(node));
     check_topology_field(site.nodes.size() <= max_node_id && site.founding_node_count >= 1 &&
                              site.founding_node_count <= site.nodes.size() &&
-                             !site.get_target_voters().empty(),
+                             site.get_target_voters().empty() == (site.state == SiteState::retired),
                          "node count");
   }
   check_topology_field(!topology.sites.empty() && topology.sites.size() <= max_site_count,

@@ -22,6 +22,23 @@ inline constexpr std::size_t max_nodes_per_site = 9;  // At one time.
 // The catalog row with the encoded Topology. It is absent at epoch 0.
 inline constexpr std::string_view topology_key{"\1\0\0\0\0\0\0\1p", 9};
 
+// A site passes through these states in order. The values are stored.
+enum class SiteState : std::uint8_t {
+  joining = 1,   // It exchanges messages, and is in no transaction.
+  copying = 2,   // It has the catalog, and takes part in the writes that need every copy.
+  active = 3,    // It also has rows and clients.
+  draining = 4,  // It accepts no clients and no new rows. Its data moves to its successor.
+  closed = 5,    // It is in no new transaction. It finishes earlier ones, and serves its log.
+  retired = 6,   // Its nodes are removed.
+};
+
+// What becomes of the rows of a site that is removed. The values are stored.
+enum class RemovalMode : std::uint8_t {
+  require_empty = 0,
+  move_rows = 1,     // They move to the successor.
+  discard_rows = 2,  // The site is lost.
+};
+
 // What the site's Raft group should make of a node. The values are stored.
 enum class NodeState : std::uint8_t {
   joining = 1,  // It is to become a voter.
@@ -30,6 +47,7 @@ enum class NodeState : std::uint8_t {
   removed = 4,  // Its messages are refused.
 };
 
+std::string_view get_state_name(SiteState state);
 std::string_view get_state_name(NodeState state);
 
 struct NodeEndpoints {
@@ -46,7 +64,7 @@ struct NodeEndpoints {
 
 // The sites and nodes of the cluster. Each step of a change is a transaction on the catalog that
 // raises `epoch`, so one epoch has one content, and any node may pass it on. Numbers are never
-// reused: a removed node keeps its entry. See docs/topology.md.
+// reused: a retired site or removed node keeps its entry. See docs/topology.md.
 struct Topology {
   struct Node {
     NodeState state = NodeState::active;
@@ -72,6 +90,11 @@ struct Topology {
     std::vector<Node> nodes;  // Node N is nodes[N - 1].
     // The nodes from 1 to this were the site's first Raft group. It never changes.
     NodeId founding_node_count = 0;
+    SiteState state = SiteState::active;
+    bool is_added = false;  // The cluster was founded without it.
+    // These are set from `draining` on. A site that has never been active has no successor.
+    SiteId successor = 0;
+    RemovalMode removal_mode = RemovalMode::require_empty;
   };
 
   // Returns epoch 0 of a cluster whose site S has node_counts[S - 1] nodes, in region S and without
@@ -84,7 +107,10 @@ struct Topology {
   const Site& get_site(SiteId site) const;
   Site& get_site(SiteId site);
 
-  SiteSet get_sites() const { return SiteSet::from_count(sites.size()); }
+  // Returns the sites whose state is from `first` to `last`.
+  SiteSet get_sites(SiteState first = SiteState::joining, SiteState last = SiteState::closed) const;
+  // The sites from 1 to this are those of epoch 0. It never changes.
+  SiteId get_founding_site_count() const;
   // Returns the nodes whose state is from `first` to `last`, in order.
   std::vector<NodeAddress> list_nodes(NodeState first = NodeState::joining,
                                       NodeState last = NodeState::leaving) const;

@@ -7,7 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "base/error.h"
-#include "base/ids.h"
+#include "base/id_set.h"
 #include "base/task.h"
 #include "base/time.h"
 #include "kv/round_trips.h"
@@ -98,7 +98,10 @@ class TransactionService {
   virtual Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) = 0;
 
   virtual SiteId get_home_site() const = 0;
-  virtual SiteId get_site_count() const = 0;
+  // Returns the sites with which this node exchanges messages. They may lag behind the catalog or
+  // be ahead of it, so no transaction's outcome may depend on them; see sql::SiteMap.
+  virtual SiteSet get_connected_sites() const = 0;
+  virtual SiteId get_founding_site_count() const = 0;  // As in Topology.
   // May be too low until a round or a call has completed, such as the first read of the catalog.
   virtual ClusterVersion get_cluster_version() const = 0;
 };

@@ -17,10 +17,7 @@ class Service final : public MirrorService {
  public:
   Service(const MirrorOptions& options, MirrorSet& views, MirrorEnvironment& environment)
       : options_(options), views_(views), environment_(environment), random_(options.seed) {
-    mirrors_.resize(options.site_count + 1);
-    for (SiteId site = 1; site <= options.site_count; ++site) {
-      if (site != options.own_site) reset_mirror(site);
-    }
+    follow_sites();
   }
 
   void configure_mirrors(MirrorConfiguration configuration) override {
@@ -30,8 +27,8 @@ class Service final : public MirrorService {
       }
       environment_.set_standby(configuration.urgency == proto::Subscription::STANDBY);
       key_spaces_ = configuration.key_spaces;
-      for (SiteId site = 1; site <= options_.site_count; ++site) {
-        if (site == options_.own_site) continue;
+      follow_sites();
+      for (const SiteId site : sources_) {
         if (key_spaces_.empty()) environment_.discard_store(site);
         use_mirror(site, [&](SiteMirror& mirror) { mirror.configure_mirror(configuration); });
       }
@@ -39,11 +36,22 @@ class Service final : public MirrorService {
   }
 
   void receive_message(NodeAddress source, proto::StreamMessage message) override {
-    if (source.site == options_.own_site) return;
+    if (!sources_.contains(source.site)) return;
     use_mirror(source.site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
   }
 
  private:
+  void follow_sites() {
+    const SiteSet sources = views_.get_sites() - SiteSet{options_.own_site};
+    for (const SiteId site : sources - sources_) reset_mirror(site);
+    for (const SiteId site : sources_ - sources) {
+      views_.publish_view(site, {});
+      mirrors_[site].reset();
+      environment_.discard_store(site);
+    }
+    sources_ = sources;
+  }
+
   void reset_mirror(SiteId source) {
     views_.publish_view(source, {});
     mirrors_[source] =
@@ -68,7 +76,8 @@ class Service final : public MirrorService {
   MirrorEnvironment& environment_;
   Random random_;
   kv::KeySpaceSet key_spaces_;
-  std::vector<std::unique_ptr<SiteMirror>> mirrors_;  // By SiteId.
+  SiteSet sources_;
+  std::vector<std::unique_ptr<SiteMirror>> mirrors_{max_site_count + 1};  // By SiteId.
 };
 
 }  // namespace

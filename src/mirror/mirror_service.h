@@ -18,7 +18,7 @@ inline constexpr Duration configuration_interval = 100ms;
 
 struct MirrorOptions {
   SiteId own_site;
-  SiteId site_count;
+
   mvcc::VersionStoreOptions versions;  // For each source.
   // A checkpoint starts after this much of the source's log. It must be well below what the source
   // retains, or a restart rebuilds the mirror.

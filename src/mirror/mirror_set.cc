@@ -6,8 +6,9 @@
 
 namespace interlock::mirror {
 
-MirrorSet::MirrorSet(SiteId own_site, SiteId site_count)
-    : own_site_(own_site), slots_(site_count + 1) {
+MirrorSet::MirrorSet(SiteId own_site, SiteSet sites)
+    : own_site_(own_site), slots_(max_site_count + 1) {
+  publish_sites(sites);
   publish_mirrored_key_spaces({});
 }
 

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/id_set.h"
 #include "base/published.h"
 #include "base/time.h"
 #include "kv/key_space_set.h"
@@ -47,7 +47,11 @@ struct SiteView {
 // docs/mirrors.md. No method waits for a publisher's work. Thread-safe.
 class MirrorSet {
  public:
-  MirrorSet(SiteId own_site, SiteId site_count);
+  MirrorSet(SiteId own_site, SiteSet sites);
+
+  // The sites with which the node exchanges messages, including its own.
+  SiteSet get_sites() const { return sites_.load(std::memory_order_relaxed); }
+  void publish_sites(SiteSet sites) { sites_ = sites | SiteSet{own_site_}; }
 
   // Returns null if nothing of `site`, which may be the own one, is readable. A call is *demand*: a
   // node without any keeps its views only roughly current, and catches up in about a round trip.
@@ -82,6 +86,7 @@ class MirrorSet {
   };
 
   const SiteId own_site_;
+  std::atomic<SiteSet> sites_;
   mutable std::vector<Slot> slots_;  // By SiteId.
   Published<kv::KeySpaceSet> mirrored_key_spaces_;
   mutable std::atomic<bool> has_demand_ = false;

@@ -10,7 +10,7 @@ LocalGateway::LocalGateway(net::EventLoop& loop, ReplicaThread& replica, const N
       requests_(replica.create_request_channel()) {
   gateway_ =
       txn::create_gateway({.address = options.address,
-                           .site_count = static_cast<SiteId>(options.config.topology.sites.size()),
+                           .founding_site_count = options.config.topology.get_founding_site_count(),
                            .gateway_index = index_,
                            .seed = generate_seed(),
                            .mirrors = &replica.get_views(),

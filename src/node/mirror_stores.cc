@@ -45,12 +45,12 @@ std::uintmax_t measure_directory(const fs::path& directory) {
 
 }  // namespace
 
-MirrorStores::MirrorStores(fs::path directory, SiteId site_count, storage::RowStoreOptions options,
+MirrorStores::MirrorStores(fs::path directory, storage::RowStoreOptions options,
                            storage::PostFunction post)
     : directory_(std::move(directory)),
       options_(std::move(options)),
       post_(std::move(post)),
-      slots_(site_count + 1) {}
+      slots_(max_site_count + 1) {}
 
 fs::path MirrorStores::get_path(SiteId source) const {
   return directory_ / fmt::format("site-{}", source);

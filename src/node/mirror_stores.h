@@ -16,7 +16,7 @@ namespace interlock::node {
 // the mirrors' thread.
 class MirrorStores {
  public:
-  MirrorStores(std::filesystem::path directory, SiteId site_count, storage::RowStoreOptions options,
+  MirrorStores(std::filesystem::path directory, storage::RowStoreOptions options,
                storage::PostFunction post);
 
   // As in mirror::MirrorEnvironment.

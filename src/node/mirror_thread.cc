@@ -20,8 +20,7 @@ std::size_t divide_budget(std::size_t byte_count, SiteId site_count) {
 }
 
 mirror::MirrorOptions make_mirror_options(SiteId own_site, SiteId site_count) {
-  mirror::MirrorOptions options{
-      .own_site = own_site, .site_count = site_count, .seed = generate_seed()};
+  mirror::MirrorOptions options{.own_site = own_site, .seed = generate_seed()};
   options.versions.max_recent_bytes = divide_budget(options.versions.max_recent_bytes, site_count);
   options.versions.max_held_bytes = divide_budget(options.versions.max_held_bytes, site_count);
   return options;
@@ -33,7 +32,7 @@ MirrorThread::MirrorThread(const Resources& resources, const Settings& settings)
     : send_message_(resources.send_message),
       thread_(resources.tls, resources.network,
               std::bind_front(&MirrorThread::receive_message, this)),
-      stores_(resources.directory, resources.site_count,
+      stores_(resources.directory,
               {.memory_bytes = divide_budget(settings.mirror_memory_bytes, resources.site_count),
                .scan_thread_count = settings.row_store.scan_thread_count},
               std::bind_front(&net::EventLoop::post, &thread_.get_loop())),

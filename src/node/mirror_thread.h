@@ -17,7 +17,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
   struct Resources {
     const net::TlsContext& tls;
     net::PeerNetworkOptions network;
-    SiteId site_count;
+    SiteId site_count;  // At the start. The memory is divided among them.
     std::filesystem::path directory;
     mirror::MirrorSet& views;
     // Called on this thread.

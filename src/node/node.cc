@@ -159,7 +159,8 @@ storage::NodeIdentity make_identity(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
   config.get_node(options.address);
   const kv::Topology::Site& site = config.topology.get_site(options.address.site);
-  storage::NodeIdentity identity{config.cluster_id, options.address, config.topology.sites.size(),
+  storage::NodeIdentity identity{config.cluster_id, options.address,
+                                 config.topology.get_founding_site_count(),
                                  site.founding_node_count};
   const NodeSet voters = site.get_restored_voters();
   if (voters != NodeSet::from_count(site.founding_node_count)) identity.restored_voters = voters;

@@ -91,12 +91,12 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       executor_(
           sql::create_operation_executor(query_resources_, address_.site, net::read_wall_clock)),
       reply_budget_(get_max_reply_bytes(settings), query_resources_.get_measured_memory()),
-      views_(address_.site, options.config.topology.sites.size()),
-      mirror_thread_(
-          {tls, make_network_options(options, settings),
-           static_cast<SiteId>(options.config.topology.sites.size()), directory_.get_mirrors_path(),
-           views_, std::bind_front(&ReplicaThread::post_stream_message, this)},
-          settings),
+      views_(address_.site, options.config.topology.get_sites()),
+      mirror_thread_({tls, make_network_options(options, settings),
+                      static_cast<SiteId>(options.config.topology.get_sites().size()),
+                      directory_.get_mirrors_path(), views_,
+                      std::bind_front(&ReplicaThread::post_stream_message, this)},
+                     settings),
       publisher_thread_(tls, make_network_options(options, settings), nullptr),
       wan_thread_(
           *settings.has_wan_thread

@@ -39,7 +39,8 @@ TimePoint find_next_multiple(TimePoint now, Duration interval) {
   return now - now.time_since_epoch() % interval + interval;
 }
 
-Duration scale_interval(Duration interval, int site_count) {
+Duration scale_interval(Duration interval, SiteSet sites) {
+  const int site_count = static_cast<int>(sites.size());
   return std::clamp(interval * site_count / unscaled_site_count, interval, standby_interval);
 }
 
@@ -243,7 +244,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     }
   }
   // The margin is for timers that run late.
-  if (byte_count == 0 && elapsed < scale_interval(idle_interval, context_.get_site_count()) * 4 / 5)
+  if (byte_count == 0 && elapsed < scale_interval(idle_interval, context_.get_sites()) * 4 / 5)
     return;
 
   const LogicalTime closed_timestamp =
@@ -271,7 +272,7 @@ Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
   if (stream.urgency == proto::Subscription::STANDBY) return standby_interval;
   return scale_interval(
       stream.urgency == proto::Subscription::ACTIVE ? active_interval : idle_interval,
-      context_.get_site_count());
+      context_.get_sites());
 }
 
 void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeBatch& batch,

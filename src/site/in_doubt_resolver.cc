@@ -20,7 +20,7 @@ void InDoubtResolver::append_record(proto::RecoveryRecord record,
 
 void InDoubtResolver::start_term(Term recovery_term, const raft::Log& raft_log) {
   const RecoveryState& logged = resources_.state.get_recovery();
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site == context_.site) continue;
     other_sites_ |= txn::get_site_bit(site);
     resources_.participant.set_recovery_term(site, logged.get_noticed_term(site));
@@ -177,7 +177,7 @@ void InDoubtResolver::send_settlements() {
   settlement.set_timestamp(timestamp);
   for (const TransactionId id : resources_.delivery.get_pending_ids())
     settlement.add_pending_ids(to_integer(id));
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site != context_.site)
       *context_.outbox.get_message(site).mutable_recovery()->mutable_settlement() = settlement;
   }

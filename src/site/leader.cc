@@ -55,15 +55,15 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .contention = resources.options.contention,
           .mirrors = resources.options.mirrors != nullptr ? resources.options.views : nullptr,
           .random = Random(seed),
-          .outbox = txn::Outbox(resources.failure_detector.get_site_count()),
-          .round_trip_times =
-              txn::RoundTripTimes(resources.failure_detector.get_site_count(), term),
+          .outbox = txn::Outbox(resources.failure_detector.get_all_sites().get_max()),
+          .round_trip_times = txn::RoundTripTimes(term),
           .now = resources.environment.get_time(),
           // A commit's votes precede its timestamp, which is within this site's bound.
-          .vote_times = std::vector(resources.failure_detector.get_site_count().get_value(),
-                                    resources.state.get_clock_bound()),
+          .vote_times =
+              std::vector(resources.failure_detector.get_all_sites().get_max().get_value(),
+                          resources.state.get_clock_bound()),
       },
-      tuner_(resources.options.tuner, context_.site, resources.failure_detector.get_site_count(),
+      tuner_(resources.options.tuner, context_.site, context_.get_sites().size(),
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
@@ -115,7 +115,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                        resources.raft_log.get_log());
   if (resolver_.get_unresolved_term() != 0) return;
   // No earlier term can commit anything more, and each site's first message holds those commits.
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site != context_.site) context_.outbox.get_message(site).set_lists_earlier_commits(true);
   }
 }
@@ -360,7 +360,7 @@ void Leader::run_pending_work() {
   if (context_.now >= next_sweep_time_) sweep_timeouts();
   if (context_.now >= next_heartbeat_time_) {
     next_heartbeat_time_ = context_.now + txn::heartbeat_interval;
-    for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+    for (const SiteId site : context_.get_sites()) {
       if (site != context_.site) send_heartbeat(site);
     }
   }
@@ -394,7 +394,7 @@ LogicalTime Leader::close_timestamp() {
 void Leader::sweep_timeouts() {
   next_sweep_time_ = context_.now + txn::sweep_interval;
   log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     // Even an empty message keeps `site` from suspecting this one.
     if (site != context_.site) context_.outbox.get_message(site);
     tuner_.set_site_reachable(
@@ -456,7 +456,7 @@ void Leader::update_site_health() {
 
 void Leader::advance_tuner() {
   tuner::TunerOutput output = tuner_.advance_time(context_.now);
-  for (SiteId site = 1; output.broadcast && context_.is_valid_site(site); ++site) {
+  for (const SiteId site : output.broadcast ? context_.get_sites() : SiteSet()) {
     if (site != context_.site) {
       *context_.outbox.get_message(site).add_tuner_messages() = *output.broadcast;
     }

@@ -31,13 +31,12 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader,
     resources_.views.publish_mirrored_key_spaces(key_spaces_);
   }
   const txn::FailureDetector& detector = resources_.failure_detector;
-  mirror::MirrorConfiguration configuration{key_spaces_,
-                                            std::vector<NodeId>(detector.get_site_count() + 1)};
+  mirror::MirrorConfiguration configuration{key_spaces_, std::vector<NodeId>(max_site_count + 1)};
   if (!has_demand(now)) {
     configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
   }
   follows_sources_ = is_leader || has_mirrors_on_followers;
-  for (SiteId site = 1; follows_sources_ && site <= detector.get_site_count(); ++site) {
+  for (const SiteId site : follows_sources_ ? detector.get_all_sites() : SiteSet()) {
     if (detector.get_health(site) != txn::SiteHealth::unreachable) {
       configuration.source_nodes[site] = detector.get_leader(site);
     }
@@ -80,7 +79,7 @@ proto::TextTable MirrorController::get_mirror_rows(TimePoint now) const {
       resources_.executor.read_catalog_version(resources_.rows) == catalog_version_;
   for (const kv::MirroredTable& table :
        is_current ? tables_ : resources_.executor.list_mirrored_tables(resources_.rows)) {
-    for (SiteId source = 1; source <= resources_.failure_detector.get_site_count(); ++source) {
+    for (const SiteId source : resources_.failure_detector.get_all_sites()) {
       if (source == resources_.site) continue;
       const mirror::MirrorStatus status = resources_.views.get_status(source);
       const bool is_ready = status.is_ready() && status.closed_timestamp != 0 &&

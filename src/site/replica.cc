@@ -81,10 +81,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                          follow_topology();
                          environment_.set_topology(topology_.get_known());
                        }}),
-        failure_detector_(options.address.site, options.topology.sites.size()),
+        failure_detector_(options.address.site, options.topology.get_sites()),
         supported_versions_(options.address, get_founding_node_count(options),
-                            options.topology.sites.size(), options.supported_version),
-        lineage_guard_({options.address, static_cast<SiteId>(options.topology.sites.size()),
+                            options.topology.get_sites(), options.supported_version),
+        lineage_guard_({options.address, options.topology.get_founding_site_count(),
                         get_founding_node_count(options), options.seed, options.copy_state,
                         options.on_copy_state_changed, options.raft.force_recovery,
                         options.requires_acceptance},

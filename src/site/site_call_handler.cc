@@ -31,7 +31,7 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
     return latency ? fmt::to_string(to_milliseconds(*latency)) : std::string();
   };
   std::vector<SiteId> unreachable_sites;
-  for (SiteId site = 1; context.is_valid_site(site); ++site) {
+  for (const SiteId site : context.get_sites()) {
     if (!context.is_reachable(site)) unreachable_sites.push_back(site);
   }
   const txn::RetrySummary retries = handler.coordinator.get_retry_summary();

@@ -14,17 +14,19 @@ namespace interlock::site {
 // not been heard counts as supporting only the minimum, so an upgrade waits for every node.
 class SupportedVersions {
  public:
-  SupportedVersions(NodeAddress own_address, std::size_t node_count, std::size_t site_count,
+  SupportedVersions(NodeAddress own_address, std::size_t node_count, SiteSet sites,
                     ClusterVersion own_version)
       : nodes_(NodeSet::from_count(node_count)),
+        sites_(sites),
         by_node_(kv::max_node_id, min_active_cluster_version),
-        by_site_(site_count, min_active_cluster_version) {
+        by_site_(max_site_count, min_active_cluster_version) {
     record_node_version(own_address.node, own_version);
     record_site_version(own_address.site, own_version);
   }
 
   // Replaces the nodes of this site, which are at first those from 1 to `node_count`.
   void set_nodes(NodeSet nodes) { nodes_ = nodes; }
+  void set_sites(SiteSet sites) { sites_ = sites; }
   // For a node of this site.
   void record_node_version(NodeId node, ClusterVersion version) {
     if (node >= 1 && node <= by_node_.size()) by_node_[node - 1] = version;
@@ -39,11 +41,14 @@ class SupportedVersions {
     return version;
   }
   ClusterVersion get_cluster_version() const {
-    return std::min(get_site_version(), std::ranges::min(by_site_));
+    ClusterVersion version = get_site_version();
+    for (const SiteId site : sites_) version = std::min(version, by_site_[site - 1]);
+    return version;
   }
 
  private:
   NodeSet nodes_;
+  SiteSet sites_;
   std::vector<ClusterVersion> by_node_;
   std::vector<ClusterVersion> by_site_;
 };

@@ -5,12 +5,18 @@
 
 namespace interlock::txn {
 
-FailureDetector::FailureDetector(SiteId own_site, SiteId site_count)
-    : own_site_(own_site), sites_(site_count + 1) {
+FailureDetector::FailureDetector(SiteId own_site, SiteSet sites)
+    : own_site_(own_site), all_sites_{own_site} {
   sites_[own_site].health = SiteHealth::healthy;
-  for (SiteId site = 1; site <= site_count; ++site) {
-    if (site != own_site) unreachable_sites_ |= get_site_bit(site);
-  }
+  set_sites(sites);
+}
+
+void FailureDetector::set_sites(SiteSet sites) {
+  sites.insert(own_site_);
+  for (const SiteId site : all_sites_ - sites) sites_[site] = {};
+  unreachable_sites_ = (unreachable_sites_ | (sites - all_sites_).get_mask()) & sites.get_mask();
+  suspected_sites_ &= sites.get_mask();
+  all_sites_ = sites;
 }
 
 FailureDetector::Sender FailureDetector::record_message(NodeAddress source,
@@ -80,7 +86,7 @@ void FailureDetector::evaluate_site(SiteId site_id, TimePoint now) {
 SiteMask FailureDetector::update_health(TimePoint now) {
   if (now >= next_deadline_) {
     next_deadline_ = TimePoint::max();
-    for (SiteId site = 1; site <= get_site_count(); ++site) {
+    for (const SiteId site : all_sites_) {
       if (site != own_site_) evaluate_site(site, now);
     }
   }
@@ -90,8 +96,7 @@ SiteMask FailureDetector::update_health(TimePoint now) {
 SiteMask FailureDetector::get_sites(SiteHealth health) const {
   if (health == SiteHealth::suspected) return suspected_sites_;
   if (health == SiteHealth::unreachable) return unreachable_sites_;
-  const SiteMask all_sites = (get_site_bit(get_site_count()) - 1) << 1;
-  return all_sites & ~(suspected_sites_ | unreachable_sites_);
+  return all_sites_.get_mask() & ~(suspected_sites_ | unreachable_sites_);
 }
 
 bool FailureDetector::is_silent(SiteId site, TimePoint now) const {
@@ -101,7 +106,7 @@ bool FailureDetector::is_silent(SiteId site, TimePoint now) const {
 
 SiteMask FailureDetector::get_heard_sites(TimePoint now) const {
   SiteMask heard_sites = 0;
-  for (SiteId site = 1; site <= get_site_count(); ++site) {
+  for (const SiteId site : all_sites_) {
     if (!is_silent(site, now)) heard_sites |= get_site_bit(site);
   }
   return heard_sites;

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/ids.h"
+#include "base/id_set.h"
 #include "base/time.h"
 #include "proto/site.pb.h"
 #include "txn/protocol.h"
@@ -24,7 +24,10 @@ enum class SiteHealth {
 // turn's messages. So a stall of this process makes no site suspected.
 class FailureDetector {
  public:
-  FailureDetector(SiteId own_site, SiteId site_count);
+  FailureDetector(SiteId own_site, SiteSet sites);
+
+  // A new site starts as unreachable.
+  void set_sites(SiteSet sites);
 
   enum class Sender { deposed_leader, known_leader, new_leader };
   Sender record_message(NodeAddress source, const proto::SiteMessage& message, TimePoint now);
@@ -52,7 +55,7 @@ class FailureDetector {
   // Both are 0 until a leader of `site` has been heard.
   NodeId get_leader(SiteId site) const { return sites_[site].leader; }
   Term get_term(SiteId site) const { return sites_[site].term; }
-  SiteId get_site_count() const { return sites_.size() - 1; }
+  SiteSet get_all_sites() const { return all_sites_; }
 
  private:
   struct Site {
@@ -70,7 +73,8 @@ class FailureDetector {
   void evaluate_site(SiteId site_id, TimePoint now);
 
   SiteId own_site_;
-  std::vector<Site> sites_;  // By SiteId.
+  SiteSet all_sites_;
+  std::vector<Site> sites_{max_site_count + 1};  // By SiteId.
   SiteMask suspected_sites_ = 0;
   SiteMask unreachable_sites_ = 0;
   SiteMask changed_sites_ = 0;

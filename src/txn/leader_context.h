@@ -69,7 +69,13 @@ struct LeaderContext {
         static_cast<std::uint64_t>(term_start_time.time_since_epoch().count());
     return {(start_time_us << 16U) ^ term, now - term_start_time, may_have_lost_leases};
   }
-  SiteId get_site_count() const { return failure_detector.get_site_count(); }
+  SiteSet get_sites() const { return failure_detector.get_all_sites(); }
+  // Call it when get_sites() has changed.
+  void follow_sites() {
+    const SiteId max_site = get_sites().get_max();
+    outbox.reserve_sites(max_site);
+    if (vote_times.size() < max_site) vote_times.resize(max_site, log.get_clock_bound());
+  }
   bool is_reachable(SiteId other_site) const {
     return failure_detector.get_health(other_site) != SiteHealth::unreachable;
   }
@@ -78,9 +84,7 @@ struct LeaderContext {
            failure_detector.get_health(other_site) == SiteHealth::suspected;
   }
   bool has_site(SiteHealth health) const { return failure_detector.get_sites(health) != 0; }
-  bool is_valid_site(SiteId other_site) const {
-    return other_site >= 1 && other_site <= get_site_count();
-  }
+  bool is_valid_site(SiteId other_site) const { return get_sites().contains(other_site); }
 };
 
 }  // namespace interlock::txn

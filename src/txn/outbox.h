@@ -17,10 +17,15 @@ namespace interlock::txn {
 // Collects what a leader has for each site, its own included, into one message.
 class Outbox {
  public:
-  explicit Outbox(SiteId site_count)
-      : messages_(site_count + 1),
-        byte_counts_(site_count + 1),
-        send_times_(site_count + 1, TimePoint::max()) {}
+  explicit Outbox(SiteId max_site) { reserve_sites(max_site); }
+
+  // Makes room for the sites up to `max_site`.
+  void reserve_sites(SiteId max_site) {
+    if (max_site < messages_.size()) return;
+    messages_.resize(max_site + 1);
+    byte_counts_.resize(max_site + 1);
+    send_times_.resize(max_site + 1, TimePoint::max());
+  }
 
   // Returns the message to add to. A body of more than max_control_bytes gets its own message.
   // A `send_time` in the future lets the body wait until then for another that is due earlier.

@@ -13,7 +13,9 @@ namespace interlock::txn {
 // estimates affect only speed, never correctness.
 class RoundTripTimes {
  public:
-  RoundTripTimes(SiteId site_count, Term own_term) : own_term_(own_term), sites_(site_count + 1) {}
+  explicit RoundTripTimes(Term own_term) : own_term_(own_term), sites_(max_site_count + 1) {}
+
+  void forget_site(SiteId site) { sites_[site] = {}; }
 
   void stamp_heartbeat(SiteId destination, TimePoint now, proto::Heartbeat& heartbeat) const;
   // `message` must have a heartbeat.

@@ -26,7 +26,8 @@ struct Environment final : kv::TransactionService, pgwire::ServerEnvironment, pg
   }
   void call_site(proto::SiteCall, std::function<void(Result<proto::TextTable>)>) override {}
   SiteId get_home_site() const override { return 1; }
-  SiteId get_site_count() const override { return 1; }
+  SiteSet get_connected_sites() const override { return SiteSet::from_count(1); }
+  SiteId get_founding_site_count() const override { return 1; }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
 
   TimePoint get_time() const override { return now; }

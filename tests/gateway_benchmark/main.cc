@@ -82,7 +82,10 @@ class Cluster final : public kv::TransactionService, public ServerEnvironment {
     return sites.confirm_catalog_version(timeout);
   }
   SiteId get_home_site() const override { return sites.get_home_site(); }
-  SiteId get_site_count() const override { return sites.get_site_count(); }
+  SiteSet get_connected_sites() const override {
+    return SiteSet::from_count(sites.get_founding_site_count());
+  }
+  SiteId get_founding_site_count() const override { return sites.get_founding_site_count(); }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
   TimePoint get_time() const override { return {}; }
   WallTime get_wall_time() const override { return {}; }

@@ -37,7 +37,7 @@ class CountingJob final : public sql::Job {
 
  private:
   std::uint64_t get_row_count() const {
-    return CountingJobs::rows_per_site * leader_.get_site_count();
+    return CountingJobs::rows_per_site * leader_.get_founding_site_count();
   }
 
   Task<> add_to_row(sql::JobSteps& steps, std::uint64_t row_index, std::int64_t sign,

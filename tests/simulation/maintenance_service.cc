@@ -12,7 +12,7 @@ namespace interlock::simulation {
 MaintenanceService::MaintenanceService(Process& process)
     : process_(process),
       gateway_(txn::create_gateway({.address = process.machine_.address,
-                                    .site_count = process.scenario_.get_site_count(),
+                                    .founding_site_count = process.scenario_.get_site_count(),
                                     .gateway_index = gateway_index,
                                     .seed = process.context_.random.draw_bits(),
                                     .mirrors = &process.views_,

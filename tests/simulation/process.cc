@@ -58,11 +58,11 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
       row_store_(machine.disk.rows, disk_environment_),
       executor_(sql::create_operation_executor(kv::get_unlimited_resources(), 0,
                                                [this] { return get_wall_time(); })),
-      views_(machine.address.site, scenario.get_site_count()) {
+      views_(machine.address.site, SiteSet::from_count(scenario.get_site_count())) {
   if (scenario.has_mirrors) {
     mirror::MirrorOptions options = scenario.mirror;
     options.own_site = machine.address.site;
-    options.site_count = scenario.get_site_count();
+
     options.seed = context.random.draw_bits();
     mirrors_ = mirror::create_mirror_service(options, views_, *this);
   }
@@ -85,7 +85,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
        .seed = context.random.draw_bits()},
       log_store_, row_store_, *executor_, *this);
   gateway_ = txn::create_gateway({.address = machine.address,
-                                  .site_count = scenario.get_site_count(),
+                                  .founding_site_count = scenario.get_site_count(),
                                   .seed = context.random.draw_bits(),
                                   .mirrors = &views_,
                                   .executor = executor_.get()},

@@ -8,6 +8,7 @@
 #include "base/ascii.h"
 #include "base/big_endian.h"
 #include "base/error.h"
+#include "kv/topology.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/parse/quoting.h"
@@ -269,6 +270,8 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
   }
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
+  if (kind == CatalogRowKind::topology)
+    site_map_.emplace(kv::decode_topology(kv::parse_topology(row)));
   if (kind == CatalogRowKind::sequence) sequences_.add_row(row);
   if (kind == CatalogRowKind::table) {
     Table table = decode_table(row);

@@ -16,6 +16,7 @@
 #include "kv/key_range.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/catalog/sequence.h"
+#include "sql/catalog/site_map.h"
 #include "sql/parse/relation_name.h"
 
 namespace interlock::sql {
@@ -153,6 +154,11 @@ class Catalog {
   // `key` is that of a row of sql/catalog/access.h.
   const Access* find_access(std::string_view key) const;
 
+  // `founding_site_count` serves until the catalog has a topology.
+  SiteMap get_site_map(SiteId founding_site_count) const {
+    return site_map_ ? *site_map_ : SiteMap(founding_site_count);
+  }
+
   const SequenceSet& get_sequences() const { return sequences_; }
   const ByName<Table>& get_tables() const { return tables_; }
   const ByName<Routine>& get_routines() const { return routines_; }
@@ -164,6 +170,7 @@ class Catalog {
   void remove_row(std::string_view key);
 
   std::uint64_t version_ = 0;
+  std::optional<SiteMap> site_map_;
   SequenceSet sequences_;
   ByName<Table> tables_;
   ByName<Routine> routines_;

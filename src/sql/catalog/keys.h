@@ -77,7 +77,7 @@ std::string make_advisory_lock_key(std::string_view name);
 std::string make_table_lease_key(std::uint64_t table_id);
 bool is_table_lease_key(std::string_view key);
 
-// Never has a row. It is locked at schema_lock_site; see StatementContext::lock_schema().
+// Never has a row. It is locked at one site; see StatementContext::lock_schema().
 std::string make_schema_lock_key();
 
 // The prefix of the keys of recovery_keys.h.

@@ -6,10 +6,9 @@
 
 namespace interlock::sql {
 
-std::vector<SiteSpan> get_row_spans(const Table& table, SiteId site_count) {
+std::vector<SiteSpan> get_row_spans(const Table& table, const SiteMap& sites) {
   std::vector<SiteSpan> spans;
-  for (SiteId site = 1; site <= site_count; ++site) {
-    if (table.fixed_site != 0 && table.get_only_site(site) != site) continue;
+  for (const SiteId site : sites.get_table_sites(table)) {
     spans.push_back({site, *make_key_span(table.get_primary_key(), {})});
   }
   return spans;
@@ -20,12 +19,12 @@ std::uint32_t find_index_position(const Table& table, KeySpace key_space) {
 }
 
 SiteOperations build_validation_operations(const std::shared_ptr<const Table>& table,
-                                           const RowValidation& validation, SiteId site_count,
+                                           const RowValidation& validation, const SiteMap& sites,
                                            Environment& environment) {
   const Program program(table, {.filter = validation.violation,
                                 .outputs = {make_constant(Value(true), TypeId::boolean)}});
   SiteOperations operations;
-  for (const SiteSpan& span : get_row_spans(*table, site_count)) {
+  for (const SiteSpan& span : get_row_spans(*table, sites)) {
     operations.push_back({span.site});
     program.build_operation({.spans = {&span.span, 1}, .limit = 1}, environment,
                             operations.back().operation);

@@ -18,14 +18,14 @@ struct SiteSpan {
 };
 
 // Returns the span of all rows at each site that has rows of `table`.
-std::vector<SiteSpan> get_row_spans(const Table& table, SiteId site_count);
+std::vector<SiteSpan> get_row_spans(const Table& table, const SiteMap& sites);
 
 // Returns the position of the index `key_space` in `table`, or the number of its indexes.
 std::uint32_t find_index_position(const Table& table, KeySpace key_space);
 
 // Returns operations whose results have a row if one violates `validation`.
 SiteOperations build_validation_operations(const std::shared_ptr<const Table>& table,
-                                           const RowValidation& validation, SiteId site_count,
+                                           const RowValidation& validation, const SiteMap& sites,
                                            Environment& environment);
 // Throws `validation.error` if `results` have a row.
 void check_validation_results(const RowValidation& validation,

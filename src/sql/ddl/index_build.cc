@@ -43,9 +43,9 @@ void erase_site_items(auto& items, SiteId site) {
               items.end());
 }
 
-proto::IndexJob make_initial_progress(const Table& table, SiteId site_count) {
+proto::IndexJob make_initial_progress(const Table& table, const SiteMap& sites) {
   proto::IndexJob job;
-  append_spans(job, get_row_spans(table, site_count));
+  append_spans(job, get_row_spans(table, sites));
   return job;
 }
 
@@ -119,7 +119,7 @@ Task<const Index*> IndexBuild::load_state(JobSteps& steps) {
   table_ = find_indexed_table(catalog_, key_space_);
   if (table_ == nullptr) co_return nullptr;
   if (steps.get_progress().empty()) {
-    job_ = make_initial_progress(*table_, context_.get_site_count());
+    job_ = make_initial_progress(*table_, context_.get_site_map(catalog_));
   } else if (!parse_message(steps.get_progress(), job_)) {
     throw_malformed_encoding();
   }
@@ -138,7 +138,7 @@ Task<> IndexBuild::restart_sites_without_markers() {
   for (std::size_t index = 0; index < reads.size(); ++index) {
     if (decode_scanned_rows(results[index]).empty()) restarted_sites.insert(reads[index].site);
   }
-  for (const SiteSpan& span : get_row_spans(*table_, context_.get_site_count())) {
+  for (const SiteSpan& span : get_row_spans(*table_, context_.get_site_map(catalog_))) {
     if (!restarted_sites.contains(span.site)) continue;
     erase_site_items(*job_.mutable_markers(), span.site);
     erase_site_items(*job_.mutable_spans(), span.site);
@@ -161,7 +161,7 @@ Task<> IndexBuild::validate_rows(JobSteps& steps, const Index& index) {
     // As a step, the scan locks the job, which keeps other drivers out for as long as it takes.
     const OperationResults results = co_await commit_progress(
         steps,
-        build_validation_operations(table_, validation, context_.get_site_count(),
+        build_validation_operations(table_, validation, context_.get_site_map(catalog_),
                                     context_.get_environment()),
         /*is_heartbeat=*/true);
     std::optional<Error> violation;
@@ -185,7 +185,7 @@ Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
   std::vector<std::vector<SiteSpan>> round_spans;
   std::vector<SiteOperations> rounds;
   std::vector<SiteSpan> remainders;
-  std::vector<std::size_t> span_counts(context_.get_site_count() + 1);  // By site.
+  std::vector<std::size_t> span_counts(max_site_count + 1);  // By site.
   for (const proto::IndexJob::Span& encoded : job_.spans()) {
     const SiteSpan span{encoded.site(), {encoded.begin(), encoded.end()}, encoded.is_chunk()};
     const std::size_t index = span_counts.at(span.site)++;
@@ -278,7 +278,7 @@ Task<> IndexBuild::finish_build(JobSteps& steps, std::shared_ptr<void> schema_lo
   add_history_row(catalog_, change);
   change.writes[make_standalone_marker_key()] = std::nullopt;
   const proto::Operation operation = make_catalog_change_operation(catalog_.get_version(), change);
-  for (SiteId site = 1; site <= context_.get_site_count(); ++site) {
+  for (const SiteId site : context_.get_site_map(catalog_).get_catalog_sites()) {
     if (!job_.is_rolling_back()) append_marker_checks(site, operations);
     operations.push_back({site, operation});
   }
@@ -295,17 +295,18 @@ Task<OperationResults> IndexBuild::commit_progress(JobSteps& steps, SiteOperatio
                                                    bool is_heartbeat) {
   constexpr double max_fraction = 0.99;  // The estimate may be too low.
   job_.set_checkpoint_count(job_.checkpoint_count() + 1);
-  const double row_count = context_.estimate_row_count(*table_) *
-                           (table_->is_replicated ? context_.get_site_count().get_value() : 1);
+  const double row_count =
+      context_.estimate_row_count(*table_) *
+      (table_->is_replicated ? context_.get_site_map(catalog_).get_catalog_sites().size() : 1);
   const double fraction =
       row_count == 0 ? 0 : static_cast<double>(job_.visited_row_count()) / row_count;
   return steps.commit_step(std::move(operations), {serialize_message(job_),
                                                    std::min(fraction, max_fraction), is_heartbeat});
 }
 
-JobDefinition define_index_build(const Table& table, KeySpace key_space, SiteId site_count,
+JobDefinition define_index_build(const Table& table, KeySpace key_space, const SiteMap& sites,
                                  std::optional<std::vector<std::uint32_t>> nullable_columns) {
-  proto::IndexJob job = make_initial_progress(table, site_count);
+  proto::IndexJob job = make_initial_progress(table, sites);
   if (nullable_columns) {
     job.mutable_nullable_columns()->Add(nullable_columns->begin(), nullable_columns->end());
     job.set_is_validated(nullable_columns->empty());
@@ -321,7 +322,8 @@ JobDefinition define_index_build(const Table& table, KeySpace key_space, SiteId 
 Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context, const Table& table,
                                                             KeySpace key_space) {
   // Every leader may find the index, so all put its job at the same site.
-  constexpr SiteId adopting_site = 1;
+  const SiteMap sites = co_await context.read_site_map();
+  const SiteId adopting_site = sites.get_sites(SiteRole::inserts).get_min();
   const std::optional<UnfinishedJob> job =
       co_await find_unfinished_job(context, static_cast<JobId>(key_space));
   if (job) co_return std::nullopt;
@@ -329,8 +331,7 @@ Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context,
   SiteOperations check;
   check.push_back({adopting_site, make_table_check_operation(table)});
   co_await context.run_transaction(std::move(check));
-  JobDefinition definition =
-      define_index_build(table, key_space, context.get_site_count(), std::nullopt);
+  JobDefinition definition = define_index_build(table, key_space, sites, std::nullopt);
   definition.site = adopting_site;
   co_return definition;
 }

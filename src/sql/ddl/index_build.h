@@ -55,7 +55,7 @@ class IndexBuild final : public Job {
 
 // Returns the job of the index `key_space` of `table`, which has visited no row. A rollback removes
 // NOT NULL from `nullable_columns`. Without them, the columns of a primary key count as unchecked.
-JobDefinition define_index_build(const Table& table, KeySpace key_space, SiteId site_count,
+JobDefinition define_index_build(const Table& table, KeySpace key_space, const SiteMap& sites,
                                  std::optional<std::vector<std::uint32_t>> nullable_columns);
 
 // Returns the job to create if the unfinished index `key_space` of `table` has none at any site.

@@ -207,7 +207,7 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
   // It follows that wait, which must block no other change.
   co_await session_.lock_schema(catalog_->get_version(), operation.precedence());
   SiteOperations operations;
-  for (SiteId site = 1; site <= session_.get_site_count(); ++site) {
+  for (const SiteId site : session_.get_site_map().get_catalog_sites()) {
     for (const std::shared_ptr<const Table>& table : leasable_tables) {
       operations.push_back(
           {site, make_table_lease_operation(AdvisoryLockRequest::Action::exclude, table->id,

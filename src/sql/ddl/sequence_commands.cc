@@ -57,7 +57,7 @@ void start_counter(SchemaContext& context, Sequence& sequence, const Table* owne
   const StatementContext& session = context.get_session();
   const bool is_fixed = owner != nullptr && owner->fixed_site != 0;
   sequence.counter_key = make_sequence_key(context.draw_id(), 0);
-  sequence.choose_layout(owner, session.get_site_count());
+  sequence.choose_layout(owner, session.get_site_map().get_modulus());
   sequence.origin =
       sequence.make_origin(value, false, is_fixed ? owner->fixed_site : session.get_home_site());
   if (session.get_cluster_version() >= ClusterVersion::v5)
@@ -161,7 +161,8 @@ bool has_same_values(const Sequence& original, const Sequence& altered) {
 // Moves `sequence` to new counters, which continue the old ones unless `options` restart it.
 // A suspended counter has no known last value to continue from, so then the old counters stay.
 Task<> apply_alteration(SchemaContext& context, Sequence& sequence, NodeList options) {
-  const Sequence original = resolve_site_count(sequence, context.get_session().get_site_count());
+  const Sequence original =
+      resolve_site_count(sequence, context.get_session().get_site_map().get_founding_site_count());
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, false);
   if (restart == original.start) {
     start_counter(context, sequence, apply_owner_option(context, sequence, options), *restart);
@@ -251,7 +252,8 @@ Task<> rename_sequence(SchemaContext& context) {
       find_sequence(context, context.resolve_relation(*node.relation), node.missing_ok != 0);
   if (original == nullptr) co_return;
 
-  Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
+  Sequence sequence =
+      resolve_site_count(*original, context.get_session().get_site_map().get_founding_site_count());
   sequence.name = context.get_catalog().make_sibling_name(sequence.name, node.newname);
   context.check_new_relation(sequence.name, false);
   Task<> storing = store_sequence(context, std::move(sequence));
@@ -326,7 +328,8 @@ bool set_sequence_default(SchemaContext& context, Column& column, const Node& ex
 void store_owned_sequences(SchemaContext& context, Table& table, bool should_restart) {
   for (const auto& [id, original] : context.get_catalog().get_sequences().get_all()) {
     if (original->owner_table_id != table.id) continue;
-    Sequence sequence = resolve_site_count(*original, context.get_session().get_site_count());
+    Sequence sequence = resolve_site_count(
+        *original, context.get_session().get_site_map().get_founding_site_count());
     if (sequence.is_identity) table.columns[sequence.owner_column].sequence_id = id;
     if (should_restart) start_counter(context, sequence, &table, sequence.start);
     context.put_sequence(std::move(sequence));
@@ -341,7 +344,7 @@ void store_implicit_sequences(SchemaContext& context, Table& table) {
     column.sequence_id = get_sequence_id(table, position);
     context.put_sequence(
         resolve_site_count(*context.get_catalog().get_sequences().find_by_id(column.sequence_id),
-                           context.get_session().get_site_count()));
+                           context.get_session().get_site_map().get_founding_site_count()));
   }
 }
 

@@ -93,8 +93,8 @@ class IndexAddition {
       if (table_.columns[column].is_not_null && !original->columns[column].is_not_null)
         nullable_columns.push_back(column);
     }
-    JobDefinition definition =
-        define_index_build(table_, index_.key_space, context_.get_site_count(), nullable_columns);
+    JobDefinition definition = define_index_build(
+        table_, index_.key_space, schema_.get_session().get_site_map(), nullable_columns);
     definition.site = context_.get_home_site();
     definition.user_name = schema_.get_session().get_user_name();
     definition.step_row_count = schema_.get_session().get_job_step_row_count();
@@ -152,13 +152,13 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
   const std::shared_ptr<const Table> table = context.get_catalog().find_table(edit.table.name);
   for (const RowValidation& validation : edit.validations) {
     SiteOperations operations = build_validation_operations(
-        table, validation, session.get_site_count(), session.get_environment());
+        table, validation, session.get_site_map(), session.get_environment());
     const OperationResults results =
         co_await session.run_operations(std::move(operations), Continuation::more_rounds);
     check_validation_results(validation, results);
   }
   for (const KeySpace key_space : edit.added_indexes) {
-    std::vector<SiteSpan> spans = get_row_spans(*table, session.get_site_count());
+    std::vector<SiteSpan> spans = get_row_spans(*table, session.get_site_map());
     const Program program = make_backfill_program(table, key_space);
     while (!spans.empty()) {
       SiteOperations operations;

@@ -411,7 +411,8 @@ void TableEditor::place_unique_key(Index& index) {
   const bool is_global =
       index.is_unique && table.fixed_site == 0 &&
       std::ranges::count(index.columns, table.get_primary_key().columns.front()) == 0;
-  index.global_site_count = is_global ? context_.get_session().get_site_count() : SiteId{};
+  index.global_site_count =
+      is_global ? context_.get_session().get_site_map().get_modulus() : SiteId{};
   for (const Expression& key : index.list_keys(table)) {
     refuse_if(is_global && key.type.is_array(), "an array in a unique key without the site column");
   }

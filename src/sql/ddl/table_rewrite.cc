@@ -25,8 +25,10 @@ namespace {
 // could store such rows, and a rewrite must not discard them, so it reads each site as a table.
 std::vector<Table> make_source_tables(SchemaContext& context, const Table& original) {
   std::vector<Table> sources;
-  for (SiteId site = 1; site <= context.get_session().get_site_count(); ++site) {
-    if (original.fixed_site != 0 && original.fixed_site != site) continue;
+  const SiteSet sites = original.fixed_site != 0
+                            ? SiteSet{original.fixed_site}
+                            : context.get_session().get_site_map().get_sites(SiteRole::rows);
+  for (const SiteId site : sites) {
     sources.push_back(make_source_table(context.get_catalog(), original, site, "pg_rewrite",
                                         context.get_session().get_environment()));
   }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/site_map.h"
 #include "sql/execute/key_condition.h"
 #include "sql/execute/key_span.h"
 #include "sql/expression/evaluator.h"
@@ -83,15 +84,15 @@ AccessPath choose_access_path(AccessRequest request);
 // Evaluates a path for one execution. The arguments must outlive it. Methods throw Error.
 class SpanCollector {
  public:
-  // Considers the sites from `first_site` to `last_site`. It chooses the copy of a replicated
-  // table at `home_site`, or by default at `first_site`.
-  SpanCollector(const AccessPath& path, const EvaluationContext& context, std::int64_t first_site,
-                std::int64_t last_site, SiteId home_site = 0)
+  // Considers all of `sites`, or only `local_site` if that is null. It chooses the copy of a
+  // replicated table at `local_site`.
+  SpanCollector(const AccessPath& path, const EvaluationContext& context, const SiteReader* sites,
+                SiteId local_site)
       : path_(path),
         context_(context),
-        first_site_(first_site),
-        last_site_(last_site),
-        only_site_(path.table->get_only_site(home_site != 0 ? home_site : SiteId(first_site))) {}
+        sites_(sites),
+        local_site_(local_site),
+        only_site_(path.table->get_only_site(local_site)) {}
 
   // Widens the bounds that read the clock, so that they hold from now until `time`.
   void set_max_clock_time(std::int64_t time) { max_clock_time_ = time; }
@@ -102,14 +103,17 @@ class SpanCollector {
  private:
   void visit_values(const KeyCondition& condition, absl::FunctionRef<void(Value)> visitor) const;
   std::optional<KeyBound> evaluate_bound(const KeyConditionPointer& condition) const;
-  void add_site(const KeyPattern& pattern, std::int64_t site);
-  void add_combinations(const KeyPattern& pattern, std::int64_t site, std::size_t position);
+  SiteSet list_site_numbers() const;
+  SiteId find_site(std::int64_t number) const;
+  void add_site(const KeyPattern& pattern, std::int64_t number);
+  void add_combinations(const KeyPattern& pattern, std::int64_t number, SiteId site,
+                        std::size_t position);
   void add_span(SiteId site, std::optional<KeySpan> span);
 
   const AccessPath& path_;
   const EvaluationContext& context_;
-  std::int64_t first_site_;
-  std::int64_t last_site_;
+  const SiteReader* sites_;
+  SiteId local_site_;
   SiteId only_site_;
   std::optional<std::int64_t> max_clock_time_;
   absl::InlinedVector<Value, 4> prefix_;

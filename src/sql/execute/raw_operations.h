@@ -46,7 +46,7 @@ Catalog decode_catalog(const proto::OperationResult& result);
 // Send it to every site in one transaction.
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
                                                const CatalogChange& change);
-inline constexpr SiteId schema_lock_site = 1;
+
 proto::Operation make_schema_lock_operation(proto::Precedence precedence);
 // It queues with the schema changes, and they can take it away.
 proto::Operation make_shared_schema_lock_operation();

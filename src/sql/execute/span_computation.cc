@@ -49,7 +49,7 @@ bool SpanCollector::add_spans() {
     if (only_site_ != 0) {
       add_site(pattern, only_site_);
     } else if (pattern.site == nullptr) {
-      for (std::int64_t site = first_site_; site <= last_site_; ++site) add_site(pattern, site);
+      for (const SiteId number : list_site_numbers()) add_site(pattern, number);
     } else {
       visit_values(*pattern.site, [&](const Value& site) {
         if (!site.is_null()) add_site(pattern, site.get_integer());
@@ -90,9 +90,23 @@ std::optional<KeyBound> SpanCollector::evaluate_bound(const KeyConditionPointer&
   return KeyBound{condition->convert_value(std::move(value)), condition->is_inclusive()};
 }
 
-void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t site) {
-  if (site < first_site_ || site > last_site_) return;
-  const Value site_value(site);
+// Returns the values that the site column can have.
+SiteSet SpanCollector::list_site_numbers() const {
+  if (sites_ == nullptr) return {local_site_};
+  return path_.table->is_internal() ? SiteSet::from_count(max_site_count)
+                                    : sites_->list_sites(SiteRole::rows);
+}
+
+// Returns 0 if no site that counts has rows with `number` in their site column.
+SiteId SpanCollector::find_site(std::int64_t number) const {
+  if (sites_ == nullptr) return number == local_site_ ? local_site_ : SiteId{};
+  return only_site_ != 0 ? only_site_ : sites_->find_partition_site(*path_.table, number);
+}
+
+void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t number) {
+  const SiteId site = find_site(number);
+  if (site == 0) return;
+  const Value site_value(number);
   const EvaluationContext context{
       {&site_value, 1}, context_.parameters, context_.environment, context_.subqueries};
   for (const auto* conditions : {&path_.site_conditions, &pattern.site_conditions}) {
@@ -101,24 +115,24 @@ void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t site) {
     }
   }
   prefix_.resize(pattern.prefix.size());
-  add_combinations(pattern, site, 0);
+  add_combinations(pattern, number, site, 0);
 }
 
 // Adds a span for each combination of the values of the prefix columns from `position` on.
-void SpanCollector::add_combinations(const KeyPattern& pattern, std::int64_t site,
+void SpanCollector::add_combinations(const KeyPattern& pattern, std::int64_t number, SiteId site,
                                      std::size_t position) {
   if (position == pattern.prefix.size()) {
-    add_span(static_cast<SiteId>(site), make_key_span(path_.table->indexes[path_.index_position],
-                                                      prefix_, evaluate_bound(pattern.lower_bound),
-                                                      evaluate_bound(pattern.upper_bound)));
+    add_span(site, make_key_span(path_.table->indexes[path_.index_position], prefix_,
+                                 evaluate_bound(pattern.lower_bound),
+                                 evaluate_bound(pattern.upper_bound)));
   } else if (const KeyConditionPointer& condition = pattern.prefix[position]) {
     visit_values(*condition, [&](Value value) {
       prefix_[position] = std::move(value);
-      add_combinations(pattern, site, position + 1);
+      add_combinations(pattern, number, site, position + 1);
     });
   } else {
-    prefix_[position].set_integer(site);
-    add_combinations(pattern, site, position + 1);
+    prefix_[position].set_integer(number);
+    add_combinations(pattern, number, site, position + 1);
   }
 }
 

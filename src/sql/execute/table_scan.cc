@@ -59,7 +59,7 @@ class TableScan final : public Operator {
   }
 
   SpansBySite compute_spans(SiteFrame& frame) const {
-    SpanCollector collector(*plan_.path, frame.get_context(), frame.site, frame.site);
+    SpanCollector collector(*plan_.path, frame.get_context(), nullptr, frame.site);
     if (plan_.lookup) {
       plan_.lookup->get_left_rows(frame)([&] { return collector.add_spans(); });
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 
 namespace interlock::sql {
@@ -31,10 +32,19 @@ Task<Catalog> JobContext::read_home_catalog() {
   co_return decode_catalog(results.front());
 }
 
-Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange range) {
+Task<SiteMap> JobContext::read_site_map() {
+  SiteOperations operations;
+  operations.push_back(
+      {get_home_site(), make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::topology))});
+  const OperationResults results = co_await run_transaction(std::move(operations));
+  co_return get_site_map(Catalog(decode_scanned_rows(results.front())));
+}
+
+Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(SiteSet sites,
+                                                                    kv::KeyRange range) {
   const proto::Operation scan = make_unlocked_scan_operation(range);
   std::vector<SiteOperations> rounds;
-  for (SiteId site = 1; site <= get_site_count(); ++site) {
+  for (const SiteId site : sites) {
     rounds.emplace_back().push_back({site, scan});
   }
   const RoundResults results = co_await run_transactions(std::move(rounds));
@@ -49,7 +59,9 @@ Task<std::vector<std::vector<KeyValue>>> JobContext::scan_each_site(kv::KeyRange
 Task<std::shared_ptr<void>> LeaderJobContext::share_schema_lock() {
   const std::shared_ptr<JobTransaction> holder = begin_transaction();
   try {
-    co_await holder->run_operation(schema_lock_site, make_shared_schema_lock_operation());
+    const SiteMap sites = co_await read_site_map();
+    co_await holder->run_operation(sites.get_schema_lock_site(),
+                                   make_shared_schema_lock_operation());
     co_return holder;
   } catch (const Error&) {
     co_return nullptr;

@@ -36,7 +36,11 @@ class JobContext {
   virtual ~JobContext() = default;
 
   virtual SiteId get_home_site() const = 0;
-  virtual SiteId get_site_count() const = 0;
+  virtual SiteId get_founding_site_count() const = 0;
+  // A step that depends on these must check the version of `catalog`.
+  SiteMap get_site_map(const Catalog& catalog) const {
+    return catalog.get_site_map(get_founding_site_count());
+  }
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
   // Returns the wall time as a timestamptz.
@@ -59,9 +63,11 @@ class JobContext {
   // These throw Error.
   Task<OperationResults> run_transaction(SiteOperations operations);
   Task<Catalog> read_home_catalog();
-  // Returns the rows of `range` in site order. The sites are not read at one instant, because a
-  // lock held across the WAN would abort clients' schema changes.
-  Task<std::vector<std::vector<KeyValue>>> scan_each_site(kv::KeyRange range);
+  // Returns the sites of the home site's catalog, without waiting for a change of it.
+  Task<SiteMap> read_site_map();
+  // Returns the rows of `range` at each of `sites`, in order. The sites are not read at one
+  // instant, because a lock held across the WAN would abort clients' schema changes.
+  Task<std::vector<std::vector<KeyValue>>> scan_each_site(SiteSet sites, kv::KeyRange range);
 };
 
 // The context of the jobs that a site's leader drives. Its transactions also run at a site that

@@ -86,18 +86,21 @@ Task<std::string> read_recovery_epoch(JobContext& context, SiteId site) {
 }
 
 Task<std::optional<UnfinishedJob>> find_unfinished_job(JobContext& context, JobId id) {
-  std::vector<SiteOperations> reads(context.get_site_count());
-  for (SiteId site = 1; site <= context.get_site_count(); ++site) {
+  const SiteSet sites = (co_await context.read_site_map()).get_catalog_sites();
+  std::vector<SiteOperations> reads;
+  for (const SiteId site : sites) {
+    reads.emplace_back();
     // A job of release 0.3.1 has no record, and one whose index a repair has reset has no owner.
     for (const std::string& key : {make_job_owner_key(id), make_job_record_key(id)})
-      reads[site - 1].push_back({site, make_unlocked_scan_operation({key, key + '\0'})});
+      reads.back().push_back({site, make_unlocked_scan_operation({key, key + '\0'})});
   }
   const RoundResults results = co_await context.run_transactions(std::move(reads));
   std::optional<Error> failure;
-  for (SiteId site = 1; site <= results.size(); ++site) {
-    if (!results[site - 1].has_value()) {
-      failure = results[site - 1].error();
-    } else if (const JobRows rows = decode_job_rows(*results[site - 1], id);
+  for (std::size_t index = 0; const SiteId site : sites) {
+    const Result<OperationResults>& result = results[index++];
+    if (!result.has_value()) {
+      failure = result.error();
+    } else if (const JobRows rows = decode_job_rows(*result, id);
                !rows.is_empty() && !rows.is_finished()) {
       co_return UnfinishedJob{site, rows.decode_record()};
     }

@@ -14,7 +14,9 @@ class StatementJobContext final : public JobContext {
   explicit StatementJobContext(StatementContext& session) : session_(session) {}
 
   SiteId get_home_site() const override { return session_.get_home_site(); }
-  SiteId get_site_count() const override { return session_.get_site_count(); }
+  SiteId get_founding_site_count() const override {
+    return session_.get_site_map().get_founding_site_count();
+  }
   ClusterVersion get_cluster_version() const override { return session_.get_cluster_version(); }
   Environment& get_environment() override { return session_.get_environment(); }
   double estimate_row_count(const Table& table) override {

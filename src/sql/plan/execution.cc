@@ -107,7 +107,7 @@ Execution::Execution(std::shared_ptr<const CompiledPlan> plan, Row parameters,
     : Frame(extend_row(std::move(parameters), plan->frame_size), own_environment,
             context.get_query_resources(), &plan->subqueries),
       home_site(context.get_home_site()),
-      site_count(context.get_site_count()),
+      sites(context.get_site_map()),
       has_cursor(context.has_cursor()),
       cluster_version(context.get_cluster_version()),
       plan_(std::move(plan)),
@@ -144,6 +144,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     }
     std::uint32_t& row_id_run_count = context.get_environment().row_id_run_count;
     row_id_run_count = std::max(row_id_run_count, environment.row_id_run_count);
+    context.record_site_reads(self.sites.take_reads());
     if (self.exception_) std::rethrow_exception(self.exception_);
     if (self.fiber_.is_done()) co_return;
     if (self.make_task_ == nullptr) continue;
@@ -416,7 +417,8 @@ void Execution::run_round(Continuation later_work) {
   if (completion_run != nullptr) later_work = Continuation::more_rounds;
   if (later_work != Continuation::more_rounds) check_changes_consumed();
   const ReplicationRound replication = std::exchange(replication_, {});
-  if (!replication.has_writes() || site_count == 1) return send_queue(later_work, nullptr);
+  if (!replication.has_writes() || sites.find_only_site() != 0)
+    return send_queue(later_work, nullptr);
   send_queue(Continuation::more_rounds, &replication);
   if (!queued_operations_.empty() || is_dry_run) send_queue(later_work, nullptr);
 }
@@ -442,7 +444,8 @@ void Execution::send_queue(Continuation later_work, const ReplicationRound* repl
     has_paused_read_ |= !result.resume_key().empty();
   }
   SiteOperations copies;
-  if (replication != nullptr) copies = replication->build_operations(results, site_count);
+  if (replication != nullptr)
+    copies = replication->build_operations(results, sites.list_sites(SiteRole::catalog));
   auto next_result = std::make_move_iterator(results.begin());
   for (const RequestPointer& request : queued_requests_) {
     const auto count = static_cast<std::ptrdiff_t>(request->operation_count);
@@ -456,7 +459,9 @@ void Execution::send_queue(Continuation later_work, const ReplicationRound* repl
   are_sent_locks_granted_ = false;
   if (clock_observer_count != 0) wait_for_sent_locks();
   if (replication == nullptr || (copies.empty() && !is_dry_run)) return;
-  if (trace) trace->add_step(replication->describe_step(site_count), 0, copies.size());
+  if (trace)
+    trace->add_step(replication->describe_step(sites.list_sites(SiteRole::catalog)), 0,
+                    copies.size());
   queued_operations_ = std::move(copies);
 }
 

@@ -151,7 +151,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   StatementResult result;  // Without the rows that were sent already.
   const SiteId home_site;
-  const SiteId site_count;
+  SiteReader sites;
   const bool has_cursor;
   const ClusterVersion cluster_version;
   Row copied_values;                        // The rows of COPY FROM, concatenated.

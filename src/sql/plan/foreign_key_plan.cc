@@ -162,7 +162,7 @@ std::vector<RequestPointer> ForeignKeyPlan::submit_parent_lookup(Execution& exec
 }
 
 SiteOperation ForeignKeyPlan::build_check(const Row& key, Environment& environment,
-                                          SiteId home_site, SiteId site_count) const {
+                                          SiteId home_site, const SiteReader& sites) const {
   if (has_null(key)) throw make_missing_parent_error(key, environment.time_zone);
   const Table& table = check_program_.get_table();
   const Index& index = table.indexes[check_program_.get_definition().index_position];
@@ -170,13 +170,13 @@ SiteOperation ForeignKeyPlan::build_check(const Row& key, Environment& environme
   const KeySpan span = make_key_span(index, values).value_or(KeySpan());
   const auto site_column =
       std::ranges::find(index.columns, table.get_primary_key().columns.front());
-  const std::int64_t site = (table.fixed_site != 0 ? Value(table.get_only_site(home_site))
-                                                   : values[site_column - index.columns.begin()])
-                                .get_integer();
+  const SiteId site = table.fixed_site != 0
+                          ? table.get_only_site(home_site)
+                          : sites.find_partition_site(
+                                table, values[site_column - index.columns.begin()].get_integer());
   // If there is no such site, an operation without a span fails in the statement's order.
-  const bool is_site = site >= 1 && site <= site_count;
-  SiteOperation check{.site = is_site ? static_cast<SiteId>(site) : home_site,
-                      .is_secondary = true};
+  const bool is_site = site != 0;
+  SiteOperation check{.site = is_site ? site : home_site, .is_secondary = true};
   check_program_.build_operation({.spans = {&span, is_site ? 1U : 0U}}, environment,
                                  check.operation);
   *check.operation.mutable_no_row_error() =
@@ -195,7 +195,7 @@ void ForeignKeyPlan::submit_checks(Execution& execution, const KeySet& keys) con
   }
   for (const auto& [encoded, key] : keys) {
     operations.push_back(build_check(key, execution.get_context().environment, execution.home_site,
-                                     execution.site_count));
+                                     execution.sites));
     if (step) step->sites.insert(operations.back().site);
   }
   execution.submit_secondary(std::move(operations), std::move(step));

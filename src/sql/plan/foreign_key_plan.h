@@ -38,7 +38,7 @@ class ForeignKeyPlan {
   }
   // Returns an operation that fails unless the parent has `key`. Nothing needs its result.
   SiteOperation build_check(const Row& key, Environment& environment, SiteId home_site,
-                            SiteId site_count) const;
+                            const SiteReader& sites) const;
   // Queues such operations.
   void submit_checks(Execution& execution, const KeySet& keys) const;
 

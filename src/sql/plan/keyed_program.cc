@@ -83,7 +83,7 @@ std::vector<RequestPointer> KeyedProgram::submit(Execution& execution, const Key
     values.insert(values.end(), parameters.begin(), parameters.end());
 
     const EvaluationContext context{{}, values, execution.get_context().environment};
-    SpanCollector collector(path_, context, 1, execution.site_count, execution.home_site);
+    SpanCollector collector(path_, context, &execution.sites, execution.home_site);
     collector.add_spans();
     SiteOperations operations;
     std::optional<PlanTrace::Step> step;

@@ -49,10 +49,10 @@ class LockStatement final : public Statement {
       lock.set_key(range.begin);
       lock.set_end_key(range.end);
       lock.set_is_exclusive(mode_ > share_mode);
-      for (SiteId site = 1; site <= context.get_site_count(); ++site) {
-        if (table->fixed_site == 0 || table->get_only_site(site) == site)
-          operations.push_back({site, operation});
-      }
+      SiteReader sites(context.get_site_map());
+      for (const SiteId site : sites.list_table_sites(*table))
+        operations.push_back({site, operation});
+      context.record_site_reads(sites.take_reads());
     }
     co_await context.run_operations(std::move(operations), Continuation::cannot_fail);
     co_return StatementResult{};

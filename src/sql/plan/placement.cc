@@ -119,11 +119,11 @@ bool must_run_to_end(const LogicalNode& statement) {
          statement.get_if<logical::AfterTriggers>() != nullptr;
 }
 
-GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count,
+GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId only_site,
                                  bool is_for_cursor)
     : PlanCompiler(plan),
       version_(version),
-      site_count_(site_count),
+      only_site_(only_site),
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
       clock_conditions_(plan, version),
@@ -229,8 +229,8 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
     return nullptr;
   }
   std::optional<std::vector<Expression>> required_sites =
-      site_count_ == 1 ? std::vector<Expression>()
-                       : find_required_sites(get_plan(), root, scan, summary.free_columns);
+      only_site_ != 0 ? std::vector<Expression>()
+                      : find_required_sites(get_plan(), root, scan, summary.free_columns);
   if (!required_sites) return nullptr;
 
   Fragment fragment = make_fragment(root, summary);

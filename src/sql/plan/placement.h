@@ -23,7 +23,7 @@ class GatewayCompiler final : public PlanCompiler {
  public:
   // A site computes a page at a time, and its error ends the transaction. So if `is_for_cursor`,
   // the gateway computes the outputs that may fail.
-  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId site_count,
+  GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId only_site,
                   bool is_for_cursor = false);
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
@@ -90,7 +90,7 @@ class GatewayCompiler final : public PlanCompiler {
   bool has_row_by_row_write() const override { return scope_ && scope_->has_row_by_row_write; }
 
   ClusterVersion version_;
-  SiteId site_count_;
+  SiteId only_site_;  // As SiteMap::find_only_site().
   bool allows_paging_;
   bool is_for_cursor_;
   ClockConditions clock_conditions_;

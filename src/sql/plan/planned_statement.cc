@@ -1,5 +1,7 @@
 #include "sql/plan/planned_statement.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/execute/program.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/logical/tree_summary.h"
@@ -25,6 +27,7 @@ struct ExecutablePlan : CompiledPlan {
   // For `pauses_before_rows`: the tables of pg_catalog that it reads.
   std::vector<const VirtualTable*> catalog_tables;
   std::vector<std::uint32_t> routine_subqueries;  // See Execution.
+  SiteId only_site = 0;  // If not 0, the plan assumes that the cluster has no other site.
   bool returns_rows = false;
   bool is_copy_from = false;
   bool is_write = false;
@@ -71,6 +74,8 @@ void wait_for_first_fetch(const ExecutablePlan& plan, Execution& execution) {
 }
 
 void run_plan(const ExecutablePlan& plan, Execution& execution) {
+  if (plan.only_site != 0 && execution.sites.find_only_site() != plan.only_site)
+    throw Error(error_code::stale_catalog, "a site was added after the statement was planned");
   if (!plan.definition_checks.empty()) {
     SiteOperations checks;
     for (const proto::Operation& check : plan.definition_checks) {
@@ -133,9 +138,11 @@ class PlannedStatement final : public Statement {
     Environment& environment = context.get_environment();
     environment.next_row_id_suffix = 0;
     const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
+    SiteReader sites(context.get_site_map());
+    const absl::Cleanup record_reads = [&] { context.record_site_reads(sites.take_reads()); };
     try {
-      SiteOperations operations = write->build_operations(
-          {parameters, parameters, environment}, context.get_home_site(), context.get_site_count());
+      SiteOperations operations = write->build_operations({parameters, parameters, environment},
+                                                          context.get_home_site(), sites);
       // Only an Execution sends the written rows to the other copies.
       const auto is_replicated = [](const SiteOperation& added) {
         return added.operation.has_replicated_writes() || added.operation.has_replicated_locks();
@@ -148,8 +155,8 @@ class PlannedStatement final : public Statement {
     }
   }
 
-  void precompile_plan(ClusterVersion version, SiteId site_count) const override {
-    if (!plan_) plan_ = compile_plan(version, site_count, false);
+  void precompile_plan(ClusterVersion version, const SiteMap& sites) const override {
+    if (!plan_) plan_ = compile_plan(version, sites, false);
   }
 
  private:
@@ -193,7 +200,7 @@ class PlannedStatement final : public Statement {
     std::shared_ptr<const Statement> statement;
     std::function<void()> step = [&] {
       statement = rebind_(execution->scope_tracker->get_observations());
-      statement->precompile_plan(context.get_cluster_version(), context.get_site_count());
+      statement->precompile_plan(context.get_cluster_version(), context.get_site_map());
     };
     Task<> planning = context.run_planning_step(std::move(step));
     co_await planning;
@@ -226,20 +233,20 @@ class PlannedStatement final : public Statement {
     const bool is_for_cursor = has_cursor_plan && context.has_cursor();
     std::shared_ptr<const ExecutablePlan>& plan = is_for_cursor ? cursor_plan_ : plan_;
     if (!plan || plan->version != version)
-      plan = compile_plan(version, context.get_site_count(), is_for_cursor);
+      plan = compile_plan(version, context.get_site_map(), is_for_cursor);
     // The version never decreases, and placement knows no later one.
     if (version == latest_cluster_version && !has_cursor_plan) logical_plan_.reset();
     return plan;
   }
 
-  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version, SiteId site_count,
+  std::shared_ptr<const ExecutablePlan> compile_plan(ClusterVersion version, const SiteMap& sites,
                                                      bool is_for_cursor) const {
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may reset it.
     const std::shared_ptr<const LogicalPlan> original = logical_plan_;
     const LogicalPlan& logical = *original;
     refuse_if(logical.uses_xid && version < ClusterVersion::v5,
               "the type xid before cluster version 5");
-    GatewayCompiler compiler(logical, version, site_count, is_for_cursor);
+    GatewayCompiler compiler(logical, version, sites.find_only_site(), is_for_cursor);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
@@ -251,6 +258,7 @@ class PlannedStatement final : public Statement {
       for (const auto& [key, row] : logical.name_checks)
         plan->definition_checks.push_back(make_check_operation(key, row));
     }
+    plan->only_site = sites.find_only_site();
     plan->scope_changes = logical.scope_changes;
     plan->late_reads = predict_late_reads(logical);
     plan->returns_rows = description_.returns_rows;

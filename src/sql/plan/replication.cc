@@ -27,13 +27,13 @@ bool ReplicationRound::can_share_round(const SiteOperations& operations) const {
 }
 
 SiteOperations ReplicationRound::build_operations(const OperationResults& results,
-                                                  SiteId site_count) const {
+                                                  SiteSet sites) const {
   SiteOperations operations;
   for (const LockingRead& read : locking_reads_) {
     const std::string& locks = results[read.operation_index].replicated_locks();
     if (locks.empty()) continue;
     const proto::Operation operation = make_lock_replication_operation(locks);
-    for (SiteId site = 1; site <= site_count; ++site) {
+    for (const SiteId site : sites) {
       if (site != read.site) operations.push_back({site, operation});
     }
   }
@@ -44,19 +44,19 @@ SiteOperations ReplicationRound::build_operations(const OperationResults& result
     // They keep a concurrent schema change out, and tell the router which tables have changed.
     *operation.mutable_version_checks() = write.version_checks;
     operation.set_statement_number(write.statement_number);
-    for (SiteId site = 1; site <= site_count; ++site) {
+    for (const SiteId site : sites) {
       if (site != source_site_) operations.push_back({site, operation});
     }
   }
   return operations;
 }
 
-PlanTrace::Step ReplicationRound::describe_step(SiteId site_count) const {
+PlanTrace::Step ReplicationRound::describe_step(SiteSet sites) const {
   PlanTrace::Step step{
       .action = writes_.empty() ? "Lock the other copies" : "Replicate the written rows",
       .lock_mode = "exclusive"};
   step.is_write = true;
-  for (SiteId site = 1; site <= site_count; ++site) {
+  for (const SiteId site : sites) {
     if (site != source_site_) step.sites.insert(site);
   }
   return step;

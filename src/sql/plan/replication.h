@@ -23,8 +23,8 @@ class ReplicationRound {
   bool can_share_round(const SiteOperations& operations) const;
 
   // Returns the operations for the other copies. `results` are those of the round.
-  SiteOperations build_operations(const OperationResults& results, SiteId site_count) const;
-  PlanTrace::Step describe_step(SiteId site_count) const;
+  SiteOperations build_operations(const OperationResults& results, SiteSet sites) const;
+  PlanTrace::Step describe_step(SiteSet sites) const;
 
  private:
   struct Write {

@@ -67,7 +67,7 @@ class SiteRead : public Operator {
 
   SpansBySite compute_spans(Execution& execution,
                             std::optional<std::int64_t> max_clock_time = std::nullopt) const {
-    SpanCollector collector(plan_.path, execution.get_context(), 1, execution.site_count,
+    SpanCollector collector(plan_.path, execution.get_context(), &execution.sites,
                             execution.home_site);
     if (max_clock_time) collector.set_max_clock_time(*max_clock_time);
     if (plan_.lookup) {
@@ -317,9 +317,9 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  SiteId site_count) const override {
+                                  const SiteReader& site_reader) const override {
     if (!is_write()) return {};
-    SpanCollector collector(plan_.path, context, 1, site_count);
+    SpanCollector collector(plan_.path, context, &site_reader, home_site);
     collector.add_spans();
     SpansBySite sites = collector.take_spans();
     if (sites.empty()) sites.push_back({home_site});

@@ -21,7 +21,7 @@ class CountedWrite {
   // Returns the operations of the whole write, or none if it needs an Execution. `context` has only
   // the client's parameters. Throws Error.
   virtual SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                          SiteId site_count) const = 0;
+                                          const SiteReader& site_reader) const = 0;
 };
 
 struct SiteReadPlan {

@@ -1,6 +1,7 @@
 #include "sql/plan/site_write.h"
 
 #include <absl/container/btree_map.h>
+#include <fmt/ranges.h>
 
 #include "kv/error_conversion.h"
 #include "sql/execute/operation_format.h"
@@ -197,7 +198,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  SiteId site_count) const override {
+                                  const SiteReader& site_reader) const override {
     if (input_ || has_subquery_ || !identity_columns_.empty()) return {};
     // Several rows may repeat a key, which an Execution checks once.
     if (completion_ != nullptr &&
@@ -210,10 +211,10 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     for (const logical::RowTemplate& row : templates_) rows.push_back(evaluate_row(row, context));
     std::vector<std::uint32_t> row_operations;
     SiteOperations operations =
-        distribute_rows(rows, context, home_site, site_count, row_operations);
+        distribute_rows(rows, context, home_site, site_reader, row_operations);
     if (completion_ != nullptr) {
       complete_counted_insert(*completion_, rows.front(), context.environment, home_site,
-                              site_count, operations);
+                              site_reader, operations);
     }
     return operations;
   }
@@ -308,7 +309,8 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       for (const auto& added : chunks.emplace_back(encode_chunk(execution, rows)).operations) {
         encoded_bytes += added.operation.arguments().size();
       }
-      check_byte_count(encoded_bytes / execution.site_count, "the statement's input");
+      check_byte_count(encoded_bytes / execution.sites.estimate_site_count(),
+                       "the statement's input");
       encoded_memory.resize(encoded_bytes);
       rows.clear();
       row_bytes = 0;
@@ -338,7 +340,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       Submission& submission = submissions.emplace_back();
       SiteOperations operations =
           distribute_rows(rows.first(sites.size()), execution.get_context(), execution.home_site,
-                          execution.site_count, submission.row_operations, sites);
+                          execution.sites, submission.row_operations, sites);
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->sites.insert(sites.begin(), sites.end());
       submission.request = execution.submit(std::move(operations), std::move(step));
@@ -360,7 +362,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
   void lock_keys(Execution& execution, std::vector<Row> rows) const {
     std::vector<std::uint32_t> row_operations;
     SiteOperations operations = distribute_rows(rows, execution.get_context(), execution.home_site,
-                                                execution.site_count, row_operations);
+                                                execution.sites, row_operations);
     std::optional<PlanTrace::Step> step = begin_step(execution);
     for (auto& [site, operation, is_secondary] : operations) {
       operation = make_declared_lock_operation(operation);
@@ -387,15 +389,14 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     for (std::size_t index = 0; chunk.step && index < rows.size(); ++index) {
       const Value& key = rows[index][get_site_column(table_)];
       if (key.is_null()) continue;
-      chunk.step->sites.insert(
-          get_row_site(table_, key, execution.home_site, execution.site_count));
+      chunk.step->sites.insert(get_row_site(table_, key, execution.home_site, execution.sites));
       ++chunk.step->key_count;
     }
     for (std::size_t index = 0; completion_ != nullptr && index < rows.size(); ++index) {
       reporter_.append_change({}, rows[index], chunk.changed_rows);
     }
     chunk.operations = distribute_rows(rows, execution.get_context(), execution.home_site,
-                                       execution.site_count, chunk.row_operations);
+                                       execution.sites, chunk.row_operations);
     return chunk;
   }
 
@@ -427,12 +428,12 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
 
   // Leaves `row_operations` empty if all rows are at one site. `sites` override their own.
   SiteOperations distribute_rows(std::span<Row> rows, const EvaluationContext& context,
-                                 SiteId home_site, SiteId site_count,
+                                 SiteId home_site, const SiteReader& site_reader,
                                  std::vector<std::uint32_t>& row_operations,
                                  std::span<const SiteId> sites = {}) const {
     const auto get_site = [&](const Row& row) {
       if (!sites.empty()) return sites[&row - rows.data()];
-      return get_row_site(table_, row[get_site_column(table_)], home_site, site_count);
+      return get_row_site(table_, row[get_site_column(table_)], home_site, site_reader);
     };
     SiteOperations operations;
     const SiteId first_site = rows.empty() ? home_site : get_site(rows[0]);
@@ -440,13 +441,13 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       add_operation(context, first_site, {.rows = rows}, operations);
       return operations;
     }
-    std::vector<std::vector<Row>> rows_by_site(site_count + 1);
+    std::vector<std::vector<Row>> rows_by_site(max_site_count + 1);
     for (Row& row : rows) {
       row_operations.push_back(get_site(row));
       rows_by_site[row_operations.back()].push_back(std::move(row));
     }
     std::vector<std::uint32_t> site_operations(rows_by_site.size());
-    for (SiteId site = 1; site <= site_count; ++site) {
+    for (SiteId site = 1; site < rows_by_site.size(); ++site) {
       site_operations[site] = operations.size();
       if (rows_by_site[site].empty()) continue;
       add_operation(context, site, {.rows = rows_by_site[site]}, operations);
@@ -475,7 +476,7 @@ class SeriesInsert final : public ProgramWrite {
  private:
   void submit_writes(Execution& execution, Submissions& submissions, RowCallback) const override {
     const SiteId site =
-        get_row_site(table_, execution.evaluate(site_), execution.home_site, execution.site_count);
+        get_row_site(table_, execution.evaluate(site_), execution.home_site, execution.sites);
     Arguments arguments;
     if (const Row bounds = evaluate_series_bounds(series_, execution.get_context());
         !bounds.empty()) {
@@ -530,8 +531,10 @@ class KeyedWrite final : public ProgramWrite {
       target.is_repeated = !keys.insert_key(target.span.begin).is_new;
       if (target.is_repeated && (mode_ != WriteMode::batch || !program_.get_definition().filter))
         return true;
-      target.site = get_row_site(table_, row[get_site_column(table_)], execution.home_site,
-                                 execution.site_count);
+      target.site = table_.fixed_site != 0
+                        ? table_.get_only_site(execution.home_site)
+                        : execution.sites.find_partition_site(
+                              table_, row[get_site_column(table_)].get_integer());
       execution.save_columns(input_columns_, target.input_row);
       byte_count += 2 * sizeof(Target) + target.span.begin.size() + target.input_row.size();
       grant.grow(byte_count + keys.get_byte_count());
@@ -630,8 +633,8 @@ OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expres
   auto write = std::make_unique<FragmentWrite>(fragment, sites.front(), std::move(columns));
   const auto is_one_site = [sites = std::move(sites)](Frame& frame) {
     const Value first = frame.evaluate(sites.front());
-    return first.get_kind() == ValueKind::integer && first.get_integer() >= 1 &&
-           first.get_integer() <= Execution::from(frame).site_count &&
+    return first.get_kind() == ValueKind::integer &&
+           Execution::from(frame).sites.has_site(SiteRole::inserts, first.get_integer()) &&
            std::ranges::all_of(sites, [&](const Expression& expression) {
              const Value site = frame.evaluate(expression);
              return site.get_kind() == ValueKind::integer &&
@@ -641,17 +644,23 @@ OperatorPointer make_fragment_write(const Fragment& fragment, std::vector<Expres
   return make_choice(is_one_site, std::move(write), std::move(alternative));
 }
 
-SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count) {
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site,
+                    const SiteReader& site_reader) {
   if (table.fixed_site != 0) return table.get_only_site(home_site);
   // The site reports the NOT NULL violation.
   if (value.is_null()) return home_site;
-  if (value.get_integer() >= 1 && value.get_integer() <= site_count) {
-    return static_cast<SiteId>(value.get_integer());
+  if (table.is_internal() || site_reader.has_site(SiteRole::inserts, value.get_integer())) {
+    if (const SiteId site = site_reader.find_partition_site(table, value.get_integer()); site != 0)
+      return site;
   }
+  const SiteSet sites = site_reader.list_sites(SiteRole::inserts);
+  const std::string expected = sites == SiteSet::from_count(sites.get_max())
+                                   ? fmt::format("from 1 to {}", sites.get_max())
+                                   : fmt::format("one of {}", fmt::join(sites, ", "));
   const std::string& column_name = table.columns[get_site_column(table)].name;
   Error error(error_code::check_violation,
-              fmt::format("site column \"{}\" of relation \"{}\" is {}, but must be from 1 to {}",
-                          column_name, table.name, value.get_integer(), site_count));
+              fmt::format("site column \"{}\" of relation \"{}\" is {}, but must be {}",
+                          column_name, table.name, value.get_integer(), expected));
   error.table_name = table.name;
   error.column_name = column_name;
   throw std::move(error);

@@ -14,7 +14,8 @@
 namespace interlock::sql {
 
 // Returns the site of a row whose first key column is `value`. Throws Error if there is none.
-SiteId get_row_site(const Table& table, const Value& value, SiteId home_site, SiteId site_count);
+SiteId get_row_site(const Table& table, const Value& value, SiteId home_site,
+                    const SiteReader& site_reader);
 
 // `input` is null if each of `templates` is one row. `completion` is null if the rows need none.
 // `row_parameters` are computed for each row, and must be empty in WriteMode::batch.

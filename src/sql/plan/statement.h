@@ -86,7 +86,7 @@ class Statement {
 
   // Does the work that the first execution would otherwise do without a pause. Other sessions may
   // use the statement at its checkpoints. Throws Error.
-  virtual void precompile_plan(ClusterVersion /*version*/, SiteId /*site_count*/) const {}
+  virtual void precompile_plan(ClusterVersion /*version*/, const SiteMap& /*sites*/) const {}
 
  protected:
   StatementDescription description_;

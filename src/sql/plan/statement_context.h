@@ -69,7 +69,11 @@ struct CursorState {
 class StatementContext : public RoundRunner {
  public:
   virtual SiteId get_home_site() const = 0;
-  virtual SiteId get_site_count() const = 0;
+  // Returns the sites in the statement's catalog. A schema change may use them freely, because it
+  // checks that catalog's version. Any other statement uses a SiteReader, and passes its reads to
+  // record_site_reads() before each request and before it ends.
+  virtual SiteMap get_site_map() const = 0;
+  virtual void record_site_reads(const SiteReads& /*reads*/) {}
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual Environment& get_environment() = 0;
   virtual DeferredChecks& get_deferred_checks() = 0;

@@ -223,7 +223,7 @@ void UpsertBatches::find_conflicts(const GlobalKeyPlan& key, std::span<const Row
 SiteId UpsertBatches::get_own_site(const Row& row) const {
   const Table& table = plan_.program.get_table();
   return get_row_site(table, row[table.get_primary_key().columns.front()], execution_.home_site,
-                      execution_.site_count);
+                      execution_.sites);
 }
 
 std::vector<std::string> UpsertBatches::list_arbiter_keys(const Row& row) const {

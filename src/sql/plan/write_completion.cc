@@ -111,9 +111,8 @@ class CompletionRun {
     if (is_moved(*plan.table, change.old_row, change.new_row)) {
       reserve_memory(byte_count);
       const Value& site = change.new_row[plan.table->get_primary_key().columns.front()];
-      auto& [program, rows] =
-          moves_[{plan.table->id,
-                  get_row_site(*plan.table, site, execution_.home_site, execution_.site_count)}];
+      auto& [program, rows] = moves_[{
+          plan.table->id, get_row_site(*plan.table, site, execution_.home_site, execution_.sites)}];
       program = &plan.insert_program.value();
       rows.push_back(change.new_row);
     }
@@ -325,9 +324,9 @@ class CompletionStep : public UnaryOperator, public CountedWrite {
   void discard_rows(Frame& frame) const final { input_->discard_rows(frame); }
 
   SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  SiteId site_count) const final {
+                                  const SiteReader& sites) const final {
     if (counted_write_ == nullptr) return {};
-    return counted_write_->build_operations(context, home_site, site_count);
+    return counted_write_->build_operations(context, home_site, sites);
   }
 
  protected:
@@ -453,7 +452,7 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
 }
 
 void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& row,
-                             Environment& environment, SiteId home_site, SiteId site_count,
+                             Environment& environment, SiteId home_site, const SiteReader& sites,
                              SiteOperations& operations) {
   for (const GlobalKeyPlan& key : plan.global_keys) {
     GlobalKeyPlan::EntryChanges changes;
@@ -462,7 +461,7 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
   }
   for (const ForeignKeyPlan* key : plan.own_keys) {
     if (const std::optional<Row> values = key->find_required_key(row)) {
-      operations.push_back(key->build_check(*values, environment, home_site, site_count));
+      operations.push_back(key->build_check(*values, environment, home_site, sites));
     }
   }
 }

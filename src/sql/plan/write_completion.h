@@ -50,7 +50,7 @@ class WriteCompletion {
 // Completes a plain insert of `row` without an Execution, by appending to its `operations`. No
 // foreign key of the table may be deferrable. Throws Error.
 void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& row,
-                             Environment& environment, SiteId home_site, SiteId site_count,
+                             Environment& environment, SiteId home_site, const SiteReader& sites,
                              SiteOperations& operations);
 
 // Does step 1 for Execution::changed_rows, without waiting for the operations that it queues.

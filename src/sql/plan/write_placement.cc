@@ -377,8 +377,8 @@ OperatorPointer GatewayCompiler::add_write_fragment(const LogicalNode& node,
   if (!project.columns.empty()) root = make_logical_node(std::move(project), std::move(root));
   TreeSummary summary = summarize(root);
   std::optional<std::vector<Expression>> sites =
-      site_count_ == 1 ? std::vector{make_constant(Value(1), TypeId::integer)}
-                       : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
+      only_site_ != 0 ? std::vector{make_constant(Value(only_site_), TypeId::integer)}
+                      : find_required_sites(get_plan(), root, nullptr, summary.free_columns);
   if (summary.needs_gateway || summary.reads_clock || find_statement_index(summary) || !sites ||
       sites->empty())
     return alternative;

@@ -249,7 +249,8 @@ JobType make_foreign_key_check_type(LeaderJobContext& context) {
 void start_foreign_key_check(RecoveryStep& step) {
   LeaderJobContext& context = step.get_context();
   // What survives at a single site is an earlier state of the whole database.
-  if (context.get_site_count() == 1 || !find_next_foreign_key(step.get_catalog(), 0))
+  if (context.get_site_map(step.get_catalog()).find_only_site() != 0 ||
+      !find_next_foreign_key(step.get_catalog(), 0))
     return report_finish(step);
   proto::RecoveryProgress progress;
   progress.set_epoch(step.get_progress().epoch());

@@ -44,10 +44,11 @@ Task<bool> have_different_catalogs(JobContext& context) {
       return !std::ranges::equal(rows, site_rows.front(), {}, &KeyValue::value, &KeyValue::value);
     });
   };
-  if (!are_different(co_await context.scan_each_site(range))) co_return false;
+  const SiteSet sites = (co_await context.read_site_map()).get_catalog_sites();
+  if (!are_different(co_await context.scan_each_site(sites, range))) co_return false;
   // A schema change may have been on its way. Locks are certain, but can abort one.
   SiteOperations reads;
-  for (SiteId site = 1; site <= context.get_site_count(); ++site)
+  for (const SiteId site : sites)
     reads.push_back({site, make_get_operation(make_catalog_version_key())});
   const OperationResults results = co_await context.run_transaction(std::move(reads));
   std::vector<std::vector<KeyValue>> site_rows;

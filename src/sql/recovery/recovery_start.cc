@@ -94,10 +94,12 @@ Task<SiteRecoveryRows> read_home_recovery_rows(JobContext& context) {
 
 Task<std::map<SiteId, SiteRecoveryRows>> read_all_recovery_rows(JobContext& context) {
   const kv::KeyRange range = get_site_recovery_range();
-  const std::vector<std::vector<KeyValue>> site_rows = co_await context.scan_each_site(range);
+  const SiteSet sites = (co_await context.read_site_map()).get_catalog_sites();
+  const std::vector<std::vector<KeyValue>> site_rows =
+      co_await context.scan_each_site(sites, range);
   std::map<SiteId, SiteRecoveryRows> rows;
-  for (SiteId site = 1; site <= context.get_site_count(); ++site)
-    rows[site] = decode_recovery_rows(site_rows[site - 1]);
+  for (std::size_t index = 0; const SiteId site : sites)
+    rows[site] = decode_recovery_rows(site_rows[index++]);
   co_return rows;
 }
 

@@ -21,9 +21,8 @@ RecoveryStep::RecoveryStep(LeaderJobContext& context, JobSteps& steps, const Cat
       transaction_(context.begin_transaction()) {}
 
 std::vector<SiteId> RecoveryStep::list_sites() const {
-  std::vector<SiteId> sites;
-  for (SiteId site = 1; site <= context_.get_site_count(); ++site) sites.push_back(site);
-  return sites;
+  const SiteSet sites = context_.get_site_map(catalog_).get_catalog_sites();
+  return {sites.begin(), sites.end()};
 }
 
 void RecoveryStep::finish_object(std::uint64_t id) {

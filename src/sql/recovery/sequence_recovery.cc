@@ -230,7 +230,8 @@ Task<bool> recover_sequences(RecoveryStep& step) {
   std::vector<SequenceRecords> page;
   for (auto entry = sequences.lower_bound(step.get_cursor().object_id());
        entry != sequences.end() && page.size() < max_step_sequence_count; ++entry)
-    page.push_back({resolve_site_count(*entry->second, step.get_context().get_site_count())});
+    page.push_back(
+        {resolve_site_count(*entry->second, step.get_context().get_founding_site_count())});
   if (page.empty() || sites.empty()) co_return true;
 
   co_await read_sequence_records(step, page);

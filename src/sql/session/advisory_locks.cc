@@ -51,7 +51,7 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
                 max_lock_count);
   if (session_id_ == 0) session_id_ = session.get_environment().draw_random_bits();
   const auto site = static_cast<SiteId>(
-      compute_key_site(key, Value(engine.transactions.get_site_count()).get_integer()));
+      compute_key_site(key, Value(engine.transactions.get_founding_site_count()).get_integer()));
   Task<bool> acquisition = acquire_lease(
       session, site,
       {.key = encode_lock_key(key), .session_id = session_id_, .should_wait = should_wait}, mode,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -40,6 +41,7 @@ class BackgroundTransaction final : public JobTransaction {
 
   Task<StatementResult> run_query(std::string text,
                                   std::shared_ptr<const Catalog> catalog) override {
+    site_map_ = catalog->get_site_map(transactions_.get_founding_site_count());
     PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
     environment.is_nested = true;
     const std::shared_ptr<const Statement> statement =
@@ -63,7 +65,7 @@ class BackgroundTransaction final : public JobTransaction {
   }
 
   SiteId get_home_site() const override { return transactions_.get_home_site(); }
-  SiteId get_site_count() const override { return transactions_.get_site_count(); }
+  SiteMap get_site_map() const override { return site_map_.value(); }
   ClusterVersion get_cluster_version() const override {
     return transactions_.get_cluster_version();
   }
@@ -103,7 +105,8 @@ class BackgroundTransaction final : public JobTransaction {
   Environment& environment_;
   const std::unique_ptr<kv::Transaction> transaction_;
   DeferredChecks deferred_checks_;
-  bool requests_priority_ = false;  // In the next round.
+  std::optional<SiteMap> site_map_;  // Of the last query.
+  bool requests_priority_ = false;   // In the next round.
 
   Task<proto::RoundResult> run_round(proto::Round round) {
     if (std::exchange(requests_priority_, false)) round.set_is_schema_change(true);

@@ -29,7 +29,7 @@ double CommitRateCache::get_commit_rate(TimePoint now) {
     refresh_time_ = now + refresh_interval;
     proto::SiteCall call;
     call.set_name(std::string(site_view_name));
-    for (SiteId site = 1; site <= transactions_.get_site_count(); ++site) {
+    for (const SiteId site : transactions_.get_connected_sites()) {
       call.set_site(site);
       transactions_.call_site(call, [samples = samples_, site,
                                      now](Result<proto::TextTable> result) {

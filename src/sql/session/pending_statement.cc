@@ -221,8 +221,12 @@ SiteId PendingStatement::get_home_site() const {
   return session_.get_engine().transactions.get_home_site();
 }
 
-SiteId PendingStatement::get_site_count() const {
-  return session_.get_engine().transactions.get_site_count();
+SiteMap PendingStatement::get_site_map() const {
+  return session_.get_transaction_catalog().get_site_map();
+}
+
+void PendingStatement::record_site_reads(const SiteReads& reads) {
+  session_.get_transaction_catalog().record_site_reads(reads, position_);
 }
 
 ClusterVersion PendingStatement::get_cluster_version() const {
@@ -446,7 +450,8 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
     transaction.get_schema_guard().release_lock();
     catalog.discard_pending_calls();
     SiteOperations operations;
-    operations.push_back({schema_lock_site, make_schema_lock_operation(precedence)});
+    operations.push_back(
+        {get_site_map().get_schema_lock_site(), make_schema_lock_operation(precedence)});
     co_await run_operations(std::move(operations), Continuation::more_rounds);
     transaction.discard_catalogs();
     Task<> check =

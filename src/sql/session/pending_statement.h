@@ -66,7 +66,8 @@ class PendingStatement final : public StatementContext {
   Task<OperationResults> run_operations(SiteOperations operations,
                                         Continuation continuation) override;
   SiteId get_home_site() const override;
-  SiteId get_site_count() const override;
+  SiteMap get_site_map() const override;
+  void record_site_reads(const SiteReads& reads) override;
   ClusterVersion get_cluster_version() const override;
   Task<> wait_for_clock_samples() override;
   Task<> wait_for_locks() override;

@@ -24,13 +24,16 @@ Task<std::vector<Row>> read_recovery_report(Session& session, const VirtualTable
   }
   const kv::TransactionService& transactions = session.get_engine().transactions;
   std::vector<SiteOperations> reads;
-  for (SiteId site = 1; site <= transactions.get_site_count(); ++site) {
+  const SiteSet sites = session.get_transaction_catalog().get_site_map().get_catalog_sites();
+  for (const SiteId site : sites) {
     reads.emplace_back().push_back(
         {site, make_scan_operation(get_recovery_range(RecoveryRowKind::report_entry))});
   }
   const AutonomousResults results =
       co_await session.get_scheduler().run_autonomous_transactions(std::move(reads));
-  if (const auto& own = results[transactions.get_home_site() - 1]; !own.has_value())
+  if (const auto& own =
+          results[(sites & SiteSet::from_count(transactions.get_home_site())).size() - 1];
+      !own.has_value())
     throw own.error();
   std::map<std::string, Row> entries;
   for (const auto& result : results) {

@@ -25,7 +25,11 @@ double RowCountCache::get_row_count(const Table& table, TimePoint now) {
     call.set_name(std::string(kv::site_call::estimate_row_count));
     call.add_arguments(range.begin);
     call.add_arguments(range.end);
-    for (SiteId site = 1; site <= transactions_.get_site_count(); ++site) {
+    const SiteSet sites = transactions_.get_connected_sites();
+    for (auto& [site, count] : entry->site_row_counts) {
+      if (!sites.contains(site)) count = 0;
+    }
+    for (const SiteId site : sites) {
       if (table.fixed_site != SiteId{} &&
           table.get_only_site(transactions_.get_home_site()) != site)
         continue;

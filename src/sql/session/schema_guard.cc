@@ -46,7 +46,7 @@ Task<std::shared_ptr<void>> share_schema_lock(Session& session, bool has_deadlin
   round.set_is_schema_change(true);
   round.set_lock_timeout_us(session.get_settings().get_lock_timeout().count());
   proto::Part& part = *round.add_parts();
-  part.set_site(schema_lock_site);
+  part.set_site(session.get_transaction_catalog().get_site_map().get_schema_lock_site());
   *part.add_operations() = make_shared_schema_lock_operation();
   const Future<Result<proto::RoundResult>> finished;
   const std::shared_ptr<kv::Transaction> holder =

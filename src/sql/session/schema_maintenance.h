@@ -40,7 +40,9 @@ class SchemaMaintenance final : private LeaderJobContext {
 
  private:
   SiteId get_home_site() const override { return transactions_.get_home_site(); }
-  SiteId get_site_count() const override { return transactions_.get_site_count(); }
+  SiteId get_founding_site_count() const override {
+    return transactions_.get_founding_site_count();
+  }
   ClusterVersion get_cluster_version() const override {
     return transactions_.get_cluster_version();
   }

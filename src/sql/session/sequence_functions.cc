@@ -86,9 +86,9 @@ Task<CounterStates> read_counters(Session& session, const Sequence& sequence) {
 // A site without a counter stores a copy of the one that it uses, from which a forced recovery of
 // that counter's site can continue.
 SequenceClient::Commands make_plan_commands(const Sequence& sequence, const CounterPlan& plan,
-                                            SiteId site_count) {
+                                            SiteSet sites) {
   SequenceClient::Commands commands;
-  for (SiteId site = 1; site <= site_count; ++site) {
+  for (const SiteId site : sites) {
     const SequenceClient::Counter counter{site, sequence.counter_key};
     *commands.emplace_back(counter, proto::CounterCommand()).second.mutable_origin() = plan.origin;
     const std::uint64_t position = plan.positions[(site - 1) % plan.positions.size()];
@@ -102,14 +102,16 @@ SequenceClient::Commands make_plan_commands(const Sequence& sequence, const Coun
 Task<CounterPlan> move_counters(Session& session, const Sequence& sequence,
                                 std::function<CounterPlan(const SequenceMovePlanner&)> make_plan) {
   const auto plan = std::make_shared<CounterPlan>();
-  const auto make_commands = [sequence, make_plan, weak_plan = std::weak_ptr(plan),
-                              &service = session.get_engine().transactions](
-                                 const CounterStates& states) -> SequenceClient::Commands {
+  const auto make_commands =
+      [sequence, make_plan, weak_plan = std::weak_ptr(plan),
+       sites = session.get_transaction_catalog().get_site_map().get_catalog_sites(),
+       &service = session.get_engine().transactions](
+          const CounterStates& states) -> SequenceClient::Commands {
     const std::shared_ptr<CounterPlan> awaited_plan = weak_plan.lock();
     if (!awaited_plan) return {};
     *awaited_plan = make_plan({sequence, states, service.get_home_site(),
                                service.get_cluster_version() >= ClusterVersion::v5});
-    return make_plan_commands(sequence, *awaited_plan, service.get_site_count());
+    return make_plan_commands(sequence, *awaited_plan, sites);
   };
   CounterRequest request;
   session.get_engine().sequence_client.update_counters(list_counters(session, sequence),
@@ -175,7 +177,8 @@ Task<T> use_sequence(Session& session, Find find, Use use) {
       const SequenceSet::Pointer found = find(*session.get_catalog());
       std::optional<Sequence> resolved;
       if (found->site_count == 0)
-        resolved = resolve_site_count(*found, session.get_engine().transactions.get_site_count());
+        resolved =
+            resolve_site_count(*found, session.get_engine().transactions.get_founding_site_count());
       const Sequence& sequence = resolved ? *resolved : *found;
       co_return co_await use(sequence);
     } catch (const Error& error) {

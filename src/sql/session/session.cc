@@ -108,8 +108,7 @@ std::shared_ptr<const Statement> Session::make_plan(
 }
 
 void Session::precompile_plan(const Statement& plan) const {
-  plan.precompile_plan(engine_.transactions.get_cluster_version(),
-                       engine_.transactions.get_site_count());
+  plan.precompile_plan(engine_.transactions.get_cluster_version(), catalog_.get_site_map());
 }
 
 void Session::run_planning_work(absl::FunctionRef<void()> work) {

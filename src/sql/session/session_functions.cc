@@ -43,8 +43,8 @@ Task<Value> get_home_site_value(Session& session, Row) {
   co_return Value(session.get_engine().transactions.get_home_site());
 }
 
-Task<Value> get_site_count(Session& session, Row) {
-  co_return Value(session.get_engine().transactions.get_site_count());
+Task<Value> count_active_sites(Session& session, Row) {
+  co_return Value(session.get_transaction_catalog().read_sites(SiteRole::inserts).size());
 }
 
 Task<Value> get_setting(Session& session, Row arguments) {
@@ -100,11 +100,13 @@ Value get_first_value(const proto::TextTable& table) {
 
 SiteId get_site_argument(Session& session, const Value& argument) {
   const std::int64_t site = argument.get_integer();
-  const SiteId site_count = session.get_engine().transactions.get_site_count();
-  if (site < 1 || site > site_count) {
+  const SiteSet sites = session.get_engine().transactions.get_connected_sites();
+  if (site < 1 || site > sites.get_max()) {
     throw_error(error_code::invalid_parameter_value, "site {} is not between 1 and {}", site,
-                site_count);
+                sites.get_max());
   }
+  if (!sites.contains(static_cast<SiteId>(site)))
+    throw_error(error_code::invalid_parameter_value, "site {} is retired", site);
   return static_cast<SiteId>(site);
 }
 
@@ -114,7 +116,7 @@ Task<Value> get_transaction_status(Session& session, Row arguments) {
   proto::SiteCall call;
   call.set_site(interlock::get_home_site(static_cast<TransactionId>(id)));
   if (id < 0 || call.site() == 0 ||
-      call.site() > session.get_engine().transactions.get_site_count()) {
+      call.site() > session.get_engine().transactions.get_connected_sites().get_max()) {
     throw_error(error_code::invalid_parameter_value,
                 "transaction ID {} was not assigned by any site", id);
   }
@@ -216,7 +218,7 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"interlock_reset_timeouts", {integer}, integer}, call_tuner<reset_timeouts>},
       {{"interlock_resume_tuning", {}, integer}, call_tuner<resume_tuning>},
       {{"interlock_resume_tuning", {integer}, integer}, call_tuner<resume_tuning>},
-      {{"interlock_site_count", {}, integer, stable}, get_site_count, immediate},
+      {{"interlock_site_count", {}, integer, stable}, count_active_sites, immediate},
 
       {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
       {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},

@@ -67,13 +67,14 @@ Task<proto::TextTable> call_site(Session& session, proto::SiteCall call) {
 
 Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::SiteCall call) {
   kv::TransactionService& transactions = session.get_engine().transactions;
-  std::vector<Future<Result<proto::TextTable>>> answers(transactions.get_site_count());
-  for (SiteId site = 1; site <= answers.size(); ++site) {
+  const SiteSet sites = transactions.get_connected_sites();
+  std::vector<Future<Result<proto::TextTable>>> answers(sites.get_max());
+  for (const SiteId site : sites) {
     call.set_site(site);
     transactions.call_site(call, answers[site - 1].get_resolver());
   }
   std::vector<proto::TextTable> tables;
-  for (SiteId site = 1; site <= answers.size(); ++site) {
+  for (const SiteId site : sites) {
     Result<proto::TextTable> result =
         co_await session.get_scheduler().wait_for_event(answers[site - 1]);
     if (result.has_value()) {

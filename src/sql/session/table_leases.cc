@@ -69,7 +69,7 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
   });
   if (tables.empty()) co_return;
   proto::Round round;
-  for (SiteId site = 1; site <= engine.transactions.get_site_count(); ++site) {
+  for (const SiteId site : session.get_transaction_catalog().get_site_map().get_catalog_sites()) {
     proto::Part& part = *round.add_parts();
     part.set_site(site);
     for (const std::shared_ptr<const Table>& table : tables) {
@@ -87,7 +87,7 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
     const Duration remaining_time = deadline - engine.environment.get_time();
     for (int site_index = 0; site_index < result.parts_size(); ++site_index) {
       proto::Part part;
-      part.set_site(site_index + 1);
+      part.set_site(round.parts(site_index).site());
       for (std::size_t index = 0; const auto& inspection : result.parts(site_index).results()) {
         const Table& table = *tables[index++];
         const AdvisoryLockResult lease = decode_advisory_lock_result(inspection);

@@ -86,6 +86,15 @@ bool TransactionCatalog::is_pin_final() const {
   return get_pinned() && session_.get_settings().is_read_only() && (is_long_read() || listed_);
 }
 
+SiteMap TransactionCatalog::get_site_map(const Catalog& catalog) const {
+  return catalog.get_site_map(session_.get_engine().transactions.get_founding_site_count());
+}
+
+SiteMap TransactionCatalog::get_site_map() const {
+  const Pointer& pinned = get_pinned();
+  return get_site_map(pinned ? *pinned : *get_current());
+}
+
 void TransactionCatalog::begin_change() {
   if (!changed_) base_version_ = get_committed()->get_version();
 }
@@ -304,6 +313,25 @@ void TransactionCatalog::record_call(const CatalogSnapshot& snapshot,
   pending_reads_.add_call(get_scope(catalog), function, arguments, result);
 }
 
+// The statement may have taken its SiteMap from an earlier catalog than the validated one.
+void TransactionCatalog::record_site_reads(const SiteReads& reads, std::uint64_t statement_number) {
+  if (changed_ || reads.is_empty() || session_.get_scheduler().has_committed()) return;
+  const Pointer& pinned = get_pinned();
+  const Pointer& catalog = pinned ? pinned : get_committed();
+  const bool holds = reads.holds_in(get_site_map(*catalog));
+  begin_read(catalog, holds && (pinned || is_confirmed() || has_skipped_confirmation_));
+  if (!holds) validated_version_.reset();
+  pending_site_reads_.merge(reads);
+  site_read_statement_ = std::max(site_read_statement_, statement_number);
+}
+
+SiteSet TransactionCatalog::read_sites(SiteRole role) {
+  SiteReader reader(get_site_map());
+  const SiteSet sites = reader.list_sites(role);
+  record_site_reads(reader.take_reads(), session_.get_transaction().get_statement_count());
+  return sites;
+}
+
 void TransactionCatalog::record_skipped_change(const Pointer& catalog, std::string_view text) {
   if (changed_) return;
   begin_read(catalog, true);
@@ -331,6 +359,8 @@ void TransactionCatalog::mark_reads_confirmed() {
 
 void TransactionCatalog::record_delivery(std::uint64_t statement_number) {
   if (!pending_reads_.is_empty()) delivered_reads_.merge(pending_reads_);
+  delivered_site_reads_.merge(pending_site_reads_);
+  if (statement_number >= site_read_statement_) pending_site_reads_ = {};
   auto end = pending_plans_.begin();
   for (; end != pending_plans_.end() && end->statement_number <= statement_number; ++end) {
     if (end->statement_number != 0) delivered_reads_.add_names(end->scope, std::move(end->names));
@@ -345,23 +375,30 @@ void TransactionCatalog::record_failure() {
 void TransactionCatalog::discard_undelivered_reads() {
   pending_plans_.clear();
   pending_reads_.clear();
+  pending_site_reads_ = {};
+  site_read_statement_ = 0;
   failed_names_.reset();
   has_unconfirmed_reads_ = false;
   validated_version_.reset();
-  if (delivered_reads_.is_empty()) first_read_catalog_.reset();
+  if (delivered_reads_.is_empty() && delivered_site_reads_.is_empty()) first_read_catalog_.reset();
   committed_.reset();
   expire_confirmation();
 }
 
 bool TransactionCatalog::are_reads_current() const {
   const Pointer& pinned = get_pinned();
-  return delivered_reads_.holds_in(session_.get_engine(), pinned ? pinned : cache_.get_catalog());
+  const Pointer& catalog = pinned ? pinned : cache_.get_catalog();
+  return delivered_reads_.holds_in(session_.get_engine(), catalog) &&
+         delivered_site_reads_.holds_in(get_site_map(*catalog));
 }
 
 void TransactionCatalog::discard_reads() {
   pending_plans_.clear();
   pending_reads_.clear();
+  pending_site_reads_ = {};
+  site_read_statement_ = 0;
   delivered_reads_.clear();
+  delivered_site_reads_ = {};
   has_unconfirmed_reads_ = false;
   first_read_catalog_.reset();
 }
@@ -404,7 +441,9 @@ Task<> TransactionCatalog::validate_round_result(proto::CatalogStatus status,
 NameChange TransactionCatalog::compare_reads(const Pointer& definitions,
                                              const Catalog& privileges) const {
   Engine& engine = session_.get_engine();
-  if (!delivered_reads_.holds_in(engine, definitions) ||
+  const SiteMap sites = get_site_map(*definitions);
+  if (!pending_site_reads_.holds_in(sites) || !delivered_site_reads_.holds_in(sites) ||
+      !delivered_reads_.holds_in(engine, definitions) ||
       !pending_reads_.holds_in(engine, definitions))
     return NameChange::meaning;
   NameChange result = NameChange::none;

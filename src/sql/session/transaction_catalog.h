@@ -65,6 +65,9 @@ class TransactionCatalog {
   // True if the gateway has loaded a later catalog than the first that the transaction has read.
   bool has_advanced() const;
 
+  // Returns the sites of the catalog that a statement would now be planned with.
+  SiteMap get_site_map() const;
+
   // Call it for each batch, and for each wait whose end may tell the client of a schema change.
   void expire_confirmation() { is_confirmed_ = has_skipped_confirmation_ = false; }
   void end_batch();
@@ -99,6 +102,8 @@ class TransactionCatalog {
   // `result` is null if the call has failed.
   void record_call(const CatalogSnapshot& snapshot, const SystemFunction& function,
                    const Row& arguments, const Value* result);
+  void record_site_reads(const SiteReads& reads, std::uint64_t statement_number);
+  SiteSet read_sites(SiteRole role);
   // `catalog` is the one that it was planned with.
   void record_skipped_change(const Pointer& catalog, std::string_view text);
   // Planning has failed after these look-ups. They count if the error reaches confirm_error().
@@ -150,6 +155,7 @@ class TransactionCatalog {
   };
 
   const Pointer& get_committed() const { return committed_ ? committed_ : cache_.get_catalog(); }
+  SiteMap get_site_map(const Catalog& catalog) const;
   const CatalogReads::Scope& get_scope(const Pointer& catalog);
   bool is_long_read() const;
   bool needs_confirmation(CatalogUse use) const;
@@ -179,6 +185,9 @@ class TransactionCatalog {
   std::vector<PendingPlan> pending_plans_;
   CatalogReads pending_reads_;  // The others of the first statement that has not been delivered.
   CatalogReads delivered_reads_;
+  SiteReads pending_site_reads_;  // Those of the statements through `site_read_statement_`.
+  std::uint64_t site_read_statement_ = 0;
+  SiteReads delivered_site_reads_;
   std::shared_ptr<const PlanNames> failed_names_;
   bool has_planned_ = false;  // In this batch.
   bool has_unconfirmed_reads_ = false;

@@ -17,7 +17,7 @@ constexpr Duration max_echo_delay = 2ms;
 void AssignerClocks::begin_commit(Requirements& requirements) {
   requirements.start_time = context_.now;
   if (context_.now >= prefetch_deadline_) return;
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site != context_.site) request_echo(site);
   }
 }

@@ -39,8 +39,7 @@ class AssignerClocks {
     std::vector<Site> sites;
   };
 
-  explicit AssignerClocks(LeaderContext& context)
-      : context_(context), sites_(context.get_site_count() + 1) {}
+  explicit AssignerClocks(LeaderContext& context) : context_(context), sites_(max_site_count + 1) {}
 
   // Call it when a transaction's last round begins.
   void begin_commit(Requirements& requirements);

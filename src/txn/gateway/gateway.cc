@@ -61,7 +61,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   }
 
   SiteId get_home_site() const override { return options_.address.site; }
-  SiteId get_site_count() const override { return options_.site_count; }
+  SiteSet get_connected_sites() const override { return options_.mirrors->get_sites(); }
+  SiteId get_founding_site_count() const override { return options_.founding_site_count; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
 
   void receive_reply(proto::GatewayReply reply) override {
@@ -521,8 +522,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
   proto::GatewayAddress address_;
-  Router router_{options_.address.site, options_.site_count, *options_.mirrors,
-                 *options_.executor,    *options_.history,   *this};
+  Router router_{options_.address.site, *options_.mirrors, *options_.executor, *options_.history,
+                 *this};
   Router::Timer isolation_timer_{router_, [this] { router_.fail_position_requests(); }};
   Term term_ = 0;
   ClusterVersion cluster_version_ = min_active_cluster_version;

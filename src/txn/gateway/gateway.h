@@ -16,7 +16,7 @@ namespace interlock::txn {
 
 struct GatewayOptions {
   NodeAddress address;
-  SiteId site_count = 1;
+  SiteId founding_site_count = 1;
   std::uint32_t gateway_index = 0;  // Among the gateways of this node.
   std::uint64_t seed = 0;           // Must differ after every restart.
   // These are thread-safe, and outlive the gateway.

@@ -23,9 +23,9 @@ void AssignerTracker::describe_vote(Branch& branch, const lock::LockTable& lock_
   if (assigner_count >= max_visited_assigner_count) home_sites = ~SiteMask{0};
   // The coordinator has its own clock, and the vote carries this site's.
   home_sites &= ~(get_site_bit(get_home_site(branch.id)) | get_site_bit(context_.site));
-  for (SiteId site = 1; home_sites != 0 && context_.is_valid_site(site); ++site) {
+  for (const SiteId site : SiteSet::from_mask(home_sites) & context_.get_sites()) {
     // That clock also exceeds every expired lease, and so those that earlier leaders granted.
-    if ((home_sites & get_site_bit(site)) == 0 || sites_[site].lease < vote.clock()) continue;
+    if (sites_[site].lease < vote.clock()) continue;
     proto::ConcurrentAssigner& assigner = *vote.add_concurrent_assigners();
     assigner.set_site(site);
     assigner.set_term(sites_[site].term);

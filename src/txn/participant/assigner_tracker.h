@@ -15,7 +15,7 @@ namespace interlock::txn {
 class AssignerTracker {
  public:
   explicit AssignerTracker(const LeaderContext& context)
-      : context_(context), sites_(context.get_site_count() + 1) {}
+      : context_(context), sites_(max_site_count + 1) {}
 
   // Call it for the reply to the last round of a branch with writes, after its lease is set. Sets
   // Branch::has_blind_assignments.

@@ -179,7 +179,7 @@ Duration LockWaits::get_notice_lead(const Branch& branch) const {
   const proto::Execute& request = branch.round->request;
   if (!context_.contention.sends_timeout_notices || request.other_lock_count() == 0) return {};
   Duration round_trip{};
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site == context_.site || (request.participant_sites() & get_site_bit(site)) == 0) continue;
     round_trip = std::max(round_trip, context_.round_trip_times.get_estimate(site));
   }
@@ -190,7 +190,7 @@ void LockWaits::send_timeout_notice(const Branch& branch) {
   if (outranks_blockers(branch)) return;
   const LockWait& wait = *branch.round->wait;
   const SiteMask sites = branch.round->request.participant_sites();
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site == context_.site || (sites & get_site_bit(site)) == 0) continue;
     proto::TimeoutNotice& notice = *context_.outbox.get_message(site).add_timeout_notices();
     notice.set_transaction_id(to_integer(branch.id));

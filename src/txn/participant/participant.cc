@@ -57,9 +57,9 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       lock_table_(std::bind_front(&Participant::read_counter, this)),
       rounds_(context, branches_, lock_table_, rows_, executor, *this),
       assigners_(context),
-      duplicate_filters_(context.get_site_count() + 1),
-      recovery_terms_(context.get_site_count() + 1),
-      recent_decisions_(context.get_site_count() + 1) {
+      duplicate_filters_(max_site_count + 1),
+      recovery_terms_(max_site_count + 1),
+      recent_decisions_(max_site_count + 1) {
   context_.catalog.record_commit(executor_.read_catalog_version(store));
 }
 
@@ -183,7 +183,7 @@ void Participant::send_abort_to_participants(const Branch& branch) {
   if (home_site == context_.site) return;
   const SiteMask sites = branch.round->request.participant_sites() &
                          ~(get_site_bit(home_site) | get_site_bit(context_.site));
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if ((sites & get_site_bit(site)) == 0) continue;
     proto::Decision& decision = *context_.outbox.get_message(site).add_decisions();
     decision.set_transaction_id(to_integer(branch.id));
@@ -509,7 +509,7 @@ void Participant::send_inquiry(Branch& branch) {
   branch.next_inquiry_time = context_.now + probe_interval;
   const SiteId home_site = get_home_site(branch.id);
   const bool is_direct = context_.is_reachable(home_site);
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (is_direct ? site != home_site : site == context_.site || !context_.is_reachable(site)) {
       continue;
     }

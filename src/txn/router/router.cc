@@ -73,7 +73,7 @@ LogicalTime Router::get_initial_timestamp() {
   if (now < initial_timestamp_expiry_) return initial_timestamp_;
   initial_timestamp_expiry_ = now + initial_timestamp_lifetime;
   initial_timestamp_ = 0;
-  for (SiteId site = 1; site <= site_count; ++site) {
+  for (const SiteId site : mirrors.get_sites()) {
     const auto view = site == home_site ? nullptr : mirrors.get_view(site);
     if (!view || view->status.is_lagging(now)) continue;
     const LogicalTime closed = view->status.closed_timestamp;

@@ -63,11 +63,11 @@ class Router {
     std::pair<TimePoint, std::uint64_t> key_{TimePoint::max(), 0};
   };
 
-  Router(SiteId home, SiteId count, const mirror::MirrorSet& mirror_set,
+  Router(SiteId home, const mirror::MirrorSet& mirror_set,
          kv::OperationExecutor& operation_executor, StatementHistory& statement_history,
          RouterEnvironment& router_environment)
       : home_site(home),
-        site_count(count),
+
         mirrors(mirror_set),
         executor(operation_executor),
         history(statement_history),
@@ -101,7 +101,7 @@ class Router {
   TimePoint get_next_deadline() const;
 
   const SiteId home_site;
-  const SiteId site_count;
+
   const mirror::MirrorSet& mirrors;
   kv::OperationExecutor& executor;
   StatementHistory& history;

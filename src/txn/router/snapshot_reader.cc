@@ -46,6 +46,12 @@ struct LocalRead {
 
 }  // namespace
 
+std::optional<LogicalTime>& SnapshotReader::get_observed_clock(SiteId site) {
+  if (site >= observed_clocks_.size())
+    observed_clocks_.resize(std::max(site, router_.mirrors.get_sites().get_max()) + 1);
+  return observed_clocks_[site];
+}
+
 void SnapshotReader::fix_timestamp(bool may_continue) {
   is_fixed_ = true;
   if (may_continue && !hold_) hold_ = router_.hold_timestamp(timestamp_);
@@ -63,22 +69,25 @@ Task<SnapshotReader::Replies> SnapshotReader::send_reads(std::vector<Request> re
 }
 
 Task<> SnapshotReader::collect_clocks() {
+  const SiteSet sites = router_.mirrors.get_sites();
   std::vector<Request> requests;
-  for (SiteId site = 1; site <= router_.site_count; ++site) {
+  for (const SiteId site : sites) {
     Request& request = requests.emplace_back();
     request.set_site(site);
     request.set_needs_clock(true);
     request.set_is_optional(site != router_.home_site);
   }
   const Replies replies = co_await send_reads(std::move(requests));
-  if (replies.size() < router_.site_count || replies[router_.home_site - 1].has_error()) {
+  const std::size_t home_index = (sites & SiteSet::from_count(router_.home_site)).size() - 1;
+  if (replies.size() < sites.size() || replies[home_index].has_error()) {
     throw kv::decode_error(replies.front().error());
   }
-  for (SiteId site = 1; site <= router_.site_count; ++site) {
-    if (replies[site - 1].has_error()) continue;
+  for (std::size_t index = 0; const SiteId site : sites) {
+    const Reply& reply = replies[index++];
+    if (reply.has_error()) continue;
     collected_sites_ |= get_site_bit(site);
-    observed_clocks_[site] = replies[site - 1].observed_clock();
-    timestamp_ = std::max(timestamp_, *observed_clocks_[site]);
+    get_observed_clock(site) = reply.observed_clock();
+    timestamp_ = std::max(timestamp_, *get_observed_clock(site));
   }
   fix_timestamp(true);
 }
@@ -125,7 +134,7 @@ Task<> SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duratio
   // A stale read may miss any later write, so none is uncertain.
   is_stale_ = true;
   collected_sites_ = ~SiteMask{0};
-  std::ranges::fill(observed_clocks_, LogicalTime{});
+  observed_clocks_.assign(max_site_count + 1, LogicalTime{});
 }
 
 Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
@@ -200,7 +209,7 @@ Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
   *result.mutable_parts(0) = std::move(read.run.result);
   if (has_same_catalog) result.set_catalog_status(proto::CATALOG_CONFIRMED);
   timestamp_ = timestamp;
-  observed_clocks_[router_.home_site] =
+  get_observed_clock(router_.home_site) =
       read.run.is_settled ? std::min(point.observed_clock, timestamp) : point.observed_clock;
   co_return true;
 }
@@ -217,7 +226,7 @@ Task<> SnapshotReader::read_local_copies(const proto::Round& round, proto::Round
   for (const PartRead& part_read : reads) {
     const proto::Part& part = round.parts(part_read.part_index);
     const bool is_home = part.site() == router_.home_site;
-    const std::optional<LogicalTime> observed_clock = observed_clocks_.at(part.site());
+    const std::optional<LogicalTime> observed_clock = get_observed_clock(part.site());
     if (!observed_clock || (!is_home && !is_stale_)) continue;
     const auto view = router_.mirrors.get_view(part.site());
     if (!view || view->versions->get_closed_timestamp() < std::max(timestamp_, *observed_clock)) {
@@ -249,7 +258,7 @@ Task<std::optional<Error>> SnapshotReader::read_at_sites(std::vector<PartRead>& 
     for (const PartRead& read : reads) {
       if (read.reply) continue;
       Request& request = requests.emplace_back(read.request);
-      const std::optional<LogicalTime> observed_clock = observed_clocks_.at(request.site());
+      const std::optional<LogicalTime> observed_clock = get_observed_clock(request.site());
       request.set_timestamp(timestamp_);
       request.set_needs_clock(!observed_clock);
       request.set_observed_clock(observed_clock.value_or(0));
@@ -269,7 +278,7 @@ Task<std::optional<Error>> SnapshotReader::read_at_sites(std::vector<PartRead>& 
     }
     // The sites that read below the largest timestamp must read again.
     for (PartRead& read : reads) {
-      observed_clocks_[read.request.site()] = read.reply->observed_clock();
+      get_observed_clock(read.request.site()) = read.reply->observed_clock();
       if (read.reply->state() != Reply::FINISHED || read.reply->timestamp() != timestamp_) {
         read.reply.reset();
       }

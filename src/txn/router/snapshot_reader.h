@@ -21,13 +21,15 @@ namespace interlock::txn {
 class SnapshotReader {
  public:
   SnapshotReader(Router& router, kv::RoundTripCounts& round_trips)
-      : router_(router), round_trips_(round_trips), observed_clocks_(router.site_count + 1) {}
+      : router_(router), round_trips_(round_trips) {}
 
   // Returns 0 until the timestamp is fixed.
   LogicalTime get_timestamp() const { return is_fixed_ ? timestamp_ : LogicalTime{}; }
 
   // True if a site that has not been read may have writes that the fixed timestamp must not miss.
-  bool is_tentative() const { return is_fixed_ && collected_sites_ == 0 && router_.site_count > 1; }
+  bool is_tentative() const {
+    return is_fixed_ && collected_sites_ == 0 && router_.mirrors.get_sites().size() > 1;
+  }
 
   // Fixes the timestamp at the largest clock of the sites that answer.
   Task<> collect_clocks();
@@ -39,6 +41,8 @@ class SnapshotReader {
   Task<std::optional<Error>> run_round(const proto::Round& round, proto::RoundResult& result);
 
  private:
+  std::optional<LogicalTime>& get_observed_clock(SiteId site);
+
   using Replies = std::vector<proto::SnapshotReply>;
 
   struct PartRead {

@@ -31,7 +31,7 @@ SnapshotService::SnapshotService(LeaderContext& context, const mvcc::VersionStor
       versions_(versions),
       send_to_gateway_(std::move(send_to_gateway)),
       reads_(context.site, versions, rows, executor, context.failure_detector, *this),
-      resolved_timestamps_(context.get_site_count() + 1) {}
+      resolved_timestamps_(max_site_count + 1) {}
 
 void SnapshotService::receive_gateway_request(const proto::GatewayAddress& gateway,
                                               proto::SnapshotRequest request) {
@@ -136,7 +136,7 @@ LogicalTime SnapshotService::choose_stale_timestamp(
     const proto::StaleTimestampRequest& request) const {
   const LogicalTime oldest = get_oldest_allowed_timestamp(Duration(request.max_staleness_us()));
   LogicalTime timestamp = context_.read_clock();
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     LogicalTime resolved = resolved_timestamps_[site];
     // The read may run at the site or on its mirror, so both count if they are new enough.
     const LogicalTime mirrored = get_mirrored_timestamp(site);
@@ -173,7 +173,7 @@ void SnapshotService::sweep_timeouts() {
   release_early_reads();
   reads_.sweep_timeouts();
   // A sample must be above all that this node has received, also while it did not lead.
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     context_.clock.move_past(get_mirrored_timestamp(site), context_.now);
   }
   clock_samples_.emplace_back(context_.now, context_.read_clock());
@@ -185,7 +185,7 @@ void SnapshotService::sweep_timeouts() {
 
 // The site's resolved timestamp is one of these for as long as a prepare stays in doubt.
 void SnapshotService::hold_blocked_timestamps() {
-  std::vector<LogicalTime> oldest_votes(context_.get_site_count() + 1, context_.read_clock());
+  std::vector<LogicalTime> oldest_votes(max_site_count + 1, context_.read_clock());
   for (const auto& [id, writes] : versions_.get_prepares()) {
     LogicalTime& oldest = oldest_votes[get_home_site(id)];
     oldest = std::min(oldest, writes->vote);
@@ -196,7 +196,7 @@ void SnapshotService::hold_blocked_timestamps() {
     }
   }
   // Stale reads use the mirror of a site that is cut off, at the last timestamp that it resolved.
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     const LogicalTime mirrored = get_mirrored_timestamp(site);
     if (mirrored == 0 || context_.failure_detector.get_health(site) == SiteHealth::healthy)
       continue;
@@ -218,7 +218,7 @@ void SnapshotService::send_status() {
       context_.log.append_held_timestamp(timestamp);
     }
   }
-  for (SiteId site = 1; context_.is_valid_site(site); ++site) {
+  for (const SiteId site : context_.get_sites()) {
     if (site == context_.site) continue;
     context_.outbox.get_message(site).mutable_snapshot_status()->MergeFrom(status);
   }

@@ -1,6 +1,7 @@
 #include "txn/speculation/local_copies.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace interlock::txn {
 
@@ -8,7 +9,9 @@ const LocalCopy& LocalCopies::get_copy(SiteId site) {
   const auto* const found = std::ranges::find(copies_, site, &LocalCopy::site);
   if (found != copies_.end()) return *found;
   LocalCopy& copy = copies_.emplace_back(LocalCopy{site});
-  if (first_position_) copy.view = mirrors_.get_view(site);
+  // The leader may not know of an added site yet.
+  if (first_position_ && std::cmp_less_equal(site.get_value(), first_position_->vote_times_size()))
+    copy.view = mirrors_.get_view(site);
   if (!copy.view) return copy;
   const mvcc::VersionView& versions = *copy.view->versions;
   copy.closed_timestamp = versions.get_closed_timestamp();

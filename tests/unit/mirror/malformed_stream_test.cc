@@ -60,9 +60,9 @@ class MalformedStreamTest : public storage::StorageFixture, public MirrorEnviron
   bool is_discarded_ = false;
   std::uint64_t subscription_id_ = 0;
   std::uint64_t batch_count_ = 0;
-  MirrorSet views_{1, 2};
+  MirrorSet views_{1, {1, 2}};
   const std::unique_ptr<MirrorService> service_ =
-      create_mirror_service({.own_site = 1, .site_count = 2}, views_, *this);
+      create_mirror_service({.own_site = 1}, views_, *this);
 };
 
 TEST_F(MalformedStreamTest, MalformedEntryDiscardsTheStore) {

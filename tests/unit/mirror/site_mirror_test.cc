@@ -172,8 +172,8 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
 
  private:
   const MirrorOptions options_{
-      .own_site = 1, .site_count = 2, .checkpoint_log_bytes = 4 << 20, .max_copy_bytes = 1 << 20};
-  MirrorSet views_{1, 2};
+      .own_site = 1, .checkpoint_log_bytes = 4 << 20, .max_copy_bytes = 1 << 20};
+  MirrorSet views_{1, {1, 2}};
   Random id_random_{1};
   std::shared_ptr<kv::RowStore> store_;
   bool is_discarded_ = false;

@@ -25,7 +25,8 @@ class FakeTransactions final : public kv::TransactionService {
                  std::function<void(Result<proto::TextTable>)> on_result) override;
   Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) override;
   SiteId get_home_site() const override { return 1; }
-  SiteId get_site_count() const override { return 3; }
+  SiteSet get_connected_sites() const override { return SiteSet::from_count(3); }
+  SiteId get_founding_site_count() const override { return 3; }
   ClusterVersion get_cluster_version() const override { return cluster_version; }
 
   // Answers rounds until none is outstanding.

@@ -83,7 +83,7 @@ struct Roles {
                 .failure_detector = detector,
                 .random = Random(1),
                 .outbox = Outbox(site_count),
-                .round_trip_times = RoundTripTimes(site_count, term),
+                .round_trip_times = RoundTripTimes(term),
                 .now = now,
                 .vote_times = std::vector<LogicalTime>(site_count)},
         tuner({}, own_site, site_count, {}, 1, now),
@@ -304,7 +304,7 @@ class ScriptedSite {
   }
 
   FakeSiteLog log_;
-  FailureDetector detector_{own_site, site_count};
+  FailureDetector detector_{own_site, SiteSet::from_count(site_count)};
   TextExecutor executor_;
   std::optional<Roles> roles_;
   std::string output_;

@@ -28,7 +28,7 @@ TEST(ClusterVersionTest, UnknownRecordOrVersionStopsTheNode) {
 }
 
 TEST(ClusterVersionTest, UpgradeWaitsForEveryNodeOfEverySite) {
-  SupportedVersions versions({.site = 1, .node = 1}, 2, 2, ClusterVersion::v5);
+  SupportedVersions versions({.site = 1, .node = 1}, 2, {1, 2}, ClusterVersion::v5);
   versions.record_site_version(2, ClusterVersion::v5);
   EXPECT_EQ(versions.get_cluster_version(), ClusterVersion::v4);
   versions.record_node_version(2, ClusterVersion::v5);

@@ -64,7 +64,7 @@ class RecordingContext final : public StatementContext, public SystemObjects {
   }
 
   SiteId get_home_site() const override { return 1; }
-  SiteId get_site_count() const override { return 3; }
+  SiteMap get_site_map() const override { return SiteMap(3); }
   std::uint64_t allocate_statement_number(bool) override { return 1; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
   void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }

@@ -48,7 +48,7 @@ class JobRunnerTest : public testing::Test, public LeaderJobContext {
   };
 
   SiteId get_home_site() const override { return 1; }
-  SiteId get_site_count() const override { return 1; }
+  SiteId get_founding_site_count() const override { return 1; }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
   Environment& get_environment() override { return environment_; }
   double estimate_row_count(const Table&) override { return 0; }

@@ -27,7 +27,7 @@ class FailureDetectorTest : public testing::Test {
     detector.record_message({2, 1}, message, start_time + time);
   }
 
-  FailureDetector detector{1, 3};
+  FailureDetector detector{1, {1, 2, 3}};
 };
 
 TEST_F(FailureDetectorTest, SiteThatWasNeverHeardIsUnreachable) {

@@ -69,7 +69,7 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   const TransactionId id = make_transaction_id(1, 5, 0);
   TimePoint now{1s};
   std::vector<proto::GatewayRequest> requests;
-  mirror::MirrorSet mirrors{1, 1};
+  mirror::MirrorSet mirrors{1, {1}};
   std::unique_ptr<kv::OperationExecutor> executor = sql::create_operation_executor();
   std::unique_ptr<Gateway> gateway =
       create_gateway({.address = {1, 2}, .mirrors = &mirrors, .executor = executor.get()}, *this);

@@ -23,8 +23,8 @@ class RoundTripTimesTest : public ::testing::Test {
 
   TimePoint now{5s};
   Term first_term = 3;
-  RoundTripTimes first{2, 3};
-  RoundTripTimes second{2, 9};
+  RoundTripTimes first{3};
+  RoundTripTimes second{9};
 };
 
 TEST_F(RoundTripTimesTest, FallsAtOnceAndRisesSlowly) {
