@@ -8,7 +8,15 @@
 
 **Fix.** It also compares the owner and grants of each view and routine. The cost is that of BUG-405.
 
-**Open.** A long read keeps the definitions of its snapshot, so it reads a column that `CREATE OR REPLACE VIEW` has masked or `DROP COLUMN` has removed, while its grants last. PostgreSQL does not.
-Refusing it would end reports at each such change, which they are promised to survive. No fix was tried.
+**The remainder.** A long read keeps the definitions of its snapshot, so it read a column that `CREATE OR REPLACE VIEW` had masked or `DROP COLUMN` had removed, while its grants lasted.
+A replaced masking function or `SECURITY DEFINER` routine did the same.
 
-**Tests.** `test_long_read_at_other_site_cannot_use_recreated_view` in `tests/cluster/access/test_long_read_privileges.py`. `test_long_read_cannot_read_masked_column` shows the remainder.
+| Option | Result |
+|---|---|
+| Refuse every changed definition | Ends reports at each migration, which they are promised to survive |
+| Plan with the current view over the snapshot's tables | The view may need columns that the snapshot lacks, and two statements of one read would disagree |
+| **Refuse only what can disclose something** | A dropped column gets 40001, like a dropped table. A plan with a replaced view or routine may not borrow an owner's privileges. A repeated `CREATE OR REPLACE` of the same text does not count |
+
+Such changes are now acknowledged like a `REVOKE`, after each node has reloaded its catalog.
+
+**Tests.** `tests/cluster/access/test_long_read_privileges.py`.

@@ -29,6 +29,8 @@
 | `'1:30 PM-5'` was 13:30 at UTC-5, and PostgreSQL has 01:30 in a POSIX zone named `PM` | The word ended at the hyphen | It is refused, like other unknown POSIX names. So is a `time` without a date in a zone whose offset varies |
 | `name_column IN (long_text, ...)` did not truncate the items | The list used the type of a single comparison | Several items without columns are cast to the common type first, if that is `name` |
 | A `void` SQL function that calls another was NULL | PostgreSQL's value is NULL too, unless it inlines the function | The binder tests the conditions for inlining. It ignores those on the use of parameters, so with an unused parameter of a strict function, or a volatile argument that is used twice, the value is `''` and PostgreSQL's NULL |
+| A value that violates its domain was accepted if a `BEFORE` trigger replaced it or skipped the row | Only the stored value was checked | The statement's values are checked before the first trigger. The check is removed again for a value that inlined triggers keep, so that such a write has its old plan and error |
+| A `DO` block that changes the schema discarded the rows of `SELECT`, took 2 as true, and printed `%%` | Its interpreter is separate from that of PL/pgSQL, and lacked these rules | It has them |
 
 Running every subquery for skipped rows was tried first. A remote lookup by key at `OFFSET 90000` then took 2.9 s at a round trip of 10 ms, against 0.06 s with the test.
 A subquery that may fail has that cost. Aggregates count as plain reads, so an overflow of `sum()` in a skipped row is not raised.
@@ -46,8 +48,6 @@ during an upgrade, text that such a site computes has the old style.
 | `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
 | `test_k12_skipped_write_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. Only a gap in the sequence differs, and `currval()` ignores the call. Waiting would cost a round for each `INSERT` with a serial column, so no such batch would take one round trip |
 | `test_k17_array_of_vectors`, `test_k19_untyped_*` | `int2vector[]` is refused, which is open. The manual lists as a difference that an undetermined parameter is `text`. [`xid` and `void` are types now](../binder_versions.md) |
-| `test_domain_is_checked_before_trigger` | Open, not tried. A value that violates its domain is accepted if a `BEFORE` trigger replaces it. The stored value is checked. The earlier check would fail the programs of 0.3.0 whose trigger fills a `NOT NULL` domain |
-| `test_schema_block_rejects_invalid_step` | Open, not tried. A `DO` block that changes the schema discards the rows of `SELECT` and `RETURNING`, and casts a condition to `boolean` |
 | `test_row_limit_skips_later_rows[two_sets]` | Open, not tried. Several set-returning calls of one select list are numbered and joined, so each runs to its end before the first row. A single one [is incremental](set_returning_call_ran_to_its_end.md) |
 
 **Tests.** `tests/cluster/sql/test_statement_semantics.py`, `test_edge_cases.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.

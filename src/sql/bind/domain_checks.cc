@@ -85,4 +85,11 @@ Expression make_checked_value(const UserType& domain, const Expression& value) {
   return make_case({make_domain_check(domain, value), value, value});
 }
 
+Expression make_checked_volatile_value(const UserType& domain, Expression value) {
+  const Expression bound{.kind = ExpressionKind::bound_value, .type = value.type};
+  return {.kind = ExpressionKind::checked_let,
+          .type = bound.type,
+          .arguments = make_list(std::move(value), make_domain_check(domain, bound), bound)};
+}
+
 }  // namespace interlock::sql

@@ -42,5 +42,7 @@ Expression require_domain_value(const Catalog& catalog, const Column& column, Ex
 // Returns an expression that fails if `value` violates `domain`, and otherwise equals `value`. It
 // evaluates `value` several times.
 Expression make_checked_value(const UserType& domain, const Expression& value);
+// Likewise, but it evaluates `value` once.
+Expression make_checked_volatile_value(const UserType& domain, Expression value);
 
 }  // namespace interlock::sql

@@ -291,7 +291,43 @@ class TriggerBinder {
     }
   }
 
+  // Makes each value that the statement computes for `row` fail if it violates its column's domain.
+  // Returns the values that it has wrapped, by position.
+  ColumnValues add_domain_checks(Values& row) const {
+    ColumnValues unchecked_values;
+    for (std::uint32_t position = 0; event_ != Trigger::on_delete && position < row.size();
+         ++position) {
+      const Column& column = table_.columns[position];
+      const auto stored_domain = find_domain(context_.catalog, column.domain_name);
+      Expression& value = row[position];
+      if (!stored_domain || column.is_hidden || column.generated_value ||
+          (event_ == Trigger::on_update && value == columns_[position])) {
+        continue;
+      }
+      UserType domain = *stored_domain;
+      // require_domain_value() has already checked for NULL, unless the value is a copy.
+      if (lacks_domain_not_null(context_.catalog, column)) domain.column.is_not_null = false;
+      if (!has_constraints(domain)) continue;
+      unchecked_values[position] = value;
+      value = is_volatile(value) ? make_checked_volatile_value(domain, std::move(value))
+                                 : make_checked_value(domain, value);
+    }
+    return unchecked_values;
+  }
+
+  // As in PostgreSQL, a trigger sees only values that satisfy their domains.
   void fire_before(LogicalNode& input, const Values& old_row, Values& new_row) {
+    if (list_triggers(true).empty()) return;
+    ColumnValues unchecked_values = add_domain_checks(new_row);
+    const Values checked_row = new_row;
+    call_before_triggers(input, old_row, new_row);
+    // The write itself checks a value that inlined triggers have kept.
+    for (auto& [position, value] : unchecked_values) {
+      if (new_row[position] == checked_row[position]) new_row[position] = std::move(value);
+    }
+  }
+
+  void call_before_triggers(LogicalNode& input, const Values& old_row, Values& new_row) {
     const std::vector<const Trigger*> triggers = list_triggers(true);
     for (const Trigger* trigger : triggers) {
       Values visible_row = new_row;

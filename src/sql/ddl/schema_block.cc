@@ -1,5 +1,7 @@
 #include "sql/ddl/schema_block.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -58,6 +60,33 @@ bool contains_statement(const Step& step, bool (*matches)(const Node&)) {
          std::ranges::any_of(step.alternatives, contains);
 }
 
+// `step` is a RAISE with a literal and no arguments.
+std::string get_raised_message(const Step& step) {
+  const Node& literal = *step.sql[0].value().node->select_stmt->target_list[0]->res_target->val;
+  if (literal.node_case != PG_QUERY__NODE__NODE_A_CONST ||
+      literal.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL) {
+    throw_error(error_code::syntax_error, "the format of RAISE must be a string literal");
+  }
+  const std::string format = literal.a_const->sval->sval;
+  if (absl::StrContains(absl::StrReplaceAll(format, {{"%%", ""}}), '%'))
+    throw_error(error_code::syntax_error, "too few parameters specified for RAISE");
+  return absl::StrReplaceAll(format, {{"%%", "%"}});
+}
+
+bool returns_rows(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return node.insert_stmt->n_returning_list != 0;
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return node.update_stmt->n_returning_list != 0;
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return node.delete_stmt->n_returning_list != 0;
+    default:
+      return node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT ||
+             node.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
+  }
+}
+
 void check_supported(const Step& step) {
   const bool is_supported =
       step.kind == StepKind::block || step.kind == StepKind::handler ||
@@ -67,6 +96,7 @@ void check_supported(const Step& step) {
   refuse_if(!is_supported,
             "anything but SQL, IF, EXCEPTION and RAISE of a literal in a DO block that changes the "
             "schema");
+  if (step.kind == StepKind::raise) get_raised_message(step);
   if (step.kind == StepKind::handler) {
     for (const std::string& condition : step.words) {
       if (condition != "others") procedure::resolve_condition(condition);
@@ -83,10 +113,10 @@ bool handles_error(const Step& handler, const Error& error) {
   });
 }
 
-// Returns the value of the expression `sql`, cast to `type`.
-Task<Value> evaluate(SchemaContext& context, const plpgsql::Sql& sql, std::string_view type) {
+// As in PL/pgSQL, a value of another type is converted through its text.
+Task<Value> evaluate_condition(SchemaContext& context, const plpgsql::Sql& sql) {
   Task<StatementResult> query =
-      context.run_query(fmt::format("SELECT ({}\n)::{}", sql.value().text, type));
+      context.run_query(fmt::format("SELECT ({}\n)::text::boolean", sql.value().text));
   const StatementResult result = co_await query;
   Row row;
   std::string_view bytes = result.rows.get_bytes();
@@ -123,7 +153,7 @@ Task<> run_protected_block(SchemaContext& context, const Step& block) {
 Task<> run_conditional(SchemaContext& context, const Step& step) {
   for (const Step& branch : step.alternatives) {
     Value condition(true);
-    if (branch.sql[0]) condition = co_await evaluate(context, branch.sql[0], "boolean");
+    if (branch.sql[0]) condition = co_await evaluate_condition(context, branch.sql[0]);
     if (!condition.is_true()) continue;
     co_await run_steps(context, branch.body);
     break;
@@ -131,14 +161,14 @@ Task<> run_conditional(SchemaContext& context, const Step& step) {
 }
 
 Task<> raise_message(SchemaContext& context, const Step& step) {
-  const Value value = co_await evaluate(context, step.sql[0], "text");
-  const std::string message = value.is_null() ? "" : value.get_string();
+  const std::string message = get_raised_message(step);
   if (step.word == "exception") throw Error("P0001", message);
   if (step.word == "warning") {
     context.has_side_effects = true;
     context.get_session().add_warning(message);
   }
   if (step.word == "notice" || step.word == "info") context.get_session().add_notice(message);
+  co_return;
 }
 
 Task<> run_sql(SchemaContext& context, const Step& step) {
@@ -152,6 +182,8 @@ Task<> run_sql(SchemaContext& context, const Step& step) {
     context.has_side_effects = true;  // The block discards its result.
     Task<StatementResult> query = context.run_query(std::string(parsed.text));
     co_await query;
+    if (step.word != "perform" && returns_rows(*parsed.node))
+      throw_error(error_code::syntax_error, "query has no destination for result data");
     co_return;
   }
   const PrepareEnvironment environment = context.make_environment();

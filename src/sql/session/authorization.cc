@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/bind/privilege_collector.h"
+#include "sql/catalog/narrowing_change.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -47,7 +48,8 @@ std::optional<std::string> find_definition(const Catalog& catalog, const Catalog
 
 // The privileges of `current` say nothing about a definition that only `planned` has. So a plan
 // with a replaced definition needs its privileges in both. A dropped object has lost its grants,
-// and with them any REVOKE since `planned`, so only an administrator may use it.
+// and with them any REVOKE since `planned`, so only an administrator may use it. A replaced view or
+// routine may have been narrowed, so such a plan cannot borrow the privileges of an owner.
 const RequiredPrivilege* find_outdated_privilege(const Catalog& planned, const Catalog& current,
                                                  const std::string& current_role,
                                                  const PlanPrivileges& plan) {
@@ -55,24 +57,37 @@ const RequiredPrivilege* find_outdated_privilege(const Catalog& planned, const C
   bool has_changed = false;
   for (const RequiredPrivilege& required : plan.required) {
     const auto definition = find_definition(current, planned, required.object);
-    if (!definition) return &required;
+    if (!definition || uses_dropped_column(required, planned, current)) return &required;
     has_changed = has_changed || definition != find_definition(planned, planned, required.object);
   }
-  return has_changed ? find_missing_in(planned, current_role, plan) : nullptr;
+  if (!has_changed) return nullptr;
+  if (const RequiredPrivilege* missing = find_missing_in(planned, current_role, plan))
+    return missing;
+  const auto replaced = std::ranges::find_if(plan.required, [&](const RequiredPrivilege& required) {
+    return is_replaced(required.object, planned, current);
+  });
+  const auto is_borrowed = [&](const RequiredPrivilege& required) {
+    return required.role && !RolePrivileges(current, current_role).has_privilege(required);
+  };
+  return replaced != plan.required.end() && std::ranges::any_of(plan.required, is_borrowed)
+             ? &*replaced
+             : nullptr;
 }
 
-// The grants of a dropped object are unknown, so only a new transaction can decide the access.
+// The grants of a dropped object are unknown, and so is the use of a new definition, so only a new
+// transaction can decide the access.
 Error make_outdated_plan_error(const RequiredPrivilege& missing, const Catalog& planned,
                                const Catalog& current, const std::string& current_role,
                                const PlanPrivileges& plan) {
+  const bool is_dropped = !find_definition(current, planned, missing.object);
   if (!find_definition(planned, planned, missing.object) ||
-      find_definition(current, planned, missing.object) ||
+      (!is_dropped && find_missing_in(current, current_role, plan) != nullptr) ||
       find_missing_in(planned, current_role, plan) != nullptr) {
     return make_requirement_error(missing);
   }
   return {error_code::serialization_failure,
-          fmt::format("could not serialize access: \"{}\" was dropped concurrently",
-                      missing.object.name)};
+          fmt::format("could not serialize access: \"{}\" was {} concurrently", missing.object.name,
+                      is_dropped ? "dropped" : "changed")};
 }
 
 // Returns the privilege to read the values that `error` prints, or nullopt for an unknown table.

@@ -1,9 +1,9 @@
 #include "sql/session/schema_change.h"
 
-#include <algorithm>
 #include <memory>
 #include <utility>
 
+#include "sql/catalog/narrowing_change.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_block.h"
 #include "sql/ddl/schema_statement.h"
@@ -27,30 +27,6 @@ std::shared_ptr<const Statement> plan_change(const ParsedStatement& parsed, Sess
 
 [[noreturn]] void throw_stale_catalog() {
   throw Error(error_code::stale_catalog, "the catalog changed concurrently");
-}
-
-// True if a table, view or routine of `before` is dropped in `after`, or a view or routine renamed.
-// That ends its grants like a REVOKE, and no site refuses the old definition to a long read.
-// A block can also drop and create one name, which shows as other grants.
-bool has_removed_object(const Catalog& before, const Catalog& after) {
-  const auto has_other_access = [&](const auto& object) {
-    const OwnedObject identity = identify_object(*object);
-    return get_access(before, identity) != get_access(after, identity);
-  };
-  return std::ranges::any_of(before.get_tables(),
-                             [&](const auto& entry) {
-                               const auto table = after.find_table(entry.first);
-                               return (!table || table->id != entry.second->id) &&
-                                      !after.find_table_by_id(entry.second->id);
-                             }) ||
-         std::ranges::any_of(before.get_views(),
-                             [&](const auto& entry) {
-                               return !after.find_view(entry.first) ||
-                                      has_other_access(entry.second);
-                             }) ||
-         std::ranges::any_of(before.get_routines(), [&](const auto& entry) {
-           return !after.find_routine(entry.first) || has_other_access(entry.second);
-         });
 }
 
 class SchemaChange final : public Statement {
@@ -90,8 +66,9 @@ class SchemaChange final : public Statement {
         Task<StatementResult> execution = plan->execute(context, {});
         StatementResult result = co_await execution;
         if (is_block) co_await validate_catalog_reads(context);
+        // It acts like a REVOKE, and no site refuses the old definition to a long read.
         if (const std::shared_ptr<const Catalog>& after = catalog.get_changed();
-            after && has_removed_object(*before, *after)) {
+            after && has_narrowing_change(*before, *after)) {
           session_.record_access_change();
         }
         record_reads(planned);

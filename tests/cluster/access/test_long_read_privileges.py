@@ -1,7 +1,5 @@
 """Privileges apply to the definitions that a statement runs, which a long read keeps."""
 
-import pytest
-
 from support import SUCCESS, assert_script_results, try_statement
 
 # Each has what precedes the read, what is committed during it, its query, and the SQLSTATE.
@@ -26,6 +24,23 @@ CASES = [
      SUCCESS),
     ("CREATE TABLE widened (id integer); GRANT SELECT ON widened TO analyst",
      "ALTER TABLE widened ADD note text", "TABLE widened", SUCCESS),
+    ("CREATE TABLE crew (id integer, salary integer); GRANT SELECT ON crew TO analyst",
+     "ALTER TABLE crew DROP salary", "SELECT id FROM crew WHERE salary > 0", "40001"),
+    ("CREATE TABLE drivers (id integer, salary integer); GRANT SELECT ON drivers TO analyst",
+     "ALTER TABLE drivers DROP salary", "SELECT id FROM drivers", SUCCESS),
+    ("CREATE VIEW inner_view AS TABLE cards; CREATE VIEW outer_view AS TABLE inner_view;"
+     "GRANT SELECT ON outer_view TO analyst",
+     "CREATE OR REPLACE VIEW inner_view AS SELECT 'masked' AS number", "TABLE outer_view", "40001"),
+    ("CREATE FUNCTION mask(text) RETURNS text RETURN $1;"
+     "CREATE VIEW masked AS SELECT mask(number) FROM cards; GRANT SELECT ON masked TO analyst",
+     "CREATE OR REPLACE FUNCTION mask(text) RETURNS text RETURN ''", "TABLE masked", "40001"),
+    ("CREATE FUNCTION get_number() RETURNS text SECURITY DEFINER RETURN (TABLE cards)",
+     "CREATE OR REPLACE FUNCTION get_number() RETURNS text RETURN ''", "SELECT get_number()",
+     "40001"),
+    ("CREATE VIEW route_ids AS TABLE routes; GRANT SELECT ON route_ids TO analyst",
+     "CREATE OR REPLACE VIEW route_ids AS SELECT 0 AS id", "TABLE route_ids", SUCCESS),
+    ("CREATE OR REPLACE VIEW repeated AS TABLE cards; GRANT SELECT ON repeated TO analyst",
+     "CREATE OR REPLACE VIEW repeated AS TABLE cards", "TABLE repeated", SUCCESS),
 ]
 
 
@@ -61,7 +76,9 @@ def test_long_read_at_other_site_cannot_use_dropped_object(start_cluster):
         CREATE FUNCTION get_card() RETURNS text SECURITY DEFINER RETURN (TABLE cards);
         CREATE USER analyst PASSWORD 'secret'; GRANT SELECT ON shown, routes TO analyst""")
     analyst = cluster.connect(2, user="analyst", password="secret")
-    for query, change in [("TABLE shown", "DROP VIEW shown"), ("TABLE routes", "DROP TABLE routes"),
+    for query, change in [("TABLE shown", "CREATE OR REPLACE VIEW shown AS SELECT '' AS number"),
+                          ("TABLE routes", "ALTER TABLE routes DROP id"),
+                          ("TABLE shown", "DROP VIEW shown"), ("TABLE routes", "DROP TABLE routes"),
                           ("SELECT get_card()", "DROP FUNCTION get_card")]:
         analyst.execute("BEGIN READ ONLY DEFERRABLE")
         analyst.execute(query)
@@ -84,14 +101,12 @@ def test_long_read_at_other_site_cannot_use_recreated_view(start_cluster):
     assert try_statement(analyst, "TABLE shown") == "42501"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="BUG-437: a long read keeps the definitions of its snapshot")
 def test_long_read_cannot_read_masked_column(start_cluster):
     administrator, analyst = connect_users(start_cluster)
     administrator.execute("CREATE VIEW shown AS TABLE cards; GRANT SELECT ON shown TO analyst")
     analyst.execute("BEGIN READ ONLY DEFERRABLE; TABLE routes")
     administrator.execute("CREATE OR REPLACE VIEW shown AS SELECT 'masked' AS number FROM cards")
-    assert try_statement(analyst, "SELECT 1 / (number <> '4111')::integer FROM shown") != "22012"
+    assert try_statement(analyst, "SELECT 1 / (number <> '4111')::integer FROM shown") == "40001"
 
 
 def test_long_read_follows_search_path(start_cluster):
