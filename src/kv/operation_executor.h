@@ -14,6 +14,7 @@
 #include "kv/key_range.h"
 #include "kv/key_space_set.h"
 #include "kv/leader_time.h"
+#include "kv/operation_view.h"
 #include "kv/recovery_status.h"
 #include "kv/reservation.h"
 #include "kv/row_store.h"
@@ -121,11 +122,11 @@ class OperationExecutor {
   virtual ~OperationExecutor() = default;
 
   // Runs `operation.program`, after its version checks have passed. Throws Error.
-  virtual proto::OperationResult execute_operation(const proto::Operation& operation,
+  virtual proto::OperationResult execute_operation(const OperationView& operation,
                                                    TransactionView& view) = 0;
 
   // As execute_operation(), for a view that stores nothing, and may have the rows of any site.
-  virtual proto::OperationResult predict_operation(const proto::Operation& operation,
+  virtual proto::OperationResult predict_operation(const OperationView& operation,
                                                    TransactionView& view) {
     return execute_operation(operation, view);
   }

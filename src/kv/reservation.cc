@@ -54,17 +54,21 @@ std::string Reservation::encode_update() const {
   return update;
 }
 
+void Reservation::add_change(std::uint32_t column, std::int64_t delta, std::int64_t min_value,
+                             std::int64_t max_value) {
+  CounterBound& bound =
+      bounds.emplace_back(CounterBound{{{column & 0xffff}}, min_value, max_value});
+  if (const std::uint32_t subtrahend = column >> 16; subtrahend != 0) {
+    bound.expression.push_back({subtrahend, -1});
+  } else {
+    deltas.push_back({column, delta});
+  }
+}
+
 Reservation decode_reservation(const proto::Reservation& encoded) {
   Reservation reservation;
-  for (const proto::CounterChange& change : encoded.changes()) {
-    CounterBound& bound = reservation.bounds.emplace_back(
-        CounterBound{{{change.column() & 0xffff}}, change.min_value(), change.max_value()});
-    if (const std::uint32_t subtrahend = change.column() >> 16; subtrahend != 0) {
-      bound.expression.push_back({subtrahend, -1});
-    } else {
-      reservation.deltas.push_back({change.column(), change.delta()});
-    }
-  }
+  for (const proto::CounterChange& change : encoded.changes())
+    reservation.add_change(change.column(), change.delta(), change.min_value(), change.max_value());
   return reservation;
 }
 

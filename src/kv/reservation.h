@@ -51,6 +51,9 @@ struct Reservation {
   Access get_access() const;
   // Returns the deltas as an update (kv/column_update.h).
   std::string encode_update() const;
+  // Takes the fields of a proto::CounterChange.
+  void add_change(std::uint32_t column, std::int64_t delta, std::int64_t min_value,
+                  std::int64_t max_value);
 
   CounterDeltas deltas;
   absl::InlinedVector<CounterBound, 1> bounds;

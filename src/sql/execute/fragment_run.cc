@@ -216,11 +216,11 @@ proto::OperationResult CompiledFragment::write_targets(std::vector<KeyValue> tar
   return std::move(run.result);
 }
 
-proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
+proto::OperationResult CompiledFragment::run(const kv::OperationView& operation,
                                              kv::TransactionView& view,
                                              kv::QueryResources& resources, SiteId storing_site,
                                              const Clock* clock) const {
-  if (!operation.has_replicated_locks())
+  if (!operation.has_replicated_locks)
     return run_plan(operation, view, resources, storing_site, clock);
   LockRecordingView recording_view(view, replicated_key_prefixes_);
   proto::OperationResult result =
@@ -229,11 +229,11 @@ proto::OperationResult CompiledFragment::run(const proto::Operation& operation,
   return result;
 }
 
-proto::OperationResult CompiledFragment::run_plan(const proto::Operation& operation,
+proto::OperationResult CompiledFragment::run_plan(const kv::OperationView& operation,
                                                   kv::TransactionView& view,
                                                   kv::QueryResources& resources,
                                                   SiteId storing_site, const Clock* clock) const {
-  std::string_view input = operation.arguments();
+  std::string_view input = operation.arguments;
   const std::uint64_t site = has_given_spans_ ? 0 : consume_varint(input);
   const std::string_view start_key = has_given_spans_ ? "" : consume_bytes(input);
   DecodedArguments arguments = decode_arguments(input, parameters_, clock, plan_.frame_size);
@@ -245,7 +245,7 @@ proto::OperationResult CompiledFragment::run_plan(const proto::Operation& operat
   frame.site = static_cast<std::int64_t>(site);
   frame.given_spans = arguments.spans;
   frame.start_key = start_key;
-  frame.page_bytes = operation.page_bytes();
+  frame.page_bytes = operation.page_bytes;
   frame.missing_row_count = limit;
   if (std::in_range<std::int64_t>(limit)) frame.values[bound_column_] = Value(limit);
 

@@ -21,12 +21,12 @@ class CompiledFragment {
   explicit CompiledFragment(const Fragment& fragment);
 
   // Returns the first page of the result. `clock` is as for decode_arguments(). Throws Error.
-  proto::OperationResult run(const proto::Operation& operation, kv::TransactionView& view,
+  proto::OperationResult run(const kv::OperationView& operation, kv::TransactionView& view,
                              kv::QueryResources& resources, SiteId storing_site,
                              const Clock* clock) const;
 
  private:
-  proto::OperationResult run_plan(const proto::Operation& operation, kv::TransactionView& view,
+  proto::OperationResult run_plan(const kv::OperationView& operation, kv::TransactionView& view,
                                   kv::QueryResources& resources, SiteId storing_site,
                                   const Clock* clock) const;
   std::vector<KeyValue> collect_targets(SiteFrame& frame) const;

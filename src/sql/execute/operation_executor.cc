@@ -6,6 +6,7 @@
 #include <utility>
 #include <variant>
 
+#include "base/ascii.h"
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "base/serialization.h"
@@ -66,20 +67,20 @@ class Executor final : public kv::OperationExecutor {
   Executor(kv::QueryResources& resources, SiteId site, Clock clock)
       : resources_(resources), site_(site), clock_(std::move(clock)) {}
 
-  proto::OperationResult execute_operation(const proto::Operation& operation,
+  proto::OperationResult execute_operation(const kv::OperationView& operation,
                                            kv::TransactionView& view) override {
     return execute_at_site(operation, view, site_);
   }
 
-  proto::OperationResult predict_operation(const proto::Operation& operation,
+  proto::OperationResult predict_operation(const kv::OperationView& operation,
                                            kv::TransactionView& view) override {
     return execute_at_site(operation, view, 0);
   }
 
-  proto::OperationResult execute_at_site(const proto::Operation& operation,
+  proto::OperationResult execute_at_site(const kv::OperationView& operation,
                                          kv::TransactionView& view, SiteId site) {
     proto::OperationResult result;
-    if (operation.max_clock_time() != 0 && clock_ && clock_() > operation.max_clock_time()) {
+    if (operation.max_clock_time != 0 && clock_ && clock_() > operation.max_clock_time) {
       result.set_has_expired(true);
       result.set_clock_time(clock_());
       return result;
@@ -87,42 +88,42 @@ class Executor final : public kv::OperationExecutor {
     try {
       result = run_operation(operation, view, site);
     } catch (const Error& error) {
-      if (!operation.returns_value_error() || !is_value_error(error)) throw;
+      if (!operation.returns_value_error || !is_value_error(error)) throw;
       result.set_value_error(serialize_message(kv::encode_error(error)));
     }
-    if (result.row_count() == 0 && operation.has_no_row_error()) {
-      throw kv::decode_error(operation.no_row_error());
+    if (result.row_count() == 0 && operation.no_row_error) {
+      throw operation.no_row_error->decode_error();
     }
-    if (result.row_count() > 1 && operation.has_second_row_error()) {
-      throw kv::decode_error(operation.second_row_error());
+    if (result.row_count() > 1 && operation.second_row_error) {
+      throw operation.second_row_error->decode_error();
     }
     return result;
   }
 
-  proto::OperationResult run_operation(const proto::Operation& operation, kv::TransactionView& view,
-                                       SiteId site) {
-    if (operation.program().starts_with(static_cast<char>(Opcode::sequence_counter))) {
+  proto::OperationResult run_operation(const kv::OperationView& operation,
+                                       kv::TransactionView& view, SiteId site) {
+    if (operation.program.starts_with(static_cast<char>(Opcode::sequence_counter))) {
       return sequence_counters_.run_operation(operation, view);
     }
-    if (!operation.program().starts_with(static_cast<char>(Opcode::run_program)) &&
-        !operation.program().starts_with(static_cast<char>(Opcode::run_fragment))) {
+    if (!operation.program.starts_with(static_cast<char>(Opcode::run_program)) &&
+        !operation.program.starts_with(static_cast<char>(Opcode::run_fragment))) {
       return run_raw_operation(operation, view);
     }
     view.charge_work(base_work + decoding_work_per_byte *
-                                     (operation.program().size() + operation.arguments().size()));
-    const std::shared_ptr<const CachedProgram> cached = get_program(operation.program(), view);
+                                     (operation.program.size() + operation.arguments.size()));
+    const std::shared_ptr<const CachedProgram> cached = get_program(operation.program, view);
     kv::QueryMeter meter(resources_.get_measured_memory(), view);
     const kv::QueryMeter::Scope scope(&meter);
-    const Clock* clock = operation.samples_clock() && clock_ ? &clock_ : nullptr;
+    const Clock* clock = operation.samples_clock && clock_ ? &clock_ : nullptr;
     const auto* program = std::get_if<DecodedProgram>(cached.get());
     if (program == nullptr)
       return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site, clock);
     DecodedArguments arguments =
-        decode_arguments(operation.arguments(), program->used_parameters, clock);
+        decode_arguments(operation.arguments, program->used_parameters, clock);
     arguments.environment.work_meter = &view;
 
     std::optional<ProgramDefinition> folded_definition;
-    if (operation.is_bulk()) {
+    if (operation.is_bulk) {
       visit_expressions(folded_definition.emplace(program->definition), [&](Expression& root) {
         fold_constants(root, {{}, arguments.parameters, arguments.environment});
       });
@@ -220,9 +221,9 @@ class Executor final : public kv::OperationExecutor {
     return entry == cache.end() ? nullptr : entry->second;
   }
 
-  std::shared_ptr<const CachedProgram> get_program(const std::string& encoded,
+  std::shared_ptr<const CachedProgram> get_program(std::string_view encoded,
                                                    kv::TransactionView& view) {
-    if (auto program = find_cached(programs_, encoded)) return program;
+    if (auto program = find_cached(programs_, to_absl(encoded))) return program;
     auto program = decode_program(encoded, view);
     const std::lock_guard lock(mutex_);
     reserve_cache_space(encoded.size());

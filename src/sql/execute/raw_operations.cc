@@ -225,13 +225,13 @@ proto::Operation make_shared_schema_lock_operation() {
   return operation;
 }
 
-proto::OperationResult run_raw_operation(const proto::Operation& operation,
+proto::OperationResult run_raw_operation(const kv::OperationView& operation,
                                          kv::TransactionView& view) {
-  std::string_view program = operation.program();
-  std::string_view arguments = operation.arguments();
+  std::string_view program = operation.program;
+  std::string_view arguments = operation.arguments;
   switch (static_cast<Opcode>(consume_byte(program))) {
     case Opcode::scan:
-      return run_scan(decode_range(arguments), operation.page_bytes(), view);
+      return run_scan(decode_range(arguments), operation.page_bytes, view);
     case Opcode::get:
       return run_get(arguments, view);
     case Opcode::scan_unlocked:

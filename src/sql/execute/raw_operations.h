@@ -52,7 +52,7 @@ proto::Operation make_schema_lock_operation(proto::Precedence precedence);
 proto::Operation make_shared_schema_lock_operation();
 
 // Runs one of these operations at its site. Throws Error.
-proto::OperationResult run_raw_operation(const proto::Operation& operation,
+proto::OperationResult run_raw_operation(const kv::OperationView& operation,
                                          kv::TransactionView& view);
 
 }  // namespace interlock::sql

@@ -56,10 +56,10 @@ proto::CounterState decode_counter_state(const proto::OperationResult& result) {
   return state;
 }
 
-proto::OperationResult SequenceCounters::run_operation(const proto::Operation& operation,
+proto::OperationResult SequenceCounters::run_operation(const kv::OperationView& operation,
                                                        kv::TransactionView& view) {
   proto::CounterCommand command;
-  if (!parse_message(operation.arguments(), command)) throw_malformed_encoding();
+  if (!parse_message(operation.arguments, command)) throw_malformed_encoding();
   const bool can_write = command.refill_token() != 0;
   std::string encoded_row;
   view.read_row(command.key(), can_write ? kv::Access::exclusive : kv::Access::shared, encoded_row);

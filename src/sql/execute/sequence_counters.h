@@ -28,7 +28,7 @@ proto::CounterState decode_counter_state(const proto::OperationResult& result);
 class SequenceCounters {
  public:
   // Runs an operation of make_counter_operation(). Throws Error.
-  proto::OperationResult run_operation(const proto::Operation& operation,
+  proto::OperationResult run_operation(const kv::OperationView& operation,
                                        kv::TransactionView& view);
 
  private:

@@ -21,7 +21,8 @@ using Rows = std::map<std::string, std::string>;
 // A row is a decimal counter.
 class CounterExecutor final : public kv::OperationExecutor {
  public:
-  proto::OperationResult execute_operation(const proto::Operation&, kv::TransactionView&) override {
+  proto::OperationResult execute_operation(const kv::OperationView&,
+                                           kv::TransactionView&) override {
     return {};
   }
   std::optional<std::int64_t> get_counter(std::string_view, std::uint32_t) const override {

@@ -50,16 +50,15 @@ class Command {
 // See encode_part() for its programs.
 class TextExecutor final : public kv::OperationExecutor {
  public:
-  proto::OperationResult execute_operation(const proto::Operation& operation,
+  proto::OperationResult execute_operation(const kv::OperationView& operation,
                                            kv::TransactionView& view) override {
-    const proto::Lock& lock = operation.locks(0);
+    const kv::LockView& lock = operation.locks.front();
     proto::OperationResult result;
-    if (std::string row; lock.is_exclusive()) {
-      view.put_row(lock.key(), operation.program().substr(lock.key().size() + 1));
+    if (std::string row; lock.access == kv::Access::exclusive) {
+      view.put_row(lock.key, operation.program.substr(lock.key.size() + 1));
     } else {
-      result.set_data(
-          fmt::format(" {}={}", lock.key(),
-                      view.read_row(lock.key(), kv::Access::shared, row) ? row : "absent"));
+      result.set_data(fmt::format(
+          " {}={}", lock.key, view.read_row(lock.key, kv::Access::shared, row) ? row : "absent"));
     }
     return result;
   }

@@ -38,7 +38,7 @@ class OperationRunTest : public testing::Test, public kv::RowReader, public kv::
   void scan_partitions(const kv::KeyRange&, std::size_t, kv::PartitionVisitor) const override {}
   const kv::WriteTracker* get_write_tracker() const override { return &write_tracker; }
 
-  proto::OperationResult execute_operation(const proto::Operation&,
+  proto::OperationResult execute_operation(const kv::OperationView&,
                                            TransactionView& view) override {
     body(view);
     return {};
