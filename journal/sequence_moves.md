@@ -65,9 +65,17 @@ An independent tester (a model) then found three more repeats, each with a call 
 - The positions that a failover or a recovery skips counted as handed out. An exact count needs a new field in each counter's row, and a failover does not know how much of
   the lease was used. So the planner subtracts an allowance, which is enough for 11 failovers of each site.
 
+## Three more repeats
+
+- After 18 restarts the allowance was too small. A lost lease's size follows from the row's limit, so a refill without a lease now adds that bound to a count in the row. The allowance stays, for leases lost before cluster version 5.
+- A constant that happened to be one below the session's last value returned that value, as `setval(s, nextval(s) - 1)` does. Now only a relative call returns it. Otherwise the count decides.
+- The usual recipe for a range is four autocommit statements: `pg_advisory_lock()`, `nextval()`, `setval()` and the unlock. A value that was received under an exclusive advisory lock is now relative while that lock is held.
+
+Without a lock, `nextval()` and then `setval(s, 1010)` is the same text for a range and for a plain move, and such a range is unsafe beside other callers on PostgreSQL too.
+Refusing every such call that passes another site's values would refuse `setval(s, max(id))` on any pooled connection that once called `nextval()`. Ordering all values would cost each `nextval()` a WAN round trip.
+
 ## Left open
 
-- After more failovers than that since the last new origin, a constant just past PostgreSQL's position can move the sites back.
-- A range whose two calls are in different transactions moves no other site back, but can contain its values.
+- A range whose two calls are in different transactions, without an advisory lock, moves no other site back, but can contain its values.
 - `setval(s, max(id))` beside inserts races as on PostgreSQL, but for round trips instead of microseconds.
 - Blocks shrink only from cluster version 5, and a node of 0.3.1 keeps its old `setval()`.

@@ -19,12 +19,14 @@ std::uint64_t to_count(__int128 count) {
   return static_cast<std::uint64_t>(std::clamp<__int128>(count, 0, UINT64_MAX));
 }
 
-// Returns how many positions of a counter may have been skipped without a record. A new leader
-// skips up to a sixteenth, and at most 4,096. This allows for 11 of them, beyond the 32 values that
-// PostgreSQL skips too. A forced recovery skips at least 2^22.
-std::uint64_t count_uncertain_positions(std::uint64_t position) {
+// Returns how many positions of `counter` may have been skipped. A forced recovery skips at least
+// 2^22. Lost leases are counted only from cluster version 5, so this allows for 11 earlier ones.
+std::uint64_t count_uncertain_positions(const proto::CounterState& counter) {
+  const std::uint64_t position = counter.position();
   if (position >= std::uint64_t{1} << 22) return position;
-  return position > 512 ? std::min<std::uint64_t>(position / 2, 65'536) : 0;
+  const std::uint64_t allowance =
+      position > 512 ? std::min<std::uint64_t>(position / 2, 65'536) : 0;
+  return std::min(position, allowance + counter.lost_position_count());
 }
 
 }  // namespace
@@ -59,7 +61,7 @@ SequenceMovePlanner::SequenceMovePlanner(Sequence sequence,
     stored_positions_.push_back(counter.position());
     if (counter.position() >= suspended_position) counter.set_position(0);
     passed_count += counter.position();
-    uncertain_count += count_uncertain_positions(counter.position());
+    uncertain_count += count_uncertain_positions(counter);
   }
   last_ = sequence_.find_last_value(counters_);
   // Calls of nextval() past the end take positions too.
@@ -196,8 +198,9 @@ bool SequenceMovePlanner::has_conflict(Point received, Point next) const {
 bool SequenceMovePlanner::moves_home_site_back(const SequenceMove& move, Point next) const {
   if (!move.received_value) return next < single_next_;
   // A caller can return its own value until another has taken a later one, or has moved past it.
+  // A value of an earlier transaction can equal a constant by chance.
   const Point received = to_point(*move.received_value);
-  if (next == received && find_last_home_point() == received &&
+  if (move.is_relative && next == received && find_last_home_point() == received &&
       origin_.move_count() == move.move_count)
     return true;
   return next < single_next_ && (!move.is_relative || next < received);

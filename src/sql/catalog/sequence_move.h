@@ -18,8 +18,8 @@ struct SequenceMove {
   bool is_called = true;
   // The last value that the session has received from the sequence.
   std::optional<std::int64_t> received_value;
-  // The caller's transaction has received it, so the caller may use the values from there to
-  // `value`.
+  // The caller has received it in this transaction, or under an advisory lock that it still holds.
+  // So it may use the values from there to `value`.
   bool is_relative = false;
   std::uint64_t move_count = 0;  // That of the origin, when the session took its last value.
 };

@@ -100,7 +100,8 @@ Task<bool> AdvisoryLocks::acquire_lease(Session& session, SiteId site, AdvisoryL
   if (lease->is_valid()) {
     std::move(abandon_lease).Cancel();
     std::erase(releases_, lease);
-    locks_.push_back({request.key, mode, lease, session.get_scheduler().get_last_savepoint()});
+    locks_.push_back({request.key, mode, lease, session.get_scheduler().get_last_savepoint(),
+                      acquisition_count_++});
     if (mode.ends_with_transaction) {
       lease->set_transaction_deadline(session.get_scheduler().get_deadline());
       enforce_deadline(session);
@@ -174,6 +175,12 @@ Task<> AdvisoryLocks::wait_for_releases(Session& session, Duration timeout) {
        const std::shared_ptr<AdvisoryLease>& lease : leases) {
     co_await lease->wait_for_release(start_time, timeout);
   }
+}
+
+bool AdvisoryLocks::holds_exclusive_lock_among(std::uint64_t count) const {
+  return std::ranges::any_of(locks_, [count](const Lock& lock) {
+    return lock.mode.is_exclusive && lock.acquisition_index < count;
+  });
 }
 
 bool AdvisoryLocks::has_valid_leases() const {

@@ -52,6 +52,10 @@ class AdvisoryLocks {
   // returns after `timeout`, and the release continues. It does not throw.
   Task<> wait_for_releases(Session& session, Duration timeout = 3500ms);
 
+  std::uint64_t get_acquisition_count() const { return acquisition_count_; }
+  // True if the session still holds an exclusive lock from its first `count` acquisitions.
+  bool holds_exclusive_lock_among(std::uint64_t count) const;
+
   bool has_valid_leases() const;
   // Throws Error if a lock may have expired, so that no write relies on such a lock. Otherwise the
   // locks last until the commit has ended, even past the transaction's deadline.
@@ -63,6 +67,7 @@ class AdvisoryLocks {
     Mode mode;
     std::shared_ptr<AdvisoryLease> lease;
     std::uint64_t savepoint = 0;  // The last one before the acquisition.
+    std::uint64_t acquisition_index = 0;
   };
 
   // `description` names the lock in errors.
@@ -72,6 +77,7 @@ class AdvisoryLocks {
   void enforce_deadline(Session& session);
 
   std::uint64_t session_id_ = 0;
+  std::uint64_t acquisition_count_ = 0;
   std::vector<Lock> locks_;
   std::vector<std::shared_ptr<AdvisoryLease>> releases_;
   // These concern the locks that end with the running transaction.

@@ -111,6 +111,8 @@ void SequenceClient::run_commands(std::uint64_t handle, Commands commands, Round
   for (auto& [counter, command] : commands) {
     command.set_key(counter.key);
     command.set_refill_token(token);
+    command.set_counts_lost_positions(options.may_write &&
+                                      transactions_.get_cluster_version() >= ClusterVersion::v5);
     if (part == nullptr || part->site() != counter.site) part = round.add_parts();
     part->set_site(counter.site);
     proto::Operation& operation = *part->add_operations() = make_counter_operation(command);

@@ -137,7 +137,10 @@ SequenceHistory::Usage& get_usage(Session& session, const Sequence& sequence) {
 
 // Returns `value` to a caller that may compute the argument of setval() from it.
 Value deliver_value(Session& session, const Sequence& sequence, std::int64_t value) {
-  get_usage(session, sequence).receiving_transaction = session.get_transaction().get_number();
+  SequenceHistory::Usage& usage = get_usage(session, sequence);
+  usage.receiving_transaction = session.get_transaction().get_number();
+  usage.lock_acquisition_count =
+      session.get_transaction().get_advisory_locks().get_acquisition_count();
   return Value(value);
 }
 
@@ -319,6 +322,8 @@ Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arg
   // Other sessions may have taken later values before this one received the first of a spare range.
   move.is_relative = move.received_value &&
                      (usage.receiving_transaction == session.get_transaction().get_number() ||
+                      session.get_transaction().get_advisory_locks().holds_exclusive_lock_among(
+                          usage.lock_acquisition_count) ||
                       (usage.spare_range && usage.spare_range->is_drawn));
   co_await apply_move(session, sequence, move);
   finish_move(session, sequence);

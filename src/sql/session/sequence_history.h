@@ -26,6 +26,9 @@ class SequenceHistory {
     // a value from nextval(), currval() or lastval(). setval() clears the latter.
     std::optional<std::uint64_t> drawing_transaction;
     std::optional<std::uint64_t> receiving_transaction;
+    // AdvisoryLocks::get_acquisition_count() at that receipt. The transactions under a lock from
+    // before it can be the steps of one reservation.
+    std::uint64_t lock_acquisition_count = 0;
     std::uint64_t move_count = 0;  // That of the origin, when that value was drawn.
     // Values that a refused reservation has taken from all sites, for the next attempt.
     struct SpareRange {

@@ -185,8 +185,26 @@ def test_range_of_two_transactions_has_no_value_of_other_site(cluster, connectio
         assert_distinct([*values, *range(first, first + 10)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the values that more than 11 new leaders skipped count as handed out")
+def test_range_under_advisory_lock_has_no_value_of_other_site(cluster, connections, table_name):
+    create_sequence(cluster, table_name, "strided")
+    reserver, inserter = connections[:2]
+    values = insert_rows(inserter, table_name, 50)
+    reserver.execute(f"SELECT pg_advisory_lock(hashtext('{table_name}'))")
+    for expected_outcome in ("55000", SUCCESS):
+        first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
+        outcome = try_statement(reserver, f"SELECT setval('{table_name}', {first + 9})")
+        assert outcome == expected_outcome
+    assert_distinct([*values, *range(first, first + 10), *insert_rows(inserter, table_name, 50)])
+
+
+def test_constant_just_before_own_value_does_not_repeat_it(cluster, connections, table_name):
+    create_sequence(cluster, table_name, "strided")
+    values = insert_rows(connections[0], table_name, 50)
+    values.append(fetch_value(connections[0], f"SELECT nextval('{table_name}')"))
+    connections[0].execute(f"SELECT setval('{table_name}', {values[-1] - 1})")
+    assert_distinct(values + insert_rows(connections[0], table_name, 5))
+
+
 def test_forward_move_after_many_restarts_repeats_no_value(start_cluster):
     cluster = start_cluster(2, 1)
     cluster.execute(f"CREATE TABLE loads (site integer, id serial) {BY_SITE}")

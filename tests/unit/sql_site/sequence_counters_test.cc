@@ -55,5 +55,20 @@ TEST_F(SequenceCountersTest, AdvanceEndsTheLeaseOfAFormerLeader) {
   EXPECT_GE(take_position(first_node_, view_, true).position(), 10);
 }
 
+TEST_F(SequenceCountersTest, CountsThePositionsOfLostLeases) {
+  proto::CounterCommand command;
+  command.set_take_count(10'000);
+  command.set_counts_lost_positions(true);
+  std::uint64_t taken_count = 0;
+  for (std::uint64_t lost_lease_count = 0; lost_lease_count < 40; ++lost_lease_count) {
+    SequenceCounters new_leader;
+    const proto::CounterState state = run_command(new_leader, view_, command, true);
+    EXPECT_FALSE(state.has_origin());
+    EXPECT_LE(state.position(), taken_count + state.lost_position_count() + 32 * lost_lease_count);
+    EXPECT_LE(state.lost_position_count(), state.position() - taken_count + 64 * lost_lease_count);
+    taken_count += command.take_count();
+  }
+}
+
 }  // namespace
 }  // namespace interlock::sql
