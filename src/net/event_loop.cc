@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <list>
 #include <optional>
 #include <thread>
 
@@ -19,6 +20,15 @@ constexpr Duration max_wait = 1s;
 // A plain wait is rounded up to milliseconds. A timer is exact, but costs two system calls.
 constexpr Duration max_precise_wait = 2ms;
 
+void wait_for_signals(asio::signal_set& signals, std::function<void()> callback) {
+  signals.async_wait(
+      [&signals, callback = std::move(callback)](const boost::system::error_code& error, int) {
+        if (error) return;
+        wait_for_signals(signals, callback);
+        callback();
+      });
+}
+
 }  // namespace
 
 TimePoint read_clock() {
@@ -32,7 +42,7 @@ WallTime read_wall_clock() {
 struct EventLoop::State {
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work{context.get_executor()};
-  std::optional<asio::signal_set> signals;
+  std::list<asio::signal_set> signal_sets;
   asio::steady_timer precise_timer{context};
 
   void wait_for_event(TimePoint deadline) {
@@ -85,14 +95,11 @@ void EventLoop::post(std::function<void()> callback) {
   asio::post(state_->context, std::move(callback));
 }
 
-void EventLoop::handle_stop_signals(std::function<void()> callback) {
-  if (!state_->signals) state_->signals.emplace(state_->context, SIGTERM, SIGINT);
-  state_->signals->async_wait(
-      [this, callback = std::move(callback)](const boost::system::error_code& error, int) {
-        if (error) return;
-        handle_stop_signals(callback);
-        callback();
-      });
+void EventLoop::handle_signals(std::initializer_list<int> signal_numbers,
+                               std::function<void()> callback) {
+  asio::signal_set& signals = state_->signal_sets.emplace_back(state_->context);
+  for (const int signal_number : signal_numbers) signals.add(signal_number);
+  wait_for_signals(signals, std::move(callback));
 }
 
 asio::io_context& EventLoop::get_context() { return state_->context; }

@@ -33,8 +33,8 @@ class EventLoop {
   void post(std::function<void()> callback);
   // Runs `callback` at the end of this turn. It must not change what the turn handler returned.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
-  // Runs `callback` on each SIGTERM and SIGINT.
-  void handle_stop_signals(std::function<void()> callback);
+  // Runs `callback` on each of these signals.
+  void handle_signals(std::initializer_list<int> signal_numbers, std::function<void()> callback);
 
   // Starts turns at least `interval` apart. Events that arrive in between wake no thread and share
   // the next turn's system calls, but wait for up to `interval`.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <mutex>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -56,13 +57,39 @@ WallTime verify_own_certificate(SSL_CTX* context, const std::filesystem::path& p
 
 }  // namespace
 
+struct TlsContext::State {
+  const CertificatePaths paths;
+  const std::filesystem::path authority;
+  const std::string identity;
+  std::mutex mutex;  // Protects the following members.
+  std::shared_ptr<SSL_CTX> context;
+  WallTime expiry_time;
+};
+
 TlsContext::TlsContext(const std::filesystem::path& certificate_directory,
                        std::string_view cluster_id, NodeAddress address)
-    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  SSL_CTX* context = context_.get();
+    : state_(new State{get_node_paths(certificate_directory, address),
+                       get_authority_paths(certificate_directory).certificate,
+                       format_node_identity(cluster_id, address)}) {
+  reload_files();
+}
+
+WallTime TlsContext::get_expiry_time() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->expiry_time;
+}
+
+std::shared_ptr<SSL_CTX> TlsContext::get_context() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->context;
+}
+
+void TlsContext::reload_files() {
+  const std::shared_ptr<SSL_CTX> new_context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = new_context.get();
   check_openssl(context != nullptr, "create a TLS context");
-  const CertificatePaths paths = get_node_paths(certificate_directory, address);
-  const std::filesystem::path authority = get_authority_paths(certificate_directory).certificate;
+  const CertificatePaths& paths = state_->paths;
+  const std::filesystem::path& authority = state_->authority;
   check_openssl(SSL_CTX_use_certificate_chain_file(context, paths.certificate.c_str()) == 1,
                 "load " + paths.certificate.string());
   check_openssl(
@@ -70,8 +97,7 @@ TlsContext::TlsContext(const std::filesystem::path& certificate_directory,
       "load " + paths.private_key.string());
   check_openssl(SSL_CTX_load_verify_file(context, authority.c_str()) == 1,
                 "load " + authority.string());
-  expiry_time_ =
-      verify_own_certificate(context, paths.certificate, format_node_identity(cluster_id, address));
+  const WallTime expiry_time = verify_own_certificate(context, paths.certificate, state_->identity);
 
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   SSL_CTX_set_options(context,
@@ -81,10 +107,14 @@ TlsContext::TlsContext(const std::filesystem::path& certificate_directory,
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+
+  const std::lock_guard lock(state_->mutex);
+  state_->context = new_context;
+  state_->expiry_time = expiry_time;
 }
 
 TlsSession::TlsSession(const TlsContext& context, TlsRole role)
-    : session_(SSL_new(context.context_.get()), SSL_free) {
+    : session_(SSL_new(context.get_context().get()), SSL_free) {
   SSL* session = session_.get();
   CHECK(session != nullptr);
   SSL_set_bio(session, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));

@@ -21,7 +21,7 @@ enum class TlsRole {
   server,         // For SQL and HTTP clients, which present no certificate.
 };
 
-// A node's certificate, key and authority. Thread-safe, and cheap to copy.
+// A node's certificate, key and authority. Thread-safe. Copies share their state.
 class TlsContext {
  public:
   // Reads the files of `address` from `certificate_directory`. Throws Error if they are missing,
@@ -29,13 +29,18 @@ class TlsContext {
   TlsContext(const std::filesystem::path& certificate_directory, std::string_view cluster_id,
              NodeAddress address);
 
+  // Reads the files again, for later sessions. After an Error the previous ones stay in use.
+  void reload_files();
   // Returns when the first of its certificate and its authority's expires.
-  WallTime get_expiry_time() const { return expiry_time_; }
+  WallTime get_expiry_time() const;
 
  private:
   friend class TlsSession;
-  std::shared_ptr<SSL_CTX> context_;
-  WallTime expiry_time_;
+  struct State;
+
+  std::shared_ptr<SSL_CTX> get_context() const;
+
+  std::shared_ptr<State> state_;
 };
 
 // One TLS connection, as a transformation of bytes. Performs no I/O. Not thread-safe.

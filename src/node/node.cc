@@ -63,6 +63,7 @@ class Node {
   Node(const NodeOptions& options, const Settings& settings, const net::TlsContext& tls)
       : address_(options.address),
         data_directory_(options.data_directory),
+        tls_(tls),
         replica_(options, settings, tls),
         sql_server_(loop_, replica_, options, settings, tls),
         monitor_(loop_, replica_, sql_server_.get_session_directory(), options, settings, tls,
@@ -70,7 +71,8 @@ class Node {
         maintenance_(loop_, replica_, options) {}
 
   void run() {
-    loop_.handle_stop_signals([this] { start_draining(); });
+    loop_.handle_signals({SIGTERM, SIGINT}, [this] { start_draining(); });
+    loop_.handle_signals({SIGHUP}, [this] { reload_certificates(); });
     install_thread_monitor();
     replica_.start();
     sql_server_.start();
@@ -97,6 +99,15 @@ class Node {
     sql_server_.shut_down_clients();
   }
 
+  void reload_certificates() {
+    try {
+      tls_.reload_files();
+      spdlog::info("reloaded the certificates");
+    } catch (const Error& error) {
+      spdlog::error("the previous certificates stay in use: {}", error.message);
+    }
+  }
+
   void follow_topology(const ReplicaReport& report) {
     if (report.topology->is_removed(address_)) {
       storage::mark_node_removed(data_directory_);
@@ -117,11 +128,9 @@ class Node {
     const TimePoint now = net::read_clock();
     const ReplicaReport report = replica_.get_report();
     if (phase_ == Phase::running) follow_topology(report);
-    const bool is_isolated = report.status.is_isolated;
-    if (std::exchange(is_isolated_, is_isolated) != is_isolated)
-      sql_server_.set_isolated(is_isolated);
+    sql_server_.set_isolated(report.status.is_isolated);
     const TimePoint deadline =
-        std::min({sql_server_.get_session_directory().run_timers(now), monitor_.finish_turn(now),
+        std::min({sql_server_.finish_turn(now), monitor_.finish_turn(now),
                   maintenance_.finish_turn(now), now + isolation_poll_interval});
     if (phase_ != Phase::draining_clients) return deadline;
     if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
@@ -133,6 +142,7 @@ class Node {
 
   const NodeAddress address_;
   const std::filesystem::path data_directory_;
+  net::TlsContext tls_;
   const WallTime start_time_ = net::read_wall_clock();
   net::EventLoop loop_;
   ReplicaThread replica_;
@@ -141,7 +151,6 @@ class Node {
   MaintenanceService maintenance_;
   Phase phase_ = Phase::running;
   TimePoint drain_deadline_;
-  bool is_isolated_ = false;
   bool is_drained_ = false;
 };
 
@@ -181,7 +190,7 @@ int run_node(const NodeOptions& options) {
   const ClusterConfig& config = options.config;
   umask(S_IRWXG | S_IRWXO);
   sql::set_zone_version_reader(read_zone_version);
-  std::signal(SIGHUP, SIG_IGN);  // Sent by log rotation, and when a terminal closes.
+  std::signal(SIGHUP, SIG_IGN);  // Until the node runs.
   configure_logging(options.address);
   if (config.topology.is_removed(options.address)) return report_removal(options.address);
   const kv::NodeEndpoints& self = config.get_node(options.address);

@@ -20,10 +20,12 @@ static_assert(kv::get_process_node(kv::get_first_process_id({max_site_count, kv:
 }  // namespace
 
 SessionDirectory::SessionDirectory(net::EventLoop& loop, ReplicaThread& replica,
-                                   const NodeOptions& options, LocalHandler serve_request)
+                                   const NodeOptions& options, LocalHandler serve_request,
+                                   LoadHandler on_load)
     : replica_(replica),
       address_(options.address),
       serve_request_(std::move(serve_request)),
+      on_load_(std::move(on_load)),
       next_call_id_(generate_seed()) {
   replica.set_session_handler([this, &loop](NodeAddress source, proto::SessionMessage message) {
     loop.post([this, source, message = std::move(message)] { receive_message(source, message); });
@@ -43,6 +45,12 @@ void SessionDirectory::survey_sessions(const proto::SessionRequest& request,
   }
 }
 
+void SessionDirectory::send_load(NodeId destination, const proto::ClientLoad& load) {
+  proto::SessionMessage message;
+  *message.mutable_load() = load;
+  send_message({address_.site, destination}, std::move(message));
+}
+
 void SessionDirectory::send_message(NodeAddress destination, proto::SessionMessage message) {
   if (destination == address_) return receive_message(address_, message);
   const bool is_bulk = message.ByteSizeLong() > txn::max_control_bytes;
@@ -54,6 +62,7 @@ void SessionDirectory::send_message(NodeAddress destination, proto::SessionMessa
 
 void SessionDirectory::receive_message(NodeAddress source, const proto::SessionMessage& message) {
   suspected_nodes_.erase(source);
+  if (message.has_load()) return on_load_(source.node, message.load());
   if (message.has_request()) {
     return serve_request_(message.request(),
                           [this, source, call_id = message.call_id()](proto::SessionReport report) {

@@ -21,13 +21,16 @@ class SessionDirectory {
   using ReportCallback = std::function<void(proto::SessionReport)>;
   // Serves a request at this node. The callback runs later, on the directory's loop.
   using LocalHandler = std::function<void(const proto::SessionRequest&, ReportCallback)>;
+  using LoadHandler = std::function<void(NodeId source, const proto::ClientLoad&)>;
 
   // Only before `replica` starts. It must stop before this object is destroyed.
   SessionDirectory(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
-                   LocalHandler serve_request);
+                   LocalHandler serve_request, LoadHandler on_load);
 
   // `on_survey` runs later, within 2 s.
   void survey_sessions(const proto::SessionRequest& request, kv::SessionSurvey::Callback on_survey);
+
+  void send_load(NodeId destination, const proto::ClientLoad& load);
 
   // Call it in every turn. Returns the next deadline.
   TimePoint run_timers(TimePoint now);
@@ -46,6 +49,7 @@ class SessionDirectory {
   ReplicaThread& replica_;
   const NodeAddress address_;
   const LocalHandler serve_request_;
+  const LoadHandler on_load_;
   std::uint64_t next_call_id_;
   absl::btree_map<std::uint64_t, Call> calls_;
   absl::btree_set<NodeAddress> suspected_nodes_;  // They missed a call, and have been silent since.

@@ -164,6 +164,8 @@ constexpr auto definitions = std::to_array<Definition>({
        const Duration duration = value.parse_integer(0, 86'400'000) * 1ms;
        settings.slow_statement_duration = duration > 0s ? std::optional(duration) : std::nullopt;
      }},
+    {"sql.rebalance_clients",
+     [](Settings& settings, Value value) { settings.rebalances_clients = value.parse_boolean(); }},
     {"tls.required_on_loopback",
      [](Settings& settings,
         Value value) { settings.is_tls_required_on_loopback = value.parse_boolean(); }},

@@ -36,6 +36,7 @@ struct Settings {
   Duration turn_interval = 500us;
   Duration loaded_log_flush_interval = 3ms;
   std::string wan_congestion_control = "bbr";
+  bool rebalances_clients = true;
   bool is_tls_required_on_loopback = false;
   bool requires_acceptance = false;  // See site::ReplicaOptions.
 };

@@ -47,12 +47,21 @@ std::size_t get_max_socket_count(const NodeOptions& options, const Settings& set
 SqlServer::SqlServer(net::EventLoop& loop, ReplicaThread& replica, const NodeOptions& options,
                      const Settings& settings, const net::TlsContext& tls)
     : loop_(loop),
+      replica_(replica),
+      address_(options.address),
       max_socket_count_(get_max_socket_count(options, settings)),
       // Some sockets remain to tell further clients why they are refused.
       connection_limiter_(std::min(settings.max_connection_count, max_socket_count_ * 7 / 8)),
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
+      rebalances_clients_(settings.rebalances_clients),
       session_directory_(loop, replica, options,
-                         std::bind_front(&SqlServer::serve_session_request, this)) {
+                         std::bind_front(&SqlServer::serve_session_request, this),
+                         [this](NodeId source, const proto::ClientLoad& load) {
+                           balancer_.receive_load(net::read_clock(), source, load);
+                         }),
+      balancer_({std::bind_front(&SqlServer::list_peers, this),
+                 std::bind_front(&SessionDirectory::send_load, &session_directory_),
+                 std::bind_front(&SqlServer::release_connections, this)}) {
   const kv::NodeEndpoints& self = options.config.get_node(options.address);
   listener_.emplace(loop,
                     net::Endpoint{options.config.get_listen_host(options.address), self.sql_port},
@@ -92,7 +101,32 @@ void SqlServer::set_leaving(bool is_leaving) {
 }
 
 void SqlServer::set_isolated(bool is_isolated) {
+  if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
   for (const auto& thread : threads_) thread->set_isolated(is_isolated);
+}
+
+TimePoint SqlServer::finish_turn(TimePoint now) {
+  if (rebalances_clients_) {
+    balancer_.advance_time(now, listener_ && !is_leaving_ && !is_isolated_,
+                           connection_limiter_.get_counters().open_count);
+  }
+  return session_directory_.run_timers(now);
+}
+
+std::vector<NodeId> SqlServer::list_peers() const {
+  const std::shared_ptr<const kv::Topology> topology = replica_.get_report().topology;
+  std::vector<NodeId> peers;
+  for (const NodeAddress node : topology->list_nodes()) {
+    if (node.site == address_.site && node != address_ &&
+        !topology->are_in_different_regions(node, address_))
+      peers.push_back(node.node);
+  }
+  return peers;
+}
+
+void SqlServer::release_connections(OutageInterval interval, std::size_t count) {
+  const auto remaining_count = std::make_shared<std::atomic<std::ptrdiff_t>>(count);
+  for (const auto& thread : threads_) thread->release_clients(interval, remaining_count);
 }
 
 void SqlServer::stop() {

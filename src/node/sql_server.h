@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/listener.h"
+#include "node/client_balancer.h"
 #include "node/session_directory.h"
 #include "node/sql_thread.h"
 
@@ -35,6 +36,8 @@ class SqlServer {
   bool is_leaving() const { return is_leaving_; }
   // See pgwire::Server::set_isolated().
   void set_isolated(bool is_isolated);
+  // Call it in every turn. Returns the next deadline.
+  TimePoint finish_turn(TimePoint now);
   // Ends the SQL threads and waits for them.
   void stop();
 
@@ -43,17 +46,24 @@ class SqlServer {
 
  private:
   void accept_client(const net::AcceptedSocket& socket);
+  std::vector<NodeId> list_peers() const;
+  void release_connections(OutageInterval interval, std::size_t count);
   void serve_session_request(const proto::SessionRequest& request,
                              SessionDirectory::ReportCallback on_report);
 
   net::EventLoop& loop_;
+  ReplicaThread& replica_;
+  const NodeAddress address_;
   const std::size_t max_socket_count_;
   ConnectionLimiter connection_limiter_;
   const bool is_tls_required_on_loopback_;
+  const bool rebalances_clients_;
   SessionDirectory session_directory_;
+  ClientBalancer balancer_;
   std::vector<std::unique_ptr<SqlThread>> threads_;
   std::optional<net::Listener> listener_;
   bool is_leaving_ = false;
+  bool is_isolated_ = false;
 };
 
 }  // namespace interlock::node

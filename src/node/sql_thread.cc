@@ -37,6 +37,11 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
     if (connection_ != nullptr) connection_->shut_down();
   }
 
+  bool try_release(OutageInterval interval) {
+    return connection_ != nullptr && accept_time_ >= interval.start_time &&
+           accept_time_ <= interval.end_time && connection_->try_release();
+  }
+
  private:
   void end_connection() {
     connection_.reset();
@@ -85,6 +90,7 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
 
   SqlThread& owner_;
   const std::uint64_t id_;
+  const TimePoint accept_time_ = net::read_clock();
   bool is_admitted_ = false;
   bool is_administrator_ = false;
   TimePoint last_read_time_;
@@ -189,6 +195,15 @@ void SqlThread::set_isolated(bool is_isolated) {
 void SqlThread::shut_down_clients() {
   loop_.post([this] {
     for (const auto& [id, client] : clients_) client->shut_down();
+  });
+}
+
+void SqlThread::release_clients(OutageInterval interval,
+                                std::shared_ptr<std::atomic<std::ptrdiff_t>> remaining_count) {
+  loop_.post([this, interval, remaining_count = std::move(remaining_count)] {
+    for (const auto& [id, client] : clients_) {
+      if (*remaining_count > 0 && client->try_release(interval)) --*remaining_count;
+    }
   });
 }
 

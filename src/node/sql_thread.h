@@ -11,6 +11,7 @@
 
 #include "net/listener.h"
 #include "net/tls.h"
+#include "node/client_balancer.h"
 #include "node/connection_limiter.h"
 #include "node/local_gateway.h"
 #include "node/threads.h"
@@ -57,6 +58,9 @@ class SqlThread final : private pgwire::ServerEnvironment {
   void set_isolated(bool is_isolated);
   // Closes each connection as soon as it is outside a transaction.
   void shut_down_clients();
+  // Releases connections that were accepted in `interval`, and counts them off `remaining_count`.
+  void release_clients(OutageInterval interval,
+                       std::shared_ptr<std::atomic<std::ptrdiff_t>> remaining_count);
 
   // Returns when the oldest socket that has not authenticated was accepted, or TimePoint::max().
   TimePoint get_oldest_unauthenticated_time() const;

@@ -112,6 +112,9 @@ class Connection {
   // without a batch after one of the timeouts above, which also cancels a running statement. A
   // commit in progress is answered first.
   virtual void shut_down() = 0;
+  // Likewise, so that the client moves to another node, but it cancels nothing, and a session that
+  // holds an advisory lock or a cursor stays. Returns false if it has no effect.
+  virtual bool try_release() = 0;
 };
 
 // The state that the connections of one gateway thread share: the catalog cache, the plan cache and

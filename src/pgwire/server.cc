@@ -130,6 +130,13 @@ class ClientConnection final : public Connection {
     start_shutdown_timer(is_idle ? idle_shutdown_timeout : transaction_shutdown_timeout);
   }
 
+  bool try_release() override {
+    if (!processor_ || is_shutting_down_ || is_released_ || has_session_resources()) return false;
+    is_released_ = true;
+    if (!has_open_work() && stream_.is_awaiting_input()) shut_down();
+    return true;
+  }
+
   // Its statement fails at once, so it needs only the time to report that.
   void shut_down_isolated() {
     is_isolated_ = true;
@@ -174,6 +181,11 @@ class ClientConnection final : public Connection {
 
   bool has_open_work() const {
     return is_in_transaction() || (processor_ != nullptr && processor_->is_client_batch_open());
+  }
+
+  bool has_session_resources() const {
+    sql::TransactionState& transaction = processor_->get_session().get_transaction();
+    return !transaction.get_advisory_locks().is_empty() || transaction.has_cursors();
   }
 
   void start_shutdown_timer(Duration timeout) {
@@ -235,6 +247,10 @@ class ClientConnection final : public Connection {
         co_await processor_->process_batch();
         stream_.release_batch();
         if (stream_.is_output_full()) co_await stream_.drain_output();
+        if (is_released_ && !has_open_work()) {
+          is_released_ = false;
+          is_shutting_down_ |= has_commands && !has_session_resources();
+        }
         if (is_shutting_down_ && (had_open_work || has_commands) && !has_open_work())
           start_shutdown_timer(idle_shutdown_timeout);
       }
@@ -279,6 +295,7 @@ class ClientConnection final : public Connection {
   ClientStream stream_;
   std::unique_ptr<CommandProcessor> processor_;
   bool is_shutting_down_ = false;
+  bool is_released_ = false;  // It shuts down when its open work has ended.
   bool is_isolated_ = false;
   sql::TimerQueue::Timer shutdown_timer_;
   std::uint64_t watch_id_ = 0;

@@ -66,7 +66,7 @@ Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, SessionDirectory&
                  std::function<NodeReport()> get_report)
     : authenticator_(loop, replica, options.config),
       is_tls_required_on_loopback_(settings.is_tls_required_on_loopback),
-      certificate_expiry_time_(tls.get_expiry_time()),
+      tls_(tls),
       get_report_(std::move(get_report)),
       gateway_(loop, replica, options),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
@@ -119,7 +119,7 @@ void Monitor::handle_authenticated_request(const net::HttpRequest& request, Resp
   if (request.path == "/metrics") {
     return views_.refresh_views(list_metric_views(get_report_()), [this, respond] {
       respond({.content_type = "text/plain; version=0.0.4; charset=utf-8",
-               .body = format_metrics(get_report_(), views_, certificate_expiry_time_)});
+               .body = format_metrics(get_report_(), views_, tls_.get_expiry_time())});
     });
   }
   respond({.status = 404, .body = "the paths are /, /health, /metrics and /status\n"});

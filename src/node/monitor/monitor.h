@@ -37,7 +37,7 @@ class Monitor {
 
   const Authenticator authenticator_;
   const bool is_tls_required_on_loopback_;
-  const WallTime certificate_expiry_time_;
+  const net::TlsContext tls_;
   const std::function<NodeReport()> get_report_;
   LocalGateway gateway_;
   ViewCache views_;

@@ -189,7 +189,7 @@ def test_range_under_advisory_lock_has_no_value_of_other_site(cluster, connectio
     create_sequence(cluster, table_name, "strided")
     reserver, inserter = connections[:2]
     values = insert_rows(inserter, table_name, 50)
-    reserver.execute(f"SELECT pg_advisory_lock(hashtext('{table_name}'))")
+    reserver.execute("SELECT pg_advisory_lock(4107)")
     for expected_outcome in ("55000", SUCCESS):
         first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
         outcome = try_statement(reserver, f"SELECT setval('{table_name}', {first + 9})")
