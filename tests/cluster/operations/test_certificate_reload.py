@@ -15,7 +15,7 @@ def test_reload_serves_the_new_certificate_and_keeps_it_after_a_failure(start_cl
     old_certificate = certificate_path.read_text()
 
     def fetch_certificate():
-        return ssl.get_server_certificate(("127.0.0.1", cluster.get_http_port(1, 1)))
+        return ssl.get_server_certificate(("127.0.0.1", cluster.get_sql_port(1, 1) + 1))
 
     assert fetch_certificate() == old_certificate
     certificate_path.unlink()

@@ -31,7 +31,7 @@ def test_only_displaced_clients_without_locks_return(start_cluster):
                 moved.add(index)
         return len(moved) >= 32
 
-    wait_until(move_released_clients, timeout_s=90)
+    wait_until(move_released_clients, 90)
     for connection in [lock_holder, *residents]:
         assert fetch_value(connection, "SHOW TimeZone")
 

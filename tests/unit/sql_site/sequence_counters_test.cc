@@ -65,7 +65,7 @@ TEST_F(SequenceCountersTest, CountsThePositionsOfLostLeases) {
     const proto::CounterState state = run_command(new_leader, view_, command, true);
     EXPECT_FALSE(state.has_origin());
     EXPECT_LE(state.position(), taken_count + state.lost_position_count() + 32 * lost_lease_count);
-    EXPECT_LE(state.lost_position_count(), state.position() - taken_count + 64 * lost_lease_count);
+    EXPECT_LE(state.lost_position_count(), (state.position() - taken_count) * 17 / 16);
     taken_count += command.take_count();
   }
 }
