@@ -480,6 +480,7 @@ class ProcedureBinder {
     loop.kind = StepKind::query_loop;
     loop.label = labeled.label;
     loop.keeps_targets = statement.word == "array";
+    loop.is_cursor_loop = statement.word == "cursor";
     for (const Variable& target : targets) builder_.check_constraints(target, loop.body);
     // A query without rows assigns a row of NULLs.
     if (!loop.keeps_targets) builder_.mark_assigned(statement.targets, loop.alternatives);

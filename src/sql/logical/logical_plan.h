@@ -282,6 +282,8 @@ struct RoutineStatement {
   bool is_write = false;       // It writes or locks rows, other than through a routine.
   std::shared_ptr<ScopeAssumptions> assumptions;
   std::optional<std::uint32_t> index;  // Set if it is the Scan::statement_index of a scan.
+  // The query of a cursor whose calls show when its rows are computed.
+  bool is_lazy_cursor = false;
 };
 
 // A call of a SQL routine. The inputs are the statements of its body, which run in order, and see

@@ -27,7 +27,7 @@ enum class StepKind {
   query_loop,   // As `query`, and runs `body` for each row.
   branch,       // Runs `body` if values[0] is true, otherwise `alternatives`.
   loop,         // Repeats `body` until a jump leaves it, and then runs `alternatives`.
-  open_cursor,  // Stores all rows of the statement at `index` for `cursor`.
+  open_cursor,  // Opens `cursor` for the statement at `index`.
   fetch_row,  // Sets the `targets` of the step that opened `cursor` from its next row, or to NULL.
   close_cursor,
   // Runs `body`. After an error it undoes the writes, stores the error_fields in `targets`, and
@@ -59,7 +59,8 @@ struct Step {
   bool sets_status = false;            // It sets Procedure::found and Procedure::row_count.
   bool needs_row = false;              // No row is an error.
   bool refuses_second_row = false;
-  bool keeps_targets = false;  // A loop without rows does not set its `targets` to NULL.
+  bool keeps_targets = false;   // A loop without rows does not set its `targets` to NULL.
+  bool is_cursor_loop = false;  // A FOR loop over a cursor variable.
 };
 
 struct Procedure {

@@ -163,6 +163,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool reads_clock = false;
   int clock_observer_count = 0;  // While it is not 0, wait_for_sent_locks() follows each round.
   CursorState cursor_state;
+  bool is_fetching_one_row = false;  // The cursor of a routine runs (routine_cursor.h).
   std::span<const std::uint32_t> routine_subqueries;  // A write beside the cursor outdates these.
   NumberedStatements numbered_statements;
   std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.

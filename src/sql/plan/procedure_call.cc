@@ -1,8 +1,8 @@
 #include "sql/plan/procedure_call.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <ranges>
 
@@ -10,6 +10,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/routine_cursor.h"
 #include "sql/plan/written_keys.h"
 
 namespace interlock::sql {
@@ -82,6 +83,7 @@ class ProcedureRun {
       if (!execution_.needs_rollback()) execution_.wait_for_queue();
       throw std::move(*error);
     }
+    for (const auto& [variable, cursor] : cursors_) cursor.rows->close();
     last_work_ = last_assignment_ != nullptr ? classify_work(last_assignment_->values)
                                              : Continuation::cannot_fail;
     return last_work_;
@@ -111,11 +113,8 @@ class ProcedureRun {
   };
 
   struct OpenCursor {
-    OpenCursor(Frame& frame, const Step& opening_step) : step(opening_step), rows(frame) {}
-
-    const Step& step;
-    Spool rows;
-    std::optional<Spool::Reader> reader;  // Absent if the query failed.
+    const Step* step = nullptr;
+    std::unique_ptr<RoutineCursor> rows;
   };
 
   // The fiber may change threads when it waits, which it must not do inside a catch clause.
@@ -403,12 +402,17 @@ class ProcedureRun {
     if (const auto query = find_pending(variable); query != pending_.end()) finish_pending(query);
   }
 
-  // Returns what start() returns.
-  Continuation start_statement(const Step& step) {
+  void prepare_statement(const Step& step) {
     const ProcedureStatement& statement = statements_[step.index];
     execution_.begin_routine_statement(call_.statements[step.index]);
     for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
     execution_.clear_subquery_results(statement.subqueries);
+  }
+
+  // Returns what start() returns.
+  Continuation start_statement(const Step& step) {
+    const ProcedureStatement& statement = statements_[step.index];
+    prepare_statement(step);
     const Continuation work = statement.root->start(execution_);
     execution_.wait_for_clock_samples();
     if (statement.may_lock_rows) execution_.record_queued_locks();
@@ -519,44 +523,47 @@ class ProcedureRun {
     }
   }
 
-  void read_all_rows(const Step& step, Spool& rows) {
-    start_statement(step);
-    statements_[step.index].root->run(execution_, [&] {
-      rows.add_row(step.columns);
-      return true;
-    });
+  std::unique_ptr<RoutineCursor> open_cursor(const Step& step) {
+    const ProcedureStatement& statement = statements_[step.index];
+    auto cursor = std::make_unique<RoutineCursor>(execution_, statement, step.columns);
+    if (statement.is_lazy) {
+      prepare_statement(step);
+      cursor->defer_rows();
+    } else {
+      start_statement(step);
+      cursor->read_all_rows();
+    }
     finish_protected_statement();
+    return cursor;
   }
 
   void run_cursor_step(const Step& step) {
     const auto entry = cursors_.find(step.cursor);
-    const bool is_open = entry != cursors_.end() && entry->second.reader;
     if (step.kind == StepKind::open_cursor) {
-      if (is_open) throw Error(error_code::duplicate_cursor, "the cursor is already open");
-      cursors_.erase(step.cursor);
-      OpenCursor& cursor = cursors_.try_emplace(step.cursor, execution_, step).first->second;
-      read_all_rows(step, cursor.rows);
-      cursor.reader.emplace(cursor.rows);
-    } else if (!is_open) {
+      if (entry != cursors_.end())
+        throw Error(error_code::duplicate_cursor, "the cursor is already open");
+      cursors_.emplace(step.cursor, OpenCursor{&step, open_cursor(step)});
+    } else if (entry == cursors_.end()) {
       throw Error(error_code::invalid_cursor_name, "the cursor is not open");
     } else if (step.kind == StepKind::close_cursor) {
+      entry->second.rows->close();
       cursors_.erase(entry);
     } else {
       std::string_view record;
-      const bool has_row = entry->second.reader->read_record(record);
-      for (const Variable target : entry->second.step.targets)
+      const bool has_row = entry->second.rows->fetch_row(record);
+      for (const Variable target : entry->second.step->targets)
         set_variable(target, has_row ? consume_value(record) : Value());
       set_variable(procedure_.found, Value(has_row));
       set_variable(procedure_.row_count, Value(has_row));
     }
   }
 
-  // The rows are read first, because the body may change the tables and variables that they use.
   const Step* run_query_loop(const Step& loop) {
-    Spool rows(execution_);
     const std::size_t previous_count = execution_.get_submitted_count();
-    read_all_rows(loop, rows);
-    if (rows.get_record_count() == 0 && !loop.keeps_targets) {
+    const std::unique_ptr<RoutineCursor> rows = open_cursor(loop);
+    std::string_view record;
+    const bool has_row = rows->fetch_row(record);
+    if (!has_row && !loop.keeps_targets) {
       for (const Variable target : loop.targets) set_variable(target, Value());
       run_steps(loop.alternatives);
     }
@@ -565,14 +572,16 @@ class ProcedureRun {
       run_steps(loop.body);
       if (!loop.sets_status) execution_.trace->mark_unknown_loop();
     }
-    Spool::Reader reader(rows);
-    for (std::string_view record; reader.read_record(record);) {
+    std::int64_t row_count = 0;
+    for (bool continues = has_row; continues;) {
+      ++row_count;
       for (const Variable target : loop.targets) set_variable(target, consume_value(record));
-      if (!run_iteration(loop, jump)) break;
+      continues = run_iteration(loop, jump) && rows->fetch_row(record);
     }
+    rows->close();
     if (jump != nullptr && jump->kind == StepKind::finish) return jump;
-    set_variable(procedure_.found, Value(rows.get_record_count() != 0));
-    if (loop.sets_status) set_variable(procedure_.row_count, Value(rows.get_record_count()));
+    set_variable(procedure_.found, Value(has_row));
+    if (loop.sets_status) set_variable(procedure_.row_count, Value(row_count));
     return jump;
   }
 
@@ -582,7 +591,7 @@ class ProcedureRun {
   std::span<const ProcedureStatement> statements_;
   const ClockSteps& clock_steps_;
   std::vector<PendingQuery> pending_;
-  absl::node_hash_map<Variable, OpenCursor> cursors_;
+  absl::flat_hash_map<Variable, OpenCursor> cursors_;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
   Continuation last_work_{};               // Of last_assignment_.
   Spool rows_;                             // Of a routine that returns a set.

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <vector>
 
 #include "sql/operators/operator.h"
@@ -18,6 +19,10 @@ struct ProcedureStatement {
   bool is_counted_at_site = false;
   bool has_limit_of_one = false;  // The exception: it has no second row.
   bool may_lock_rows = false;     // It reads or changes existing rows.
+  // It is the query of a cursor, and each fetch computes one row. The rest applies only then.
+  bool is_lazy = false;
+  std::optional<std::uint32_t> index;             // As in logical::RoutineStatement.
+  std::vector<std::uint32_t> routine_subqueries;  // A write between two fetches outdates these.
 };
 
 // True if the step's own expressions observe the clock, which must follow the earlier lock waits.

@@ -63,6 +63,10 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
     for (const ColumnId column : call.statements[step.index].computed_outputs)
       demand.columns.insert(column);
     const bool needs_all_rows = is_loop || step.targets.empty() || must_run_to_end(input);
+    const logical::RoutineStatement& source = call.statements[step.index];
+    const bool is_lazy = source.is_lazy_cursor && version_ >= ClusterVersion::v5;
+    if (is_lazy) statements_[&input].reset();  // OPEN takes the number, before the start.
+    const ScopedValue for_cursor(is_for_cursor_, is_for_cursor_ || is_lazy);
     statements[step.index] = {
         .root = needs_all_rows
                     ? compile(input, demand)
@@ -72,7 +76,13 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
         .is_write = is_write(input),
         .is_counted_at_site = is_write(input) || is_plain_read(input),
         .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input),
-        .may_lock_rows = summary.may_lock_existing_rows()};
+        .may_lock_rows = summary.may_lock_existing_rows(),
+        .is_lazy = is_lazy,
+        .index = source.index};
+    for (const std::uint32_t index : summary.subqueries) {
+      if (is_lazy && has_repeated_routine_read(get_plan(), get_plan().subqueries[index]))
+        statements[step.index].routine_subqueries.push_back(index);
+    }
     OperatorPointer& root = statements[step.index].root;
     if (summary.observes_clock) root = add_lock_wait(std::move(root));
   });

@@ -4,6 +4,7 @@
 
 #include "base/stack_guard.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/procedure.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/rewrite/effects.h"
 
@@ -104,15 +105,15 @@ class ScanMarker {
       : plan_(plan), statement_index_(statement_index) {}
 
   // Returns true if a scan might follow a write of `writer`, which is or contains `statement`.
-  bool mark_scans(LogicalNode& statement, LogicalNode& writer) {
+  bool mark_scans(LogicalNode& statement, LogicalNode& writer, bool is_cursor = false) {
     const WriteCounts writes = find_effects(plan_, writer).write_counts;
-    may_have_cursor_ = writes.empty() && &writer == &plan_.root;
+    may_have_cursor_ = writes.empty() && (is_cursor || &writer == &plan_.root);
     if (writes.empty() && !may_have_cursor_) return false;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
     });
     visit_node(statement, writes);
-    return reads_after_write_;
+    return reads_after_write_ || is_cursor;
   }
 
  private:
@@ -191,6 +192,18 @@ class ScanMarker {
   absl::flat_hash_map<std::uint32_t, std::vector<WriteCounts>> subquery_visits_;
 };
 
+// Sets RoutineStatement::is_lazy_cursor for the Call `node`.
+void mark_lazy_cursors(const LogicalPlan& plan, LogicalNode& node) {
+  auto& call = *node.get_if<logical::Call>();
+  if (!call.procedure) return;
+  procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
+    if (step.kind != procedure::StepKind::open_cursor && !step.is_cursor_loop) return;
+    const TreeSummary summary = summarize_tree(plan, node.inputs[step.index]);
+    call.statements[step.index].is_lazy_cursor =
+        !summary.has_write && (summary.has_routine_read || summary.has_side_effects);
+  });
+}
+
 }  // namespace
 
 void infer_volatility(LogicalPlan& plan) {
@@ -221,12 +234,15 @@ void assign_statement_indexes(LogicalPlan& plan) {
   });
   std::uint32_t next_index = 1;
   for (LogicalNode* call : calls) {
+    mark_lazy_cursors(plan, *call);
     for (std::size_t position = 0; position < call->inputs.size(); ++position) {
       LogicalNode& statement = call->inputs[position];
       const bool is_suspended = &statement == &call->inputs.back() && is_incremental_call(*call) &&
                                 summarize_tree(plan, statement).has_side_effects;
-      if (ScanMarker(plan, next_index).mark_scans(statement, is_suspended ? plan.root : statement))
-        call->get_if<logical::Call>()->statements[position].index = next_index++;
+      auto& source = call->get_if<logical::Call>()->statements[position];
+      if (ScanMarker(plan, next_index)
+              .mark_scans(statement, is_suspended ? plan.root : statement, source.is_lazy_cursor))
+        source.index = next_index++;
     }
   }
   plan.reads_after_write = ScanMarker(plan, 0).mark_scans(plan.root, plan.root);

@@ -103,6 +103,18 @@ Task<> Cursor::run_to_end() {
   while (!is_complete_) co_await fetch_page();
 }
 
+Task<> Cursor::complete_before(CursorEvent event) {
+  if (event == CursorEvent::rename && options_.pauses_before_rows)
+    fetched_count_at_rename_ = get_known_row_count();
+  return run_to_end();
+}
+
+void Cursor::record_change(CursorEvent event) {
+  ++state_.change_count;
+  has_outdated_rows_ |= (event == CursorEvent::write || event == CursorEvent::schema_change) &&
+                        fetched_count_at_rename_ < get_known_row_count();
+}
+
 // Only the calls of a cursor with `pauses_before_rows` show when its rows are computed.
 bool Cursor::needs_completion_before(CursorEvent event) const {
   if (event == CursorEvent::commit) return options_.is_holdable && (statement_ || next_row_error_);
@@ -122,6 +134,14 @@ void Cursor::report_row_error() {
 
 Task<RowPage> Cursor::read_forward(std::uint64_t max_count) {
   session_.get_scheduler().check_not_canceled();
+  if (has_outdated_rows_ && position_ < get_known_row_count() &&
+      position_ + std::min<std::uint64_t>(max_count, rows_.size()) > fetched_count_at_rename_) {
+    Error error(error_code::feature_not_supported,
+                "a cursor whose VOLATILE function reads a table cannot be fetched after both a "
+                "RENAME that affects its tables and a write");
+    error.hint = "Fetch all rows before the RENAME, or declare the cursor after it.";
+    throw error;
+  }
   state_.requested_row_count = max_count;
   while (position_ >= get_known_row_count() && !is_complete_) co_await fetch_page();
   if (position_ >= get_known_row_count()) report_row_error();

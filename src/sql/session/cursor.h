@@ -52,10 +52,11 @@ class Cursor {
   void mark_complete() { is_complete_ = true; }
 
   bool needs_completion_before(CursorEvent event) const;
+  Task<> complete_before(CursorEvent event);
   Task<> run_to_end();
   CursorState get_state() const { return state_; }  // For the statement.
-  // The transaction writes, or undoes writes.
-  void record_change() { ++state_.change_count; }
+  // The transaction does `event`. Undoing writes counts as a write.
+  void record_change(CursorEvent event);
   // Throws the error that follows the rows that it holds, if there is one.
   void report_row_error();
 
@@ -93,6 +94,9 @@ class Cursor {
   TimerQueue::Timer deadline_timer_;
   bool is_complete_ = false;
   bool is_expired_ = false;
+  // The rows after this many were computed before a RENAME, although they should see later writes.
+  std::uint64_t fetched_count_at_rename_ = UINT64_MAX;
+  bool has_outdated_rows_ = false;  // Such a write has happened.
   bool is_closed_ = false;
 };
 

@@ -263,28 +263,34 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   co_await flush_results();
   if (is_write && !description.pauses_before_rows) co_await cursor->run_to_end();
   transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
-                          plan->get_description().read_table_ids);
+                          plan->get_description().read_table_ids, get_catalog());
   co_return std::exchange(opening_cursor_, nullptr);
 }
 
-Task<> Session::prepare_cursors(CursorEvent event) {
+Task<> Session::prepare_cursors(CursorEvent event, std::string_view renamed_relation) {
   if (event != CursorEvent::commit) co_await client_.start_queries();
-  while (const std::shared_ptr<Cursor> cursor = transaction_.find_incomplete_cursor(event)) {
+  while (const std::shared_ptr<Cursor> cursor =
+             transaction_.find_incomplete_cursor(event, renamed_relation)) {
     co_await flush_results();
     // Its rows are not computed again if the running statement is.
     SessionChanges changes = std::exchange(changes_, {});
-    co_await cursor->run_to_end();
+    co_await cursor->complete_before(event);
     changes_ = std::move(changes);
     if (event == CursorEvent::commit) cursor->report_row_error();
   }
-  transaction_.record_change();
+  transaction_.record_change(event);
 }
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
   co_await scheduler_.finish_statements();
   // Only this may change a table of an open cursor.
   const bool is_rename = parsed.node->node_case == PG_QUERY__NODE__NODE_RENAME_STMT;
-  co_await prepare_cursors(is_rename ? CursorEvent::rename : CursorEvent::schema_change);
+  const PgQuery__RenameStmt* rename = is_rename ? parsed.node->rename_stmt : nullptr;
+  // A sequence can be part of a table with another name.
+  const bool renames_relation = is_rename && rename->relation != nullptr &&
+                                rename->rename_type != PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE;
+  co_await prepare_cursors(is_rename ? CursorEvent::rename : CursorEvent::schema_change,
+                           renames_relation ? rename->relation->relname : "");
   co_await catalog_.confirm_decided();
   std::shared_ptr<const Statement> plan =
       prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());

@@ -216,7 +216,7 @@ class Session {
       CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog);
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
-  Task<> prepare_cursors(CursorEvent event);
+  Task<> prepare_cursors(CursorEvent event, std::string_view renamed_relation = {});
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }

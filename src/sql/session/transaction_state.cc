@@ -125,7 +125,7 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   const auto savepoint = find_savepoint(name);
   scheduler_.roll_back_to_savepoint(savepoint->number);
   close_cursors(savepoint->statement_count, false);
-  record_change();
+  record_change(CursorEvent::write);
   deferred_checks_.restore_modes(savepoint->statement_count);
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_schema_lock()) discard_catalogs();
@@ -153,25 +153,36 @@ void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const
 
 void TransactionState::add_cursor(const std::shared_ptr<Cursor>& cursor,
                                   std::uint64_t statement_number,
-                                  std::vector<std::uint64_t> table_ids) {
+                                  std::vector<std::uint64_t> table_ids,
+                                  std::shared_ptr<const Catalog> catalog) {
   std::erase_if(cursors_, [](const OpenCursor& open) { return open.cursor.expired(); });
   cursors_.insert(
       std::ranges::upper_bound(cursors_, statement_number, {}, &OpenCursor::statement_number),
-      {cursor, statement_number, std::move(table_ids)});
+      {cursor, statement_number, std::move(table_ids), std::move(catalog)});
 }
 
-std::shared_ptr<Cursor> TransactionState::find_incomplete_cursor(CursorEvent event) {
+std::shared_ptr<Cursor> TransactionState::find_incomplete_cursor(
+    CursorEvent event, std::string_view renamed_relation) {
   for (const OpenCursor& open : cursors_) {
     std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (cursor && !is_cursor_closed_(*cursor) && cursor->needs_completion_before(event))
-      return cursor;
+    if (!cursor || is_cursor_closed_(*cursor) || !cursor->needs_completion_before(event)) continue;
+    // A relation of another schema, or with a longer name, only completes more cursors.
+    const auto is_renamed = [&](std::uint64_t table_id) {
+      const std::shared_ptr<const Table> table = open.catalog->find_table_by_id(table_id);
+      return !table || table->name.ends_with(renamed_relation) ||
+             table->indexed_table_name.ends_with(renamed_relation) ||
+             std::ranges::any_of(table->indexes, [&](const Index& index) {
+               return index.name.ends_with(renamed_relation);
+             });
+    };
+    if (renamed_relation.empty() || std::ranges::any_of(open.table_ids, is_renamed)) return cursor;
   }
   return nullptr;
 }
 
-void TransactionState::record_change() {
+void TransactionState::record_change(CursorEvent event) {
   for (const OpenCursor& open : cursors_) {
-    if (const std::shared_ptr<Cursor> cursor = open.cursor.lock()) cursor->record_change();
+    if (const std::shared_ptr<Cursor> cursor = open.cursor.lock()) cursor->record_change(event);
   }
 }
 

@@ -80,7 +80,7 @@ class TransactionState {
   // `cursor` is closed by a rollback of the statement `statement_number`, and by a commit unless it
   // is holdable.
   void add_cursor(const std::shared_ptr<Cursor>& cursor, std::uint64_t statement_number,
-                  std::vector<std::uint64_t> table_ids);
+                  std::vector<std::uint64_t> table_ids, std::shared_ptr<const Catalog> catalog);
   // Throws Error (55006) if a table of an open cursor has changed since `earlier_catalog`.
   void check_cursor_tables(const Catalog& earlier_catalog) const;
   // A cursor whose portal was closed or replaced lives until the end of the batch. `test` tells it
@@ -88,10 +88,12 @@ class TransactionState {
   void set_closed_cursor_test(std::function<bool(const Cursor&)> test) {
     is_cursor_closed_ = std::move(test);
   }
-  void record_change();  // Calls Cursor::record_change() for each.
+  void record_change(CursorEvent event);  // Calls Cursor::record_change() for each.
   bool has_cursors() const { return !cursors_.empty(); }
-  // Returns a cursor that needs completion before `event`, or null.
-  std::shared_ptr<Cursor> find_incomplete_cursor(CursorEvent event);
+  // Returns a cursor that needs completion before `event`, or null. For a rename of a relation
+  // or of a part of one, `renamed_relation` is its name without the schema.
+  std::shared_ptr<Cursor> find_incomplete_cursor(CursorEvent event,
+                                                 std::string_view renamed_relation = {});
 
   bool is_long_read() const;
   // Forgets the transaction's copies of the catalog, which must have no change that it keeps.
@@ -114,6 +116,7 @@ class TransactionState {
     std::weak_ptr<Cursor> cursor;
     std::uint64_t statement_number = 0;
     std::vector<std::uint64_t> table_ids;
+    std::shared_ptr<const Catalog> catalog;  // When it was opened.
   };
 
   void close_cursors(std::uint64_t kept_statement_count, bool is_committed);

@@ -9,10 +9,7 @@ BEGIN
 CREATE SCHEMA cursor_differences
 SET LOCAL search_path = cursor_differences
 CREATE TABLE jobs (id integer PRIMARY KEY, n integer)
-CREATE TABLE notes (id integer)
 INSERT INTO jobs VALUES (1, 0), (2, 0), (3, 0)
-CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE plpgsql
-  AS 'BEGIN RETURN (SELECT count(*) FROM jobs); END'
 """
 
 # Each has a script, a last query, and PostgreSQL's rows for that query.
@@ -25,18 +22,6 @@ DECLARE claims CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE
 FETCH claims
 DELETE FROM jobs WHERE id = 2
 """, "FETCH ALL FROM claims", [(3,)]),
-    "call_sees_write_after_rename": ("""
-DECLARE counts CURSOR FOR SELECT count_jobs() FROM jobs
-FETCH counts
-ALTER TABLE notes RENAME TO remarks
-INSERT INTO jobs VALUES (4, 0)
-""", "FETCH counts", [(4,)]),
-    "call_sees_write_after_open": ("""
-CREATE FUNCTION fetch_count() RETURNS bigint LANGUAGE plpgsql AS $$
-  DECLARE counts CURSOR FOR SELECT count_jobs() FROM jobs; job_count bigint;
-  BEGIN OPEN counts; INSERT INTO jobs VALUES (4, 0); FETCH counts INTO job_count;
-  RETURN job_count; END $$
-""", "SELECT fetch_count()", [(4,)]),
 }
 
 
