@@ -106,7 +106,7 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
         throw ConnectionEnd{*termination_error_};
       advance_checkpoint(pending_results_.empty() ? take_checkpoint()
                                                   : pending_results_.front().checkpoint);
-      write_error(stream_.get_output(), *session_.get_catalog(), *failure);
+      write_error(stream_.get_output(), *session_.get_unrecorded_catalog(), *failure);
     }
     restore_checkpoint();
     if (failure) break;

@@ -120,7 +120,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   co_await session_.prepare_catalog();
   const std::shared_ptr<const sql::Catalog> catalog = session_.get_settings().is_read_only()
                                                           ? session_.get_planning_catalog()
-                                                          : session_.get_catalog();
+                                                          : session_.get_unrecorded_catalog();
   Task<std::shared_ptr<const sql::Statement>> planning = plan_copy(parsed, catalog);
   const std::shared_ptr<const sql::Statement> plan = co_await planning;
   co_await session_.flush_results();

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/ascii.h"
+#include "sql/catalog/access.h"
 #include "sql/catalog/role_privileges.h"
 
 namespace interlock::sql {
@@ -33,9 +34,15 @@ NameChange compare_object(NameKind kind, std::string_view name, const Catalog& b
   const auto to_change = [](bool is_same) {
     return is_same ? NameChange::none : NameChange::meaning;
   };
+  // A view, and a routine with SECURITY DEFINER, run as their owner.
+  const auto has_same_owner = [&](const auto& object) {
+    return !object || get_access(before, identify_object(*object)).owner ==
+                          get_access(after, identify_object(*object)).owner;
+  };
   if (kind == NameKind::routine) {
-    return to_change(
-        have_same_encoding(before.find_routine(name), after.find_routine(name), encode_routine));
+    const auto routine = before.find_routine(name);
+    return to_change(have_same_encoding(routine, after.find_routine(name), encode_routine) &&
+                     has_same_owner(routine));
   }
   if (kind == NameKind::type) {
     return to_change(
@@ -51,6 +58,7 @@ NameChange compare_object(NameKind kind, std::string_view name, const Catalog& b
   const auto get_id = [](const auto& object) { return object ? object->id : 0; };
   return to_change(!after.find_table(name) &&
                    have_same_encoding(before.find_view(name), after.find_view(name), encode_view) &&
+                   has_same_owner(before.find_view(name)) &&
                    get_id(before.get_sequences().find_by_name(name)) ==
                        get_id(after.get_sequences().find_by_name(name)) &&
                    before.has_object(kind, name) == after.has_object(kind, name));

@@ -13,7 +13,7 @@ namespace interlock::sql {
 
 AccessEditor::AccessEditor(Session& session)
     : session_(session),
-      catalog_(session.get_catalog()),
+      catalog_(session.get_unrecorded_catalog()),
       privileges_(session.get_authorization().get_privileges()) {}
 
 std::vector<AccessEditor::AccessRow> AccessEditor::list_access_rows() const {

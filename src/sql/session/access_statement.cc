@@ -106,7 +106,7 @@ Task<Catalog> run_nested_statement(Session& session, StatementContext& context,
   const std::shared_ptr<const Statement> statement = prepare_access_statement(parsed, session);
   Task<StatementResult> execution = statement->execute(context, {});
   co_await execution;
-  co_return *session.get_catalog();
+  co_return *session.get_unrecorded_catalog();
 }
 
 }  // namespace
@@ -123,7 +123,7 @@ std::shared_ptr<const Statement> prepare_access_statement(const ParsedStatement&
 }
 
 PrepareEnvironment make_schema_environment(Session& session) {
-  PrepareEnvironment environment = make_prepare_environment(session.get_catalog());
+  PrepareEnvironment environment = make_prepare_environment(session.get_unrecorded_catalog());
   environment.role = session.get_authorization().get_current_role();
   environment.checks_function_bodies =
       session.get_settings().get_value("check_function_bodies") == "on";

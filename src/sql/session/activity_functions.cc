@@ -44,7 +44,7 @@ void check_can_signal(Session& session, const proto::SessionRow& target, bool is
   Error error(error_code::insufficient_privilege, is_termination
                                                       ? "permission denied to terminate process"
                                                       : "permission denied to cancel query");
-  error.detail = RolePrivileges(*session.get_catalog(), role).is_superuser()
+  error.detail = RolePrivileges(*session.get_unrecorded_catalog(), role).is_superuser()
                      ? "The session of an administrator needs the SUPERUSER attribute."
                      : "It needs the privileges of the session's user, or of pg_signal_backend.";
   throw error;

@@ -33,7 +33,8 @@ class Visibility {
   }
 
   std::int64_t get_user_oid(std::string_view user_name) const {
-    return get_role_oid(*session_.get_catalog(), session_.get_authorization().to_role(user_name));
+    return get_role_oid(*session_.get_unrecorded_catalog(),
+                        session_.get_authorization().to_role(user_name));
   }
 
  private:
@@ -89,7 +90,8 @@ Task<Rows> read_locks(Session& session, const VirtualTable& view) {
   Rows rows;
   for (const LockRow& lock : locks) {
     const bool is_on_schema = lock.key == "(schema)";
-    const std::shared_ptr<const Table> table = session.get_catalog()->find_table(lock.table_name);
+    const std::shared_ptr<const Table> table =
+        session.get_unrecorded_catalog()->find_table(lock.table_name);
     const std::uint32_t process_id = activity->find_process_id(lock.transaction_id);
     rows.push_back(make_row(
         is_on_schema ? "relation" : "tuple", system_oid::database,

@@ -129,9 +129,10 @@ std::string Authorization::to_role_name(std::string_view role) const {
 }
 
 const Authorization::Identity& Authorization::get_identity() {
-  if (!identity_ || identity_->catalog_version != session_.get_catalog()->get_version() ||
+  if (!identity_ ||
+      identity_->catalog_version != session_.get_unrecorded_catalog()->get_version() ||
       identity_->settings_version != session_.get_settings().get_identity_version()) {
-    identity_ = resolve_identity(*session_.get_catalog());
+    identity_ = resolve_identity(*session_.get_unrecorded_catalog());
   }
   return *identity_;
 }
@@ -180,7 +181,7 @@ const std::string& Authorization::get_current_role() {
 }
 
 RolePrivileges Authorization::get_privileges() {
-  return {*session_.get_catalog(), get_current_role()};
+  return {*session_.get_unrecorded_catalog(), get_current_role()};
 }
 
 bool Authorization::has_same_privileges(const PlanPrivileges* plan, const Catalog& before,
@@ -221,7 +222,7 @@ const RequiredPrivilege* Authorization::find_missing_privilege(
   const Identity& identity = get_identity();
   if (plan.checked_version != identity.catalog_version ||
       plan.checked_role != identity.current_role) {
-    plan.missing = find_missing_in(*session_.get_catalog(), identity.current_role, plan);
+    plan.missing = find_missing_in(*session_.get_unrecorded_catalog(), identity.current_role, plan);
     plan.checked_version = identity.catalog_version;
     plan.checked_role = identity.current_role;
   }
@@ -230,7 +231,8 @@ const RequiredPrivilege* Authorization::find_missing_privilege(
       pinned->get_version() == identity.catalog_version) {
     return plan.missing;
   }
-  return find_outdated_privilege(*pinned, *session_.get_catalog(), identity.current_role, plan);
+  return find_outdated_privilege(*pinned, *session_.get_unrecorded_catalog(), identity.current_role,
+                                 plan);
 }
 
 void Authorization::check_plan(const StatementDescription& description) {
@@ -238,8 +240,8 @@ void Authorization::check_plan(const StatementDescription& description) {
   if (missing == nullptr) return;
   const Catalog* pinned = find_pinned_catalog(description);
   if (pinned == nullptr) throw make_requirement_error(*missing);
-  throw make_outdated_plan_error(*missing, *pinned, *session_.get_catalog(), get_current_role(),
-                                 *description.privileges);
+  throw make_outdated_plan_error(*missing, *pinned, *session_.get_unrecorded_catalog(),
+                                 get_current_role(), *description.privileges);
 }
 
 void Authorization::recheck_plan(const PlanPrivileges& plan, const std::string& role,
@@ -263,7 +265,7 @@ void Authorization::hide_row(Error& error) {
   const bool is_lock_error = error.is_retryable() || error.code == error_code::lock_not_available;
   if ((!error.code.starts_with("23") && !is_lock_error) || error.table_name.empty()) return;
   // The statement's check_plan() has resolved the identity, and this method must not throw.
-  const Catalog& catalog = *session_.get_catalog();
+  const Catalog& catalog = *session_.get_unrecorded_catalog();
   const RolePrivileges privileges(catalog, identity_ ? identity_->current_role : public_role);
   const std::optional<RequiredPrivilege> required = find_shown_columns(catalog, error);
   if (required ? privileges.has_privilege(*required) : privileges.is_superuser()) return;

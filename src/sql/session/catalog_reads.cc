@@ -52,6 +52,16 @@ void CatalogReads::add_names(const Scope& scope, std::shared_ptr<const PlanNames
   }
 }
 
+void CatalogReads::add_unchecked_name(const Scope& scope, const NameRead& read) {
+  Group* group = find_group(scope);
+  if (group != nullptr && group->unchecked_names.insert(read).second)
+    byte_count_ += sizeof(read) + read.name.size();
+}
+
+void CatalogReads::add_whole_catalog(const Scope& scope) {
+  if (Group* group = find_group(scope)) group->has_whole_catalog = true;
+}
+
 void CatalogReads::add_call(const Scope& scope, const SystemFunction& function,
                             const Row& arguments, const Value* result) {
   Call call(&function, "", encode_call_result(result));
@@ -73,6 +83,8 @@ void CatalogReads::add_statement(const Scope& scope, std::string_view text) {
 
 void CatalogReads::merge(CatalogReads& other) {
   for (const Group& source : other.groups_) {
+    if (source.has_whole_catalog) add_whole_catalog(source.scope);
+    for (const NameRead& read : source.unchecked_names) add_unchecked_name(source.scope, read);
     for (const Call& call : source.calls) add_encoded_call(source.scope, call);
     for (const std::string& text : source.statements) add_statement(source.scope, text);
   }
@@ -84,7 +96,10 @@ bool CatalogReads::holds_in(Engine& engine, const std::shared_ptr<const Catalog>
   return std::ranges::all_of(groups_, [&](const Group& group) {
     const Catalog& before = *group.scope->catalog;
     if (before.get_version() == catalog->get_version()) return true;
-    if (byte_count_ > max_catalog_read_bytes) return false;
+    if (byte_count_ > max_catalog_read_bytes || group.has_whole_catalog) return false;
+    const auto has_any_change = [&](const NameRead& read) {
+      return compare_name(read, group.scope->path, before, *catalog) != NameChange::none;
+    };
     const auto has_changed = [&](const NameRead& read) {
       return compare_name(read, group.scope->path, before, *catalog) == NameChange::meaning;
     };
@@ -96,6 +111,7 @@ bool CatalogReads::holds_in(Engine& engine, const std::shared_ptr<const Catalog>
     };
     return std::ranges::none_of(group.plans, has_changed_plan) &&
            std::ranges::none_of(group.names, has_changed) &&
+           std::ranges::none_of(group.unchecked_names, has_any_change) &&
            std::ranges::none_of(group.statements, has_changed_statement) &&
            has_same_calls(group, engine, catalog);
   });

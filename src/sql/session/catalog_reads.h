@@ -36,12 +36,15 @@ class CatalogReads {
   void clear();
 
   void add_names(const Scope& scope, std::shared_ptr<const PlanNames> names);
+  // For a table that no site has checked, so any later version of it counts as another answer.
+  void add_unchecked_name(const Scope& scope, const NameRead& read);
+  void add_whole_catalog(const Scope& scope);
   // A function of pg_catalog, such as to_regclass(). `result` is null if it has failed.
   void add_call(const Scope& scope, const SystemFunction& function, const Row& arguments,
                 const Value* result);
   // A schema change that has changed nothing, such as DROP TABLE IF EXISTS.
   void add_statement(const Scope& scope, std::string_view text);
-  // `other` has only calls and statements. It is left empty.
+  // `other` has no reads of add_names(). It is left empty.
   void merge(CatalogReads& other);
 
   bool holds_in(Engine& engine, const std::shared_ptr<const Catalog>& catalog) const;
@@ -54,8 +57,10 @@ class CatalogReads {
     Scope scope;
     std::vector<std::shared_ptr<const PlanNames>> plans;  // Until there are many.
     absl::btree_set<NameRead> names;
+    absl::btree_set<NameRead> unchecked_names;
     absl::btree_set<Call> calls;
     absl::btree_set<std::string> statements;
+    bool has_whole_catalog = false;
   };
 
   // Returns null once the reads exceed their memory limit. Any change of the catalog then counts.

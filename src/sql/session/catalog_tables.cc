@@ -82,7 +82,7 @@ Task<Value> call_function(const SystemFunction* function, Session& session, Row 
   if (is_name_lookup(*function) &&
       session.get_routine_scope().sequence_check == SequenceCheck::schema_and_sequence) {
     for (const std::string& schema : list_named_schemas(*function, arguments[0])) {
-      if (session.get_catalog()->has_schema(schema))
+      if (session.get_unrecorded_catalog()->has_schema(schema))
         session.get_authorization().get_privileges().check_privilege(
             {identify_schema(schema), privilege::usage});
     }
@@ -177,13 +177,13 @@ bool has_seen_other_catalog(Session& session, std::uint64_t version) {
 }
 
 Type find_user_type_by_oid(Session& session, std::uint32_t oid) {
-  for (const auto& [name, type] : session.get_catalog()->get_types()) {
+  for (const auto& [name, type] : session.get_unrecorded_catalog()->get_types()) {
     if (type->is_domain) continue;
     for (const Type candidate : {type->column.type.id, get_array_type(type->column.type.id)}) {
       if (candidate.get_oid() == oid) return candidate;
     }
   }
-  const CatalogSnapshot snapshot(session.get_catalog(),
+  const CatalogSnapshot snapshot(session.get_unrecorded_catalog(),
                                  *make_prepare_environment(nullptr).system_objects,
                                  session.get_engine().database_name);
   const CatalogObject* object = snapshot.find_object(oid);
@@ -196,7 +196,7 @@ const CatalogSnapshot& get_catalog_snapshot(Session& session) {
   std::shared_ptr<const CatalogSnapshot>& snapshot =
       session.get_transaction_catalog().get_statement_snapshot();
   if (!snapshot) snapshot = make_snapshot(session, get_visible_catalog(session));
-  const SearchPath& path = session.get_catalog()->get_search_path();
+  const SearchPath& path = session.get_unrecorded_catalog()->get_search_path();
   if (snapshot->get_catalog().get_search_path() == path) return *snapshot;
 
   auto& variants = session.get_statement_memo().catalog_snapshots;

@@ -25,7 +25,7 @@ void check_can_cancel_job(Session& session, std::string_view user_name) {
   const std::string role = get_job_role(session, user_name);
   if (privileges.can_signal(role)) return;
   Error error(error_code::insufficient_privilege, "permission denied to cancel job");
-  error.detail = RolePrivileges(*session.get_catalog(), role).is_superuser()
+  error.detail = RolePrivileges(*session.get_unrecorded_catalog(), role).is_superuser()
                      ? "The job of an administrator needs the SUPERUSER attribute."
                      : "It needs the privileges of the job's user, or of pg_signal_backend.";
   throw error;

@@ -389,7 +389,7 @@ void PendingStatement::set_suspended_bytes(std::size_t byte_count) {
 
 SessionScope PendingStatement::get_session_scope() {
   Settings& settings = session_.get_settings();
-  return {session_.get_catalog(), session_.get_authorization().get_current_role(),
+  return {session_.get_unrecorded_catalog(), session_.get_authorization().get_current_role(),
           settings.get_search_path(), [&settings, snapshot = settings.take_snapshot()] {
             settings.restore_snapshot(snapshot);
           }};
@@ -459,8 +459,8 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
     co_await check;
   }
   scheduler.record_schema_lock();
-  transaction.begin_schema_change(session_.get_catalog());
-  const std::uint64_t version = session_.get_catalog()->get_version();
+  transaction.begin_schema_change(session_.get_unrecorded_catalog());
+  const std::uint64_t version = session_.get_unrecorded_catalog()->get_version();
   if (takes_lock && (version != planned_version || has_seen_other_catalog(session_, version))) {
     catalog.get_statement_snapshot().reset();
     throw OutdatedSchemaChange();

@@ -402,7 +402,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (first.get_state() != State::succeeded) return;
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
-    session_.get_transaction_catalog().record_delivery(first.get_position());
+    session_.get_transaction_catalog().record_delivery(first.get_position(), first.has_run_round());
     if (Cursor* cursor = first.get_cursor()) {
       const StatementResult page = std::move(first.get_result());
       const bool is_suspended = first.is_suspended();

@@ -36,7 +36,7 @@ class SchemaChange final : public Statement {
         session_(session),
         may_repeat_batch_(may_repeat_batch),
         first_plan_(plan_change(parsed_, session)),
-        first_version_(session.get_catalog()->get_version()) {
+        first_version_(session.get_unrecorded_catalog()->get_version()) {
     description_ = first_plan_->get_description();
   }
 
@@ -62,7 +62,7 @@ class SchemaChange final : public Statement {
                                                            : proto::PRECEDENCE_UNPRIVILEGED);
         }
         has_started = true;
-        const std::shared_ptr<const Catalog> before = session_.get_catalog();
+        const std::shared_ptr<const Catalog> before = session_.get_unrecorded_catalog();
         Task<StatementResult> execution = plan->execute(context, {});
         StatementResult result = co_await execution;
         if (is_block) co_await validate_catalog_reads(context);

@@ -177,7 +177,7 @@ template <typename T, typename Find, typename Use>
 Task<T> use_sequence(Session& session, Find find, Use use) {
   for (bool is_current = false;; is_current = true) {
     try {
-      const SequenceSet::Pointer found = find(*session.get_catalog());
+      const SequenceSet::Pointer found = find(*session.get_unrecorded_catalog());
       std::optional<Sequence> resolved;
       if (found->site_count == 0)
         resolved =
@@ -217,7 +217,15 @@ Task<Value> call_with_sequence(Session& session, Row arguments) {
   };
   Task<Value> call = use_sequence<Value>(
       session, find, [&](const Sequence& sequence) { return use(session, sequence, arguments); });
-  co_return co_await call;
+  TransactionCatalog& catalog = session.get_transaction_catalog();
+  try {
+    Value result = co_await call;
+    catalog.record_relation(arguments[0].get_string());
+    co_return result;
+  } catch (const Error& error) {
+    if (may_depend_on_catalog(error)) catalog.record_relation(arguments[0].get_string());
+    throw;
+  }
 }
 
 void check_writable(Session& session, const char* function) {
@@ -240,7 +248,7 @@ Task<Value> get_current_value(Session& session, const Sequence& sequence, const 
 Task<Value> get_last_session_value(Session& session, Row) {
   const SequenceHistory& history = session.get_sequence_history();
   const auto sequence =
-      session.get_catalog()->get_sequences().find_by_id(history.get_last_sequence_id());
+      session.get_unrecorded_catalog()->get_sequences().find_by_id(history.get_last_sequence_id());
   if (!sequence) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 "lastval is not yet defined in this session");

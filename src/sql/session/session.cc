@@ -86,7 +86,7 @@ Task<> Session::prepare_catalog() {
 
 const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
   const std::shared_ptr<const Catalog>& pinned = catalog_.get_pinned();
-  return pinned ? apply_search_path(pinned) : get_catalog();
+  return pinned ? apply_search_path(pinned) : get_unrecorded_catalog();
 }
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
@@ -127,7 +127,7 @@ void Session::run_planning_work(absl::FunctionRef<void()> work) {
 
 const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& statement) {
   if (!catalog_.get_pinned() || !statement.uses_catalog())
-    return plan_with_catalog(statement, get_catalog());
+    return plan_with_catalog(statement, get_unrecorded_catalog());
   if (catalog_.is_pin_final()) return plan_with_catalog(statement, get_planning_catalog());
   // A write needs the current catalog. A read that fails with the pinned one gets the current one's
   // error, or 40001 from its snapshot, so that the client retries.
@@ -143,7 +143,7 @@ const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& st
   } catch (const Error& error) {
     if (error.code.starts_with("5")) throw;  // A limit or a cancel.
   }
-  return plan_with_catalog(statement, get_catalog());
+  return plan_with_catalog(statement, get_unrecorded_catalog());
 }
 
 const std::shared_ptr<const Statement>& Session::plan_with_catalog(
@@ -296,7 +296,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
       prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
   check_writable(plan->get_description());
   settings_.forbid_read_write_mode();
-  const std::shared_ptr<const Catalog> earlier_catalog = get_catalog();
+  const std::shared_ptr<const Catalog> earlier_catalog = get_unrecorded_catalog();
   scheduler_.start_statement(
       std::move(plan), {},
       is_whole_transaction_ && parsed.node->node_case != PG_QUERY__NODE__NODE_DO_STMT);
@@ -390,7 +390,12 @@ void Session::cancel_statement() {
   scheduler_.cancel(Error(error_code::query_canceled, "canceling statement due to user request"));
 }
 
-const std::shared_ptr<const Catalog>& Session::get_catalog() const {
+const std::shared_ptr<const Catalog>& Session::get_catalog() {
+  catalog_.record_whole_catalog();
+  return get_unrecorded_catalog();
+}
+
+const std::shared_ptr<const Catalog>& Session::get_unrecorded_catalog() const {
   return apply_search_path(catalog_.get_current());
 }
 

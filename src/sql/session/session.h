@@ -165,8 +165,12 @@ class Session {
   }
   const RoutineScope& get_routine_scope() const { return *routine_scope_; }
 
-  // Has the search path of get_routine_scope(), or else the session's.
-  const std::shared_ptr<const Catalog>& get_catalog() const;
+  // Has the search path of get_routine_scope(), or else the session's. It adds all of the catalog
+  // to the transaction's read set, so any concurrent schema change then conflicts.
+  const std::shared_ptr<const Catalog>& get_catalog();
+  // For a caller that records a narrower read, or checks a privilege, or only labels a result that
+  // is not transactional.
+  const std::shared_ptr<const Catalog>& get_unrecorded_catalog() const;
   // Returns `source` with the search path of get_catalog(), until the next call of either.
   const std::shared_ptr<const Catalog>& apply_search_path(
       const std::shared_ptr<const Catalog>& source) const;

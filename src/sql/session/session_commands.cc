@@ -118,6 +118,7 @@ void execute_vacuum(Session& session, const PgQuery__VacuumStmt& statement) {
 void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& statement) {
   warn_outside_block(session, "SET CONSTRAINTS");
   TransactionState& transaction = session.get_transaction();
+  TransactionCatalog& catalog = session.get_transaction_catalog();
   const auto set_mode = [&](std::uint64_t foreign_key_id) {
     transaction.get_deferred_checks().set_mode(foreign_key_id, statement.deferred != 0,
                                                transaction.get_statement_count());
@@ -126,14 +127,17 @@ void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& s
   for (const PgQuery__Node* node : std::span(statement.constraints, statement.n_constraints)) {
     const std::string_view name = node->range_var->relname;
     bool is_found = false;
-    for (const auto& [table_name, table] : session.get_catalog()->get_tables()) {
-      const std::string_view schema = session.get_catalog()->split_name(table_name).schema;
+    for (const auto& [table_name, table] : session.get_unrecorded_catalog()->get_tables()) {
+      const std::string_view schema =
+          session.get_unrecorded_catalog()->split_name(table_name).schema;
       const bool is_searched =
           is_set(node->range_var->schemaname)
               ? schema == node->range_var->schemaname
-              : std::ranges::count(session.get_catalog()->get_search_path(), schema) != 0;
+              : std::ranges::count(session.get_unrecorded_catalog()->get_search_path(), schema) !=
+                    0;
       if (!is_searched || !table->has_constraint(name)) continue;
       is_found = true;
+      catalog.record_relation(session.get_unrecorded_catalog()->format_qualified_name(table_name));
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       if (key != table->foreign_keys.end() && key->is_deferrable) {
         set_mode(key->id);

@@ -49,9 +49,10 @@ Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& r
       privileges.has_privileges_of(predefined_role::read_all_data))
     co_return;
   for (Row& row : rows) {
-    const auto table = table_index < row.size() && !row[table_index].is_null()
-                           ? session.get_catalog()->find_table(row[table_index].get_string())
-                           : nullptr;
+    const auto table =
+        table_index < row.size() && !row[table_index].is_null()
+            ? session.get_unrecorded_catalog()->find_table(row[table_index].get_string())
+            : nullptr;
     if (!table || (privileges.get_privileges(identify_object(*table)) & privilege::select) == 0)
       row[key_index] = Value();
   }

@@ -45,7 +45,7 @@ Task<std::shared_ptr<const ClusterSizes>> get_cluster_sizes(Session& session) {
   if (const auto& cached = session.get_statement_memo().sizes) co_return cached;
   co_await session.get_transaction_catalog().refresh(/*checks_privileges=*/false);
   auto result = std::make_shared<ClusterSizes>();
-  result->catalog = session.get_catalog();
+  result->catalog = session.get_unrecorded_catalog();
   std::vector<KeySpace> key_spaces;
   proto::SiteCall call;
   call.set_name(std::string(kv::site_call::estimate_sizes));
@@ -76,7 +76,8 @@ Task<Value> get_relation_size(Session& session, Row arguments) {
   const bool is_name = argument.get_kind() == ValueKind::string;
   if (!is_name && argument.get_kind() != ValueKind::integer) co_return Value();
   const std::shared_ptr<const ClusterSizes> sizes = co_await get_cluster_sizes(session);
-  const Catalog& catalog = *session.get_catalog();
+  if (is_name) session.get_transaction_catalog().record_relation(argument.get_string());
+  const Catalog& catalog = is_name ? *session.get_unrecorded_catalog() : *session.get_catalog();
   std::string name = is_name ? catalog.resolve_text(NameKind::relation, argument.get_string()) : "";
   if (const CatalogObject* object =
           is_name ? nullptr : get_catalog_snapshot(session).find_object(argument.get_integer()))
@@ -105,6 +106,7 @@ Task<Value> get_database_size(Session& session, Row arguments) {
                 arguments[0].get_string());
   }
   const std::shared_ptr<const ClusterSizes> sizes = co_await get_cluster_sizes(session);
+  session.get_transaction_catalog().record_whole_catalog();
   std::int64_t byte_count = 0;
   for (const auto& [name, table] : sizes->catalog->get_tables())
     byte_count += sizes->sum_bytes(table->indexes);
@@ -113,6 +115,7 @@ Task<Value> get_database_size(Session& session, Row arguments) {
 
 Task<std::vector<Row>> read_table_sizes(Session& session, const VirtualTable&) {
   const std::shared_ptr<const ClusterSizes> sizes = co_await get_cluster_sizes(session);
+  session.get_transaction_catalog().record_whole_catalog();
   std::vector<Row> rows;
   for (std::size_t index = 0; index < sizes->sites.size(); ++index) {
     for (const auto& [name, table] : sizes->catalog->get_tables()) {

@@ -332,6 +332,33 @@ SiteSet TransactionCatalog::read_sites(SiteRole role) {
   return sites;
 }
 
+// Returns null if the read need not be recorded.
+const CatalogReads::Scope* TransactionCatalog::begin_function_read() {
+  // A snapshot's reads are validated at its timestamp, and a function has used a later catalog.
+  if (changed_ || get_pinned() || !session_.get_transaction().is_open() ||
+      session_.get_scheduler().has_committed())
+    return nullptr;
+  begin_read(get_committed(), /*is_confirmed=*/true);
+  return &get_scope(get_committed());
+}
+
+void TransactionCatalog::record_relation(std::string_view text) {
+  const CatalogReads::Scope* scope = begin_function_read();
+  if (scope == nullptr) return;
+  try {
+    const auto [schema, relation] = parse_qualified_name(text);
+    pending_reads_.add_unchecked_name(
+        *scope, {NameKind::relation, std::string(schema), std::string(relation)});
+  } catch (const Error&) {
+    return;  // A malformed name fails in every catalog.
+  }
+}
+
+void TransactionCatalog::record_whole_catalog() {
+  if (const CatalogReads::Scope* scope = begin_function_read())
+    pending_reads_.add_whole_catalog(*scope);
+}
+
 void TransactionCatalog::record_skipped_change(const Pointer& catalog, std::string_view text) {
   if (changed_) return;
   begin_read(catalog, true);
@@ -357,19 +384,27 @@ void TransactionCatalog::mark_reads_confirmed() {
   for (PendingPlan& plan : pending_plans_) plan.is_confirmed = true;
 }
 
-void TransactionCatalog::record_delivery(std::uint64_t statement_number) {
+void TransactionCatalog::record_delivery(std::uint64_t statement_number, bool are_tables_checked) {
   if (!pending_reads_.is_empty()) delivered_reads_.merge(pending_reads_);
   delivered_site_reads_.merge(pending_site_reads_);
   if (statement_number >= site_read_statement_) pending_site_reads_ = {};
   auto end = pending_plans_.begin();
   for (; end != pending_plans_.end() && end->statement_number <= statement_number; ++end) {
-    if (end->statement_number != 0) delivered_reads_.add_names(end->scope, std::move(end->names));
+    if (end->statement_number == 0) continue;
+    if (are_tables_checked) {
+      delivered_reads_.add_names(end->scope, std::move(end->names));
+    } else {
+      for (const NameRead& read : end->names->reads)
+        delivered_reads_.add_unchecked_name(end->scope, read);
+    }
   }
   pending_plans_.erase(pending_plans_.begin(), end);
 }
 
-void TransactionCatalog::record_failure() {
-  has_unconfirmed_reads_ ? discard_undelivered_reads() : record_delivery(UINT64_MAX);
+void TransactionCatalog::record_failure(const Error& error) {
+  if (has_unconfirmed_reads_) return discard_undelivered_reads();
+  if (error.code == error_code::insufficient_privilege) record_whole_catalog();
+  record_delivery(UINT64_MAX, /*are_tables_checked=*/!may_depend_on_catalog(error));
 }
 
 void TransactionCatalog::discard_undelivered_reads() {

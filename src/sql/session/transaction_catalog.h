@@ -104,6 +104,10 @@ class TransactionCatalog {
                    const Row& arguments, const Value* result);
   void record_site_reads(const SiteReads& reads, std::uint64_t statement_number);
   SiteSet read_sites(SiteRole role);
+  // These are for a function or command, which has refreshed get_current() as far as it needs.
+  // `text` is such as 'public."Orders"'.
+  void record_relation(std::string_view text);
+  void record_whole_catalog();
   // `catalog` is the one that it was planned with.
   void record_skipped_change(const Pointer& catalog, std::string_view text);
   // Planning has failed after these look-ups. They count if the error reaches confirm_error().
@@ -116,10 +120,11 @@ class TransactionCatalog {
   void discard_pending_calls() { pending_reads_.clear(); }
 
   bool has_unconfirmed_reads() const { return has_unconfirmed_reads_; }
-  // The client has received the results of the statements through `statement_number`.
-  void record_delivery(std::uint64_t statement_number);
+  // The client has received the results of the statements through `statement_number`. Without
+  // `are_tables_checked`, no site has checked the versions of that statement's tables.
+  void record_delivery(std::uint64_t statement_number, bool are_tables_checked);
   // The client receives an error, and the transaction may continue from a savepoint.
-  void record_failure();
+  void record_failure(const Error& error);
   // The other statements will run again.
   void discard_undelivered_reads();
   // True if the reads hold in the gateway's cached catalog.
@@ -164,6 +169,7 @@ class TransactionCatalog {
   Task<> pin_snapshot_catalog();
   void begin_read(const Pointer& catalog, bool is_confirmed);
   void record_plan(const StatementDescription& plan, std::uint64_t statement_number);
+  const CatalogReads::Scope* begin_function_read();
   void mark_reads_confirmed();
   std::uint64_t get_target_version() const;
   NameChange compare_reads(const Pointer& definitions, const Catalog& privileges) const;

@@ -83,7 +83,7 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
 
 Task<> Session::run_deferred_checks(bool is_commit) {
   std::shared_ptr<const Statement> checks =
-      transaction_.get_deferred_checks().prepare_checks(*get_catalog(), is_commit);
+      transaction_.get_deferred_checks().prepare_checks(*get_unrecorded_catalog(), is_commit);
   if (!checks) co_return;
   scheduler_.start_statement(std::move(checks), {}, false);
   co_await scheduler_.finish_statements();

@@ -32,7 +32,7 @@ void TransactionState::fail(const Error& error) {
   }
   status_ = TransactionStatus::failed;
   catalog_.end_attempt();
-  catalog_.record_failure();
+  catalog_.record_failure(error);
   if (savepoints_.empty()) {
     scheduler_.abort();
     advisory_locks_.release_locks(true);

@@ -13,14 +13,19 @@ CREATE FUNCTION get_owner() RETURNS text LANGUAGE sql SECURITY DEFINER
     AS 'SELECT current_user::text'"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read set lacks these reads")
 @pytest.mark.parametrize("statement, change", [
     ("SELECT pg_get_serial_sequence('notes', 'id')", "ALTER SEQUENCE notes_id_seq RENAME TO ids"),
     ("SELECT pg_relation_size('notes')", "DROP TABLE notes"),
     ("SELECT get_owner()", "ALTER FUNCTION get_owner OWNER TO clerk"),
     ("SELECT author FROM notes", "ALTER TABLE notes ADD author text"),
     ("SELECT nextval('tickets')", "CREATE SEQUENCE tickets"),
-], ids=["serial_sequence", "size", "owner", "missing_column", "missing_sequence"])
+    ("SELECT nextval('notes_id_seq')", "ALTER SEQUENCE notes_id_seq RENAME TO ids"),
+    ("SELECT has_table_privilege('clerk', 'notes', 'SELECT')", "GRANT SELECT ON notes TO clerk"),
+    ("SELECT count(*) FROM interlock_table_sizes", "CREATE TABLE labels (id integer)"),
+    ("EXPLAIN SELECT * FROM notes WHERE id = 1", "CREATE INDEX ON notes (id)"),
+    ("SET LOCAL ROLE clerk; SELECT * FROM notes", "GRANT SELECT ON notes TO clerk"),
+], ids=["serial_sequence", "size", "owner", "missing_column", "missing_sequence", "sequence_name",
+        "privilege_function", "size_view", "explain", "missing_privilege"])
 def test_transaction_does_not_see_half_of_a_migration(start_cluster, statement, change):
     cluster = start_cluster()
     user, migrator = cluster.connect(), cluster.connect()
