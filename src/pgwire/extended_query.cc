@@ -444,11 +444,13 @@ Task<> CommandProcessor::execute_portal(MessageReader reader) {
   // so if other statements follow, its whole result is buffered instead, unless that could be
   // noticed.
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
+  // A locking query omits the rows that are changed before their fetch. Drivers name such a portal.
+  const bool outlasts_writes = portal.get_description().has_locked_rows && !name.empty();
   const bool is_lazy =
       row_limit != 0 && portal.prepared->statement->get_kind() == sql::StatementKind::planned &&
-      portal.get_description().effect == sql::StatementEffect::read &&
+      (portal.get_description().effect == sql::StatementEffect::read || outlasts_writes) &&
       portal.get_description().returns_rows &&
-      (portal.get_description().pauses_before_rows ||
+      (outlasts_writes || portal.get_description().pauses_before_rows ||
        portal.get_description().has_fallible_outputs ||
        std::ranges::find(unread, frontend::execute, &Message::type) == unread.end());
   return portal.was_executed || is_lazy ? continue_portal(portal, name, row_limit)

@@ -76,6 +76,8 @@ struct Scan : TableColumns {
   // If set, it sees no write that follows the start of this statement. The client's is 0.
   std::optional<std::uint32_t> statement_index;
   bool needs_later_writes = false;  // It must see them, so it cannot share an operation with those.
+  // It has a locking clause, and omits the rows that its own statement has changed.
+  bool omits_changed_rows = false;
 };
 
 // No input. SELECT without FROM has one row and no columns.
@@ -371,8 +373,9 @@ struct LogicalPlan {
   std::shared_ptr<const ScopeChanges> scope_changes;  // Null if no routine can run after one.
   // A scan with statement_index 0 can follow a write of the plan, and not only one beside a cursor.
   bool reads_after_write = false;
-  bool is_nested = false;  // See PrepareEnvironment.
-  bool uses_xid = false;   // It needs cluster version 5.
+  std::uint32_t statement_index_count = 1;  // Every statement_index is below it.
+  bool is_nested = false;                   // See PrepareEnvironment.
+  bool uses_xid = false;                    // It needs cluster version 5.
 };
 
 // Visits the roots of the node's own expressions.

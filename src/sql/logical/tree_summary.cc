@@ -26,7 +26,10 @@ class Summarizer {
         is_in_volatile_routine_ && (node.get_if<logical::Scan>() != nullptr ||
                                     node.get_if<logical::ExternalScan>() != nullptr);
     visit_expressions(node, [&](const Expression& expression) { add_expression(expression); });
-    if (const auto* scan = node.get_if<logical::Scan>()) summary_.scans.push_back(scan);
+    if (const auto* scan = node.get_if<logical::Scan>()) {
+      summary_.scans.push_back(scan);
+      summary_.needs_gateway |= scan->omits_changed_rows;
+    }
     if (const auto* reference = node.get_if<logical::TableReference>()) {
       summary_.free_tables.insert(reference->table_index);
     }

@@ -167,6 +167,8 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     environment.is_read_only = current.is_read_only;
     environment.min_clock_time = std::max(environment.min_clock_time, current.min_clock_time);
     if (self.has_cursor) self.cursor_state = context.get_cursor_state();
+    if (self.has_cursor && self.write_footprint)
+      self.write_footprint->merge_footprint(context.take_cursor_footprint());
     if (std::exchange(self.has_waited_, false)) gateway_work = max_gateway_work;
   }
 }
@@ -344,6 +346,7 @@ RequestPointer Execution::submit_secondary(SiteOperations operations,
   for (const SiteOperation& added : operations) {
     queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
     is_clock_sample_queued_ |= added.operation.samples_clock();
+    if (write_footprint) write_footprint->add_operation(added.operation);
   }
   replication_.add_operations(operations, queued_operations_.size());
   if (step) trace->add_step(std::move(*step), queued_operations_.size(), operations.size());

@@ -20,6 +20,7 @@
 #include "sql/plan/replication.h"
 #include "sql/plan/scope_tracker.h"
 #include "sql/plan/statement.h"
+#include "sql/plan/write_footprint.h"
 
 namespace interlock::sql {
 
@@ -166,9 +167,10 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_fetching_one_row = false;  // The cursor of a routine runs (routine_cursor.h).
   std::span<const std::uint32_t> routine_subqueries;  // A write beside the cursor outdates these.
   NumberedStatements numbered_statements;
-  std::uint64_t max_row_count = no_row_limit;   // A longer result is an error.
-  std::unique_ptr<PlanTrace> trace;             // Only for EXPLAIN.
-  std::unique_ptr<ScopeTracker> scope_tracker;  // Only for a plan with scope changes.
+  std::unique_ptr<WriteFootprint> write_footprint;  // Only for a plan with a LockedRowCheck.
+  std::uint64_t max_row_count = no_row_limit;       // A longer result is an error.
+  std::unique_ptr<PlanTrace> trace;                 // Only for EXPLAIN.
+  std::unique_ptr<ScopeTracker> scope_tracker;      // Only for a plan with scope changes.
   std::vector<ReadMemo*> read_memos;
   ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
 

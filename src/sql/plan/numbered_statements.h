@@ -26,6 +26,7 @@ class NumberedStatements {
 
   // Sets the statement_number and min_read_statement_number of `operations`, which may write.
   void annotate_writes(SiteOperations& operations) const;
+  std::uint64_t get_number(std::uint32_t index) const { return statements_.at(index).number; }
   // Returns 0 if the read needs no number. Throws Error.
   std::uint64_t get_read_number(const Execution& execution,
                                 std::optional<std::uint32_t> index) const;

@@ -10,6 +10,7 @@
 #include "sql/plan/clock_wait.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
+#include "sql/plan/locked_row_check.h"
 #include "sql/plan/numbered_statements.h"
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
@@ -127,7 +128,13 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       allows_paging_(!has_interleaved_write(plan)),
       is_for_cursor_(is_for_cursor),
       clock_conditions_(plan, version),
-      statements_{{&plan.root, plan.reads_after_write ? std::optional(0U) : std::nullopt}} {}
+      statements_{{&plan.root, plan.reads_after_write ? std::optional(0U) : std::nullopt}} {
+  const TreeSummary summary = summarize(plan.root);
+  has_scan_that_omits_rows_ =
+      std::ranges::any_of(summary.scans, &logical::Scan::omits_changed_rows);
+  if (is_for_cursor && version >= ClusterVersion::v5 && !summary.has_write)
+    locked_cursor_rows_ = find_locked_rows(plan.root);
+}
 
 OperatorPointer GatewayCompiler::compile(const LogicalNode& node, const Demand& demand) {
   check_stack_depth();
@@ -145,12 +152,55 @@ OperatorPointer GatewayCompiler::compile_statement(const LogicalNode& node, cons
   return index ? add_statement_number(std::move(statement), *index) : std::move(statement);
 }
 
-OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
+OperatorPointer GatewayCompiler::place_query(const LogicalNode& node, const Demand& demand) {
   const bool stays_at_gateway =
-      is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0]);
+      (is_for_cursor_ && is_fallible_projection(node) && !is_single_row(node.inputs[0])) ||
+      (locked_cursor_rows_ != nullptr && locked_cursor_rows_ != &node &&
+       locked_cursor_rows_ == find_locked_rows(node));
   OperatorPointer placed =
       stays_at_gateway ? compile_node(node, demand) : place_fragment(node, demand);
-  if (!placed) placed = compile_in_parts(node, demand);
+  return placed ? std::move(placed) : compile_in_parts(node, demand);
+}
+
+// The check is above all nodes that pass on the locked rows, so that it follows their writes.
+OperatorPointer GatewayCompiler::place_locked_row_check(const LogicalNode& node, Demand demand) {
+  const bool is_cursor = &node == locked_cursor_rows_;
+  if (!is_cursor && !has_scan_that_omits_rows_) return nullptr;
+  std::vector<const logical::Scan*> scans = list_locked_scans(node, /*enters_limits=*/is_cursor);
+  std::erase_if(scans, [&](const logical::Scan* scan) {
+    return !(is_cursor || scan->omits_changed_rows) || checked_scans_.contains(scan->first_column);
+  });
+  if (scans.empty()) return nullptr;
+  const ScopedValue outer_scans(checked_scans_, checked_scans_);
+  for (const logical::Scan* scan : scans) checked_scans_.insert(scan->first_column);
+  const std::shared_ptr<const LockedRowCheck> check =
+      make_locked_row_check(scans, is_cursor ? 0 : *scans.front()->statement_index);
+  demand.columns.insert(check->get_key_columns().begin(), check->get_key_columns().end());
+  // SKIP LOCKED may omit any row, and must not claim more than the limit.
+  if (!has_skipping_scan(get_plan(), node)) demand.row_bound.reset();
+
+  OperatorPointer rows = place_query(node, demand);
+  const auto is_unchanged = [check](Frame& frame) {
+    Execution& execution = Execution::from(frame);
+    return LockedRowCheck::are_rows_unchanged(execution, check->submit_reads(execution));
+  };
+  if (!must_wait_for_fetch(node) && !has_side_effects(node)) {
+    if (is_cursor)
+      rows = add_materialization(std::move(rows), {select_output_columns(node, demand.columns)});
+    rows = add_read_ahead(std::move(rows), node, demand, is_unchanged);
+  }
+  return add_unchanged_row_filter(std::move(rows), is_unchanged);
+}
+
+std::shared_ptr<const LockedRowCheck> GatewayCompiler::make_locked_row_check(
+    std::span<const logical::Scan* const> scans, std::uint32_t statement_index) {
+  has_locked_row_check_ = true;
+  return std::make_shared<const LockedRowCheck>(scans, statement_index);
+}
+
+OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const Demand& demand) {
+  OperatorPointer placed = place_locked_row_check(node, demand);
+  if (!placed) placed = place_query(node, demand);
   MaterializationPlan plan;
   if (const auto* call = node.get_if<logical::Call>(); call != nullptr && call->is_cacheable) {
     const ColumnSet arguments = summarize(node).free_columns;
@@ -474,7 +524,7 @@ OperatorPointer GatewayCompiler::place_group(const LogicalNode& node) {
   const auto* group = node.get_if<logical::Group>();
   if (group == nullptr || !has_partial_form(*group)) return nullptr;
   const auto* scan = find_pipeline_source(node.inputs[0], false).get_if<logical::Scan>();
-  if (scan == nullptr) return nullptr;
+  if (scan == nullptr || scan->omits_changed_rows) return nullptr;
   FlatPipeline pipeline(node.inputs[0]);
   SubqueryExtractor subqueries(*this);
   ProgramDefinition definition{.is_for_update = scan->is_for_update,

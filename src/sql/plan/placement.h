@@ -14,6 +14,8 @@
 
 namespace interlock::sql {
 
+class LockedRowCheck;
+
 // Compiles a plan for a gateway, and decides which parts of it run at sites.
 //
 // From the root down, the largest part that can run at the sites of its first scan goes there: as a
@@ -28,6 +30,8 @@ class GatewayCompiler final : public PlanCompiler {
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
   ClusterVersion get_cluster_version() const { return version_; }
+  // True if the operators so far need Execution::write_footprint.
+  bool has_locked_row_check() const { return has_locked_row_check_; }
 
  private:
   // The result of a write: RETURNING at the site, and columns of its input.
@@ -41,7 +45,11 @@ class GatewayCompiler final : public PlanCompiler {
 
   OperatorPointer compile_statement(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_query(const LogicalNode& node, const Demand& demand);
-  // Each place_ method returns null if `node` does not have its form.
+  OperatorPointer place_query(const LogicalNode& node, const Demand& demand);
+  std::shared_ptr<const LockedRowCheck> make_locked_row_check(
+      std::span<const logical::Scan* const> scans, std::uint32_t statement_index);
+  // Each further place_ method returns null if `node` does not have its form.
+  OperatorPointer place_locked_row_check(const LogicalNode& node, Demand demand);
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_program(const LogicalNode& node, const Demand& demand);
@@ -94,6 +102,11 @@ class GatewayCompiler final : public PlanCompiler {
   bool allows_paging_;
   bool is_for_cursor_;
   ClockConditions clock_conditions_;
+  const LogicalNode* locked_cursor_rows_ = nullptr;  // See find_locked_rows().
+  bool has_scan_that_omits_rows_ = false;
+  bool has_locked_row_check_ = false;
+  std::uint32_t next_statement_index_ = get_plan().statement_index_count;
+  ColumnSet checked_scans_;  // By first column: those with a check above the current node.
   // Set while the two plans of make_subquery_fallback() are compiled.
   enum class SubqueryTiming { undecided, eager, lazy };
   SubqueryTiming subquery_timing_ = SubqueryTiming::undecided;

@@ -33,6 +33,8 @@ struct ExecutablePlan : CompiledPlan {
   bool is_write = false;
   bool has_write = false;  // Unlike is_write, also under EXPLAIN.
   bool pauses_before_rows = false;
+  bool locks_rows_at_open = false;  // It starts before its first pause.
+  bool has_locked_row_check = false;
   bool reads_clock = false;
   bool is_nested = false;
   LateReads late_reads{};
@@ -91,8 +93,9 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     execution.numbered_statements.begin_cursor(execution);
     for (const VirtualTable* table : plan.catalog_tables) preload_catalog_table(execution, *table);
   }
-  if (plan.pauses_before_rows && execution.cursor_state.requested_row_count == 0)
-    wait_for_first_fetch(plan, execution);
+  const bool pauses_at_open =
+      plan.pauses_before_rows && execution.cursor_state.requested_row_count == 0;
+  if (pauses_at_open && !plan.locks_rows_at_open) wait_for_first_fetch(plan, execution);
   const auto add_row = [&] {
     if (++result.row_count > execution.max_row_count) {
       throw_error(error_code::feature_not_supported,
@@ -109,7 +112,9 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     return true;
   };
   try {
-    plan.root->start_and_run(execution, add_row);
+    plan.root->start(execution);
+    if (pauses_at_open && plan.locks_rows_at_open) execution.send_page();
+    plan.root->run(execution, add_row);
   } catch (const Error& error) {
     if (!execution.has_cursor || plan.has_write || !execution.can_defer_error(error)) throw;
     result.next_row_error = std::make_shared<const Error>(error);
@@ -175,6 +180,7 @@ class PlannedStatement final : public Statement {
     execution->is_write = plan->is_write && !context.get_environment().is_read_only;
     execution->reads_clock = plan->reads_clock;
     execution->is_nested = plan->is_nested;
+    if (plan->has_locked_row_check) execution->write_footprint = std::make_unique<WriteFootprint>();
     if (plan->is_nested) execution->continuation = Continuation::more_rounds;
     if (!plan->scope_changes || explain_mode_ == ExplainMode::plan)
       return run_execution(execution, context);
@@ -228,8 +234,8 @@ class PlannedStatement final : public Statement {
   const std::shared_ptr<const ExecutablePlan>& get_plan(const StatementContext& context) const {
     if (!logical_plan_) return plan_;
     const ClusterVersion version = context.get_cluster_version();
-    const bool has_cursor_plan =
-        description_.pauses_before_rows || description_.has_fallible_outputs;
+    const bool has_cursor_plan = description_.pauses_before_rows ||
+                                 description_.has_fallible_outputs || description_.has_locked_rows;
     const bool is_for_cursor = has_cursor_plan && context.has_cursor();
     std::shared_ptr<const ExecutablePlan>& plan = is_for_cursor ? cursor_plan_ : plan_;
     if (!plan || plan->version != version)
@@ -270,7 +276,11 @@ class PlannedStatement final : public Statement {
     });
     const TreeSummary summary = summarize_tree(logical, logical.root);
     plan->has_write = summary.has_write;
-    plan->pauses_before_rows = is_for_cursor && description_.pauses_before_rows;
+    plan->has_locked_row_check = compiler.has_locked_row_check();
+    plan->locks_rows_at_open = is_for_cursor && description_.has_locked_rows &&
+                               !description_.pauses_before_rows && version >= ClusterVersion::v5;
+    plan->pauses_before_rows =
+        (is_for_cursor && description_.pauses_before_rows) || plan->locks_rows_at_open;
     if (plan->pauses_before_rows) prepare_pauses(logical, summary, *plan);
     plan->reads_clock = summary.reads_clock;
     if (summary.observes_clock) plan->root = add_lock_wait(std::move(plan->root));

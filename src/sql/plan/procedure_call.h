@@ -9,6 +9,8 @@
 
 namespace interlock::sql {
 
+class LockedRowCheck;
+
 // One SQL statement of a PL/pgSQL routine.
 struct ProcedureStatement {
   OperatorPointer root;
@@ -19,6 +21,9 @@ struct ProcedureStatement {
   bool is_counted_at_site = false;
   bool has_limit_of_one = false;  // The exception: it has no second row.
   bool may_lock_rows = false;     // It reads or changes existing rows.
+  // For a cursor or a loop with a locking clause, in a routine that writes.
+  std::shared_ptr<const LockedRowCheck> locked_rows;
+  bool prefetches_rows = false;  // It is the query of a FOR loop, without a cursor.
   // It is the query of a cursor, and each fetch computes one row. The rest applies only then.
   bool is_lazy = false;
   std::optional<std::uint32_t> index;             // As in logical::RoutineStatement.

@@ -2,6 +2,7 @@
 
 #include "sql/parse/nodes.h"
 #include "sql/plan/clock_wait.h"
+#include "sql/plan/locked_row_check.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/procedure_call.h"
 
@@ -67,6 +68,14 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
     const bool is_lazy = source.is_lazy_cursor && version_ >= ClusterVersion::v5;
     if (is_lazy) statements_[&input].reset();  // OPEN takes the number, before the start.
     const ScopedValue for_cursor(is_for_cursor_, is_for_cursor_ || is_lazy);
+    std::shared_ptr<const LockedRowCheck> locked_rows;
+    if (const LogicalNode* rows = is_loop && !step.sets_status ? find_locked_rows(input) : nullptr;
+        rows != nullptr && summarize(node).has_write) {
+      locked_rows = make_locked_row_check(list_locked_scans(*rows, /*enters_limits=*/true),
+                                          is_lazy ? *source.index : next_statement_index_++);
+      demand.columns.insert(locked_rows->get_key_columns().begin(),
+                            locked_rows->get_key_columns().end());
+    }
     statements[step.index] = {
         .root = needs_all_rows
                     ? compile(input, demand)
@@ -77,6 +86,8 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
         .is_counted_at_site = is_write(input) || is_plain_read(input),
         .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input),
         .may_lock_rows = summary.may_lock_existing_rows(),
+        .locked_rows = std::move(locked_rows),
+        .prefetches_rows = step.kind == procedure::StepKind::query_loop && !step.is_cursor_loop,
         .is_lazy = is_lazy,
         .index = source.index};
     for (const std::uint32_t index : summary.subqueries) {

@@ -2,13 +2,21 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/plan/locked_row_check.h"
+
 namespace interlock::sql {
 
 void RoutineCursor::read_all_rows() {
+  const LockedRowCheck* check = statement_.locked_rows.get();
   statement_.root->run(execution_, [&] {
-    rows_.add_row(columns_);
+    record_.clear();
+    if (check != nullptr) execution_.save_columns(check->get_key_columns(), record_);
+    execution_.save_columns(columns_, record_);
+    rows_.add_record(record_);
     return true;
   });
+  if (check != nullptr)
+    execution_.numbered_statements.begin_statement(execution_, check->get_statement_index());
   reader_.emplace(rows_);
 }
 
@@ -22,7 +30,14 @@ void RoutineCursor::defer_rows() {
 }
 
 bool RoutineCursor::fetch_row(std::string_view& record) {
-  if (reader_) return reader_->read_record(record);
+  if (reader_ && !statement_.locked_rows) return reader_->read_record(record);
+  if (reader_) {
+    if (unchanged_records_.empty()) fetch_unchanged_rows();
+    if (unchanged_records_.empty()) return false;
+    record = record_ = std::move(unchanged_records_.back());
+    unchanged_records_.pop_back();
+    return true;
+  }
   if (has_ended_) return false;
   if (std::exchange(write_count_, execution_.get_write_count()) != execution_.get_write_count())
     execution_.clear_subquery_results(statement_.routine_subqueries);
@@ -35,13 +50,40 @@ bool RoutineCursor::fetch_row(std::string_view& record) {
 }
 
 void RoutineCursor::close() {
-  if (reader_ || std::exchange(has_ended_, true)) return;
+  if (std::exchange(has_ended_, true)) return;
+  if (statement_.locked_rows)
+    execution_.numbered_statements.end_statement(statement_.locked_rows->get_statement_index());
+  if (reader_) return;
   execution_.discard_coroutine(&statement_);
   if (statement_.index) execution_.numbered_statements.end_statement(*statement_.index);
 }
 
+// As in PostgreSQL, a loop over a query fetches 10 rows, and then 50 at a time.
+void RoutineCursor::fetch_unchanged_rows() {
+  const LockedRowCheck& check = *statement_.locked_rows;
+  std::size_t row_count = 1;
+  if (statement_.prefetches_rows) row_count = std::exchange(has_fetched_, true) ? 50 : 10;
+  std::vector<std::pair<std::string, LockedRowCheck::Reads>> candidates;
+  do {
+    candidates.clear();
+    for (std::string_view record; unchanged_records_.size() + candidates.size() < row_count &&
+                                  reader_->read_record(record);) {
+      record = execution_.load_columns(check.get_key_columns(), record);
+      candidates.emplace_back(record, check.submit_reads(execution_));
+    }
+    for (auto& [record, reads] : candidates) {
+      if (LockedRowCheck::are_rows_unchanged(execution_, reads))
+        unchanged_records_.push_back(std::move(record));
+    }
+  } while (!candidates.empty());
+  std::ranges::reverse(unchanged_records_);
+}
+
 void RoutineCursor::run_lazily() {
   statement_.root->start_and_run(execution_, [this] {
+    if (statement_.locked_rows && !LockedRowCheck::are_rows_unchanged(
+                                      execution_, statement_.locked_rows->submit_reads(execution_)))
+      return true;
     record_.clear();
     execution_.save_columns(columns_, record_);
     execution_.wait_for_queue();  // An exception handler of the routine would discard the queue.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
@@ -29,6 +30,7 @@ class RoutineCursor {
   void close();
 
  private:
+  void fetch_unchanged_rows();
   void run_lazily();
   void swap_parameters();
 
@@ -37,6 +39,9 @@ class RoutineCursor {
   const ColumnIds& columns_;
   Spool rows_;
   std::optional<Spool::Reader> reader_;  // Absent if the rows are deferred.
+  // With ProcedureStatement::locked_rows: the records that have passed that check, the next last.
+  std::vector<std::string> unchanged_records_;
+  bool has_fetched_ = false;
   Row parameters_;
   std::string record_;
   std::uint64_t write_count_ = 0;  // Execution::get_write_count() at the last fetch.

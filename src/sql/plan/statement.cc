@@ -12,6 +12,7 @@
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
 #include "sql/plan/lock_statement.h"
+#include "sql/plan/locked_row_check.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/rewrite/rewrite.h"
@@ -122,6 +123,8 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
     plan.scope_changes =
         std::make_shared<ScopeChanges>(std::move(context.shared->scopes.get_changes()));
   rewrite_plan(plan, environment.estimate_row_count);
+  description.has_locked_rows = description.command == "SELECT" && !description.changes_rows &&
+                                find_locked_rows(plan.root) != nullptr;
   description.index_constants = find_index_constants(plan, context.parameter_types.size());
   return make_planned_statement(std::move(description), std::move(plan), mode, std::move(rebind));
 }

@@ -53,7 +53,10 @@ struct StatementDescription {
   bool pauses_before_rows = false;
   bool has_routine_reads = false;     // See TreeSummary.
   bool has_fallible_outputs = false;  // Of a query without a write.
-  bool is_internal = false;           // The client did not send it, and gets no result.
+  // A query without a write that has a locking clause. From cluster version 5, its cursor locks its
+  // rows when it opens, unless it `pauses_before_rows`, and then pauses too.
+  bool has_locked_rows = false;
+  bool is_internal = false;  // The client did not send it, and gets no result.
 };
 
 struct StatementResult {

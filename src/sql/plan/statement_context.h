@@ -16,6 +16,7 @@
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
 #include "sql/operators/continuation.h"
+#include "sql/plan/write_footprint.h"
 #include "sql/types/environment.h"
 #include "sql/types/row_page.h"
 #include "sql/types/value.h"
@@ -111,6 +112,8 @@ class StatementContext : public RoundRunner {
   virtual bool is_speculation_enabled() const { return false; }
   virtual bool has_cursor() const { return false; }
   virtual CursorState get_cursor_state() const { return {}; }  // Requires has_cursor().
+  // Returns the writes of other statements since the last call. Requires has_cursor().
+  virtual WriteFootprint take_cursor_footprint() { return {}; }
   // See sql/plan/numbered_statements.h.
   virtual std::uint64_t allocate_statement_number(bool /*is_cursor*/) {
     throw Error(error_code::internal_error, "the transaction has no statement numbers");

@@ -174,6 +174,7 @@ class ScanMarker {
     scan.needs_later_writes = skips_rows && !target->verifies_rows;
     if (!scan.needs_later_writes && !is_batch) scan.statement_index = statement_index_;
     reads_after_write_ |= !is_batch;
+    scan.omits_changed_rows = target == nullptr && (scan.is_for_update || scan.is_for_share);
     if (!skips_rows) return;
     const logical::Scan original = scan;
     // The keys of a row-by-row write are recorded too late for its own Scan.
@@ -245,6 +246,7 @@ void assign_statement_indexes(LogicalPlan& plan) {
         source.index = next_index++;
     }
   }
+  plan.statement_index_count = next_index;
   plan.reads_after_write = ScanMarker(plan, 0).mark_scans(plan.root, plan.root);
 }
 

@@ -121,9 +121,14 @@ bool Cursor::needs_completion_before(CursorEvent event) const {
   if (!statement_) return false;
   // The plans of its routines would be stale. Any other change of their tables is refused.
   if (options_.pauses_before_rows)
-    return event == CursorEvent::rename && options_.has_routine_reads;
+    return event == CursorEvent::rename && (options_.has_routine_reads || options_.has_locked_rows);
   return event != CursorEvent::write || options_.has_routine_reads ||
          !options_.has_statement_number;
+}
+
+void Cursor::record_writes(const SiteOperations& operations) {
+  if (!options_.has_locked_rows || !statement_) return;
+  for (const SiteOperation& added : operations) footprint_.add_operation(added.operation);
 }
 
 void Cursor::report_row_error() {
@@ -136,9 +141,10 @@ Task<RowPage> Cursor::read_forward(std::uint64_t max_count) {
   session_.get_scheduler().check_not_canceled();
   if (has_outdated_rows_ && position_ < get_known_row_count() &&
       position_ + std::min<std::uint64_t>(max_count, rows_.size()) > fetched_count_at_rename_) {
-    Error error(error_code::feature_not_supported,
-                "a cursor whose VOLATILE function reads a table cannot be fetched after both a "
-                "RENAME that affects its tables and a write");
+    Error error(
+        error_code::feature_not_supported,
+        "a cursor that locks rows, or whose VOLATILE function reads a table, cannot be fetched "
+        "after both a RENAME that affects its tables and a write");
     error.hint = "Fetch all rows before the RENAME, or declare the cursor after it.";
     throw error;
   }

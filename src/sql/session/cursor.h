@@ -22,6 +22,7 @@ struct CursorOptions {
   bool is_holdable = false;    // It outlives its transaction's commit.
   bool pauses_before_rows = false;  // These two are as in StatementDescription.
   bool has_routine_reads = false;
+  bool has_locked_rows = false;  // It omits those that the transaction changes before their fetch.
   bool has_statement_number = false;    // It was opened at cluster version 5.
   std::uint64_t first_fetch_count = 0;  // If not 0, the client fetches these rows at once.
   // With which it was planned. Null unless another session's REVOKE can precede one of its calls.
@@ -57,6 +58,9 @@ class Cursor {
   CursorState get_state() const { return state_; }  // For the statement.
   // The transaction does `event`. Undoing writes counts as a write.
   void record_change(CursorEvent event);
+  // Call it for the operations of each round that may write.
+  void record_writes(const SiteOperations& operations);
+  WriteFootprint take_footprint() { return std::exchange(footprint_, {}); }  // For the statement.
   // Throws the error that follows the rows that it holds, if there is one.
   void report_row_error();
 
@@ -91,6 +95,7 @@ class Cursor {
   MemoryReservation memory_;
   std::unique_ptr<PendingStatement> statement_;
   std::shared_ptr<const Error> next_row_error_;
+  WriteFootprint footprint_;
   TimerQueue::Timer deadline_timer_;
   bool is_complete_ = false;
   bool is_expired_ = false;

@@ -126,9 +126,11 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
       may_have_large_padding(get_description().columns))
     continuation = Continuation::may_fail;
   can_request_round_ = is_paged || continuation == Continuation::more_rounds;
-  if (get_description().effect != StatementEffect::read)
+  if (get_description().effect != StatementEffect::read) {
     session_.get_scheduler().get_statement_numbers().annotate_writes(operations,
                                                                      first_number_.get());
+    session_.get_transaction().record_cursor_writes(operations);
+  }
   operation_range_ = next_round_.add_operations(std::move(operations));
   continuation_ = continuation;
   state_ = State::awaiting_round;
@@ -376,6 +378,8 @@ Task<> PendingStatement::drain_notices() {
 }
 
 CursorState PendingStatement::get_cursor_state() const { return cursor_->get_state(); }
+
+WriteFootprint PendingStatement::take_cursor_footprint() { return cursor_->take_footprint(); }
 
 std::uint64_t PendingStatement::allocate_statement_number(bool is_cursor) {
   const auto number = session_.get_scheduler().get_statement_numbers().allocate_number(is_cursor);

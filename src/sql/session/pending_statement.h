@@ -95,6 +95,7 @@ class PendingStatement final : public StatementContext {
   Task<> send_rows(RowPage page) override;
   bool has_cursor() const override { return cursor_ != nullptr; }
   CursorState get_cursor_state() const override;
+  WriteFootprint take_cursor_footprint() override;
   std::uint64_t allocate_statement_number(bool is_cursor) override;
   std::size_t take_row_limit() override;
   kv::RoundTripCounts get_round_trips() const override;

@@ -247,8 +247,10 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
                                                    std::optional<std::uint64_t> statement_number) {
   const bool is_write = plan->get_description().effect != StatementEffect::read;
   const StatementDescription& description = plan->get_description();
-  options.pauses_before_rows = description.pauses_before_rows;
   options.has_statement_number = engine_.transactions.get_cluster_version() >= ClusterVersion::v5;
+  options.has_locked_rows = description.has_locked_rows && options.has_statement_number;
+  const bool pauses_before_rows = description.pauses_before_rows || options.has_locked_rows;
+  options.pauses_before_rows = pauses_before_rows;
   options.has_routine_reads = description.has_routine_reads;
   if (description.pauses_before_rows && description.privileges && !catalog_.get_changed()) {
     options.catalog = get_planning_catalog();
@@ -261,7 +263,7 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   Task<> execution = execute_part(plan, std::move(parameters), cursor.get());
   co_await execution;
   co_await flush_results();
-  if (is_write && !description.pauses_before_rows) co_await cursor->run_to_end();
+  if (is_write && !pauses_before_rows) co_await cursor->run_to_end();
   transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
                           plan->get_description().read_table_ids, get_catalog());
   co_return std::exchange(opening_cursor_, nullptr);

@@ -186,6 +186,13 @@ void TransactionState::record_change(CursorEvent event) {
   }
 }
 
+void TransactionState::record_cursor_writes(const SiteOperations& operations) {
+  for (const OpenCursor& open : cursors_) {
+    if (const std::shared_ptr<Cursor> cursor = open.cursor.lock())
+      cursor->record_writes(operations);
+  }
+}
+
 void TransactionState::close_cursors(std::uint64_t kept_statement_count, bool is_committed) {
   for (; !cursors_.empty() && cursors_.back().statement_number > kept_statement_count;
        cursors_.pop_back()) {

@@ -89,6 +89,7 @@ class TransactionState {
     is_cursor_closed_ = std::move(test);
   }
   void record_change(CursorEvent event);  // Calls Cursor::record_change() for each.
+  void record_cursor_writes(const SiteOperations& operations);  // See Cursor::record_writes().
   bool has_cursors() const { return !cursors_.empty(); }
   // Returns a cursor that needs completion before `event`, or null. For a rename of a relation
   // or of a part of one, `renamed_relation` is its name without the schema.

@@ -1,0 +1,22 @@
+# A locking query returned rows that its transaction had changed
+
+**Symptom.** `SELECT ... FOR UPDATE` returned the earlier state of a row that its own `WITH` query or function had updated, and a cursor returned a row that a later statement had deleted. PostgreSQL omits both.
+
+**Cause.** A locking read used its [statement number](../statement_numbers.md) as any read does. PostgreSQL locks each row as it returns it, and skips one that the transaction has changed since the query's snapshot.
+Our cursors also read all rows when they opened, so nothing ran at a fetch.
+
+| Option | Why |
+|---|---|
+| The site omits rows that its `WriteHistory` has | Rejected: a cursor has its rows before the write happens. The history also outlasts `ROLLBACK TO` |
+| Read each row again at its fetch | Rejected: the usual loop, which updates the row just fetched, would take a round trip for each row instead of two in all |
+| Keep each row's values, and compare those | Rejected: the scan would read every column, so any pending change of a counter would end its speculation |
+| **Track the keys that writes declare, and compare a row's two states only if its key is among them** | Chosen. A write by another index, a range or a join counts for its whole table |
+
+The check is above the sort and the outputs, as PostgreSQL's is. My first expectation for `SELECT delete_next(id) ... FOR UPDATE` was wrong: PostgreSQL also calls the function for the rows that it then omits.
+
+**Still different.** An update that leaves all values as they were does not omit the row, whose returned values are then current. A cursor reads and locks its rows at once, so its `LIMIT` is applied before the check, and counts an omitted row.
+Applying it afterwards would lock the whole range. That case is an expected failure.
+
+**Tests.** `tests/cluster/sql/test_locking_queries.py`, with PostgreSQL as the control.
+
+**Not a bug.** A cursor that joined a subquery with `nextval()` made all 300 calls for 3 fetched rows. PostgreSQL made 1 with a nested loop, and 300 with a merge join.
