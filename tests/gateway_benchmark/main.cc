@@ -1,230 +1,182 @@
-// Prints the gateway's CPU time for one booking of 8 rows, from the client's bytes to a round and
-// from the round's result to the reply, in each style of the protocol. No site does any work.
+// Prints the gateways' CPU time and allocations for one booking, from the client's bytes to the
+// requests for the replica, and back. The whole cluster is simulated on this thread, so the sites'
+// work evicts the gateways' caches, and rows are read from memory. Sockets and TLS are excluded.
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
-#include <array>
 #include <ctime>
-#include <functional>
-#include <string>
-#include <vector>
 
 #include "base/check.h"
-#include "base/random.h"
-#include "sql/types/row_encoding.h"
-#include "unit/pgwire/fake_transactions.h"
-#include "unit/pgwire/test_client.h"
+#include "gateway_benchmark/workloads.h"
+#include "simulation/scripted_cluster.h"
+#include "support/allocation_counter.h"
 
-namespace interlock::pgwire {
+namespace interlock::simulation {
 namespace {
 
-constexpr int connection_count = 300;
-constexpr int wave_count = 300;
-
-constexpr const char* schema = R"(
-    CREATE TABLE customers (site int, id bigint, credit bigint NOT NULL CHECK (credit >= 0),
-                            PRIMARY KEY (site, id)) WITH (site_column = 'site');
-    CREATE TABLE slots (site int, id bigint, available int NOT NULL CHECK (available >= 0),
-                        route text, PRIMARY KEY (site, id)) WITH (site_column = 'site');
-    CREATE TABLE wagons (site int, id bigint, trip_count bigint NOT NULL, last_booking_id bigint,
-                         PRIMARY KEY (site, id)) WITH (site_column = 'site');
-    CREATE TABLE bookings (site int, id bigint, price bigint NOT NULL,
-                           booked_at timestamptz NOT NULL DEFAULT now(),
-                           PRIMARY KEY (site, id)) WITH (site_column = 'site');
-    CREATE FUNCTION book(home int, booking bigint, sites int[], ids bigint[]) RETURNS numeric
-    LANGUAGE plpgsql AS $$
-    DECLARE
-      leg_route text;
-      fare numeric := 0;
-    BEGIN
-      UPDATE customers SET credit = credit - 150 WHERE site = sites[1] AND id = ids[1] AND credit >= 150;
-      IF NOT FOUND THEN RAISE 'customer % has no credit', ids[1]; END IF;
-      FOR leg IN 1..3 LOOP
-        UPDATE slots SET available = available - 1 WHERE site = sites[2 * leg] AND id = ids[2 * leg]
-          RETURNING route INTO STRICT leg_route;
-        fare := fare + length(leg_route) * 1.19;
-        UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = booking
-          WHERE site = sites[2 * leg + 1] AND id = ids[2 * leg + 1];
-      END LOOP;
-      INSERT INTO bookings (site, id, price) VALUES (home, booking, 150);
-      RETURN fare;
-    END $$)";
-
-// In each, $1 is a site, and the other parameters are any numbers.
-struct Template {
-  std::string sql;
-  int parameter_count;
+struct Options {
+  std::vector<std::string_view> workloads;
+  Protocol protocol = Protocol::extended;
+  SiteId site_count = 8;
+  std::uint64_t clients_per_site = 30;
+  std::uint64_t booking_count = 10'000;
+  std::optional<double> max_allocation_count;
 };
-const std::vector<Template> templates = {
-    {"BEGIN", 0},
-    {"UPDATE customers SET credit = credit - $3 WHERE site = $1 AND id = $2", 3},
-    {"UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2", 2},
-    {"UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = $3 "
-     "WHERE site = $1 AND id = $2 AND last_booking_id IS DISTINCT FROM 0",
-     3},
-    {"INSERT INTO bookings (site, id, price) VALUES ($1, $2, $3)", 3},
-    {"COMMIT", 0},
-    {"SELECT book($1, $2, $3, $4)", 4}};
-constexpr int booking_templates[] = {0, 1, 2, 3, 2, 3, 2, 3, 4, 5};
 
-enum class Style { prepared, unnamed, simple, function };
+std::int64_t read_cpu_nanoseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
 
-// Answers each operation with row_count=1 once is_stubbed is set.
-class Cluster final : public kv::TransactionService, public ServerEnvironment {
+// Callgrind's --toggle-collect can name both methods.
+class CostMeter final : public GatewayMeter {
  public:
-  std::unique_ptr<kv::Transaction> begin_transaction(std::uint32_t session_id) override {
-    return is_stubbed && session_id != 0 ? std::make_unique<Attempt>(*this)
-                                         : sites.begin_transaction(session_id);
-  }
-  void call_site(proto::SiteCall, std::function<void(Result<proto::TextTable>)>) override {}
-  Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) override {
-    return sites.confirm_catalog_version(timeout);
-  }
-  SiteId get_home_site() const override { return sites.get_home_site(); }
-  SiteSet get_connected_sites() const override {
-    return SiteSet::from_count(sites.get_founding_site_count());
-  }
-  SiteId get_founding_site_count() const override { return sites.get_founding_site_count(); }
-  ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
-  TimePoint get_time() const override { return {}; }
-  WallTime get_wall_time() const override { return {}; }
-  void fill_secure_random(std::span<char> bytes) override {
-    for (char& byte : bytes) byte = static_cast<char>(random.draw_bits());
-  }
-  void broadcast_cancel(CancelKey) override {}
-
-  void answer_rounds() {
-    sites.run_until_idle();  // The checks of the catalog.
-    for (auto& [round, on_result] : std::exchange(rounds_, {})) {
-      commit_count += round.commit() ? 1 : 0;
-      proto::RoundResult result;
-      result.set_catalog_status(proto::CATALOG_CONFIRMED);
-      for (const proto::Part& part : round.parts()) {
-        proto::PartResult& part_result = *result.add_parts();
-        for (const proto::Operation& operation : part.operations()) {
-          proto::OperationResult& added = *part_result.add_results();
-          added.set_row_count(1);
-          if (operation.has_second_row_error()) sql::append_row(*added.mutable_data(), route_row_);
-        }
-      }
-      on_result(std::move(result));
-    }
+  CostMeter() {
+    constexpr int sample_count = 1000;
+    for (int index = 0; index < sample_count; ++index) add_cost([] {}, 1);
+    clock_nanoseconds_ = std::exchange(nanoseconds, 0) / sample_count;
   }
 
-  FakeTransactions sites;
-  Random random{1};
-  bool is_stubbed = false;
-  int commit_count = 0;
+  void measure_work(absl::FunctionRef<void()> work) override {
+    is_measuring_ = true;
+    add_cost(work, 1);
+    is_measuring_ = false;
+  }
+  void exclude_work(absl::FunctionRef<void()> work) override {
+    is_measuring_ ? add_cost(work, -1) : work();
+  }
+
+  std::int64_t nanoseconds = 0;
+  std::int64_t allocations = 0;
 
  private:
-  using Callback = std::function<void(Result<proto::RoundResult>)>;
+  void add_cost(absl::FunctionRef<void()> work, int sign) {
+    const std::uint64_t initial_count = support::allocation_count;
+    const std::int64_t start_time = read_cpu_nanoseconds();
+    work();
+    nanoseconds += sign * (read_cpu_nanoseconds() - start_time) - clock_nanoseconds_;
+    allocations += sign * static_cast<std::int64_t>(support::allocation_count - initial_count);
+  }
 
-  struct Attempt final : kv::Transaction {
-    explicit Attempt(Cluster& owner) : cluster(owner) {}
-    void run_round(proto::Round round, Callback on_result) override {
-      cluster.rounds_.emplace_back(std::move(round), std::move(on_result));
-    }
-    void inherit_deadline(const kv::Transaction&) override {}
-    void cancel() override {}
-    TransactionId get_id() const override { return {}; }
-
-    Cluster& cluster;
-  };
-
-  std::vector<std::pair<proto::Round, Callback>> rounds_;
-  const sql::Row route_row_ = {sql::Value(std::string("R1"))};
+  std::int64_t clock_nanoseconds_ = 0;  // What reading the clock adds to an interval.
+  bool is_measuring_ = false;
 };
 
-std::string encode_parse(const std::string& name, const std::string& sql) {
-  return encode_message('P', name + '\0' + sql + std::string(3, '\0'));
-}
+struct Progress {
+  std::uint64_t commit_count = 0;
+  std::uint64_t retry_count = 0;
+  std::uint64_t running_client_count = 0;
+  bool should_stop = false;
+};
 
-std::string encode_execution(const std::string& bind) {
-  return encode_message('B', bind + std::string(2, '\0')) +
-         encode_message('D', std::string("P\0", 2)) + encode_message('E', std::string(5, '\0'));
-}
-
-std::string encode_call(Random& random) {
-  std::array<std::uint64_t, 7> sites{};
-  std::array<std::uint64_t, 7> ids{};
-  for (std::uint64_t& site : sites) site = 1 + random.draw_below(3);
-  for (std::uint64_t& id : ids) id = random.draw_below(30'000'000);
-  std::string bind("\0P_6\0\0\0\0\4", 9);
-  for (const std::string& value :
-       {std::to_string(sites[0]), std::to_string(ids[0]),
-        fmt::format("{{{}}}", fmt::join(sites, ",")), fmt::format("{{{}}}", fmt::join(ids, ","))}) {
-    bind += encode_int32(value.size()) + value;
-  }
-  return encode_execution(bind) + encode_message('S');
-}
-
-std::string encode_booking(Style style, Random& random) {
-  if (style == Style::function) return encode_call(random);
-  std::string messages;
-  std::string query;
-  for (const int template_index : booking_templates) {
-    const auto& [sql, parameter_count] = templates[template_index];
-    const std::string name = style == Style::prepared ? fmt::format("P_{}", template_index) : "";
-    std::string bind = '\0' + name + std::string(4, '\0') + static_cast<char>(parameter_count);
-    query += sql + ';';
-    for (int number = 1; number <= parameter_count; ++number) {
-      const std::string value = std::to_string(1 + random.draw_below(number == 1 ? 3 : 30'000'000));
-      bind += encode_int32(value.size()) + value;
-      query.replace(query.find(fmt::format("${}", number)), 2, value);
+Task<> run_client(ScriptedCluster& cluster, SqlClient& client, std::string_view workload,
+                  Protocol protocol, Progress& progress) {
+  ++progress.running_client_count;
+  co_await client.connect(protocol);
+  Context& context = cluster.get_context();
+  co_await context.sleep_for(context.draw_duration(0ms, 100ms));
+  while (!progress.should_stop) {
+    const auto batches =
+        draw_booking(workload, client.get_site(), cluster.get_site_count(), context.random);
+    for (std::size_t index = 0; index < batches.size();) {
+      const Response response = co_await client.execute_batch(batches[index++]);
+      if (response.is_success()) continue;
+      CHECK(response.error_code.starts_with("40"));
+      co_await client.execute_query("ROLLBACK");
+      ++progress.retry_count;
+      index = 0;
     }
-    if (style == Style::unnamed) messages += encode_parse("", sql);
-    messages += encode_execution(bind);
+    ++progress.commit_count;
   }
-  return style == Style::simple ? encode_query(query) : messages + encode_message('S');
+  --progress.running_client_count;
 }
 
-double measure_microseconds(Style style) {
-  Cluster cluster;
-  const auto server = create_server({.is_authentication_enabled = false}, cluster, cluster);
-  std::vector<TestClient> clients(connection_count);
-  std::vector<std::string> bookings;
-  for (TestClient& client : clients) {
-    std::string setup = encode_startup() + (bookings.empty() ? encode_query(schema) : "");
-    for (std::size_t index = 0; index < templates.size(); ++index) {
-      setup += encode_parse(fmt::format("P_{}", index), templates[index].sql);
-    }
-    client.connection = server->accept_connection(client, {});
-    client.connection->receive_bytes(setup + encode_message('S'));
-    cluster.sites.run_until_idle();
-    bookings.push_back(encode_booking(style, cluster.random));
+// Returns the allocations for each booking.
+double measure_workload(std::string_view workload, const Options& options) {
+  Scenario scenario = make_healthy_scenario(options.site_count, 1, 80ms);
+  scenario.has_mirrors = true;
+  scenario.checks_invariants = false;
+  Progress progress;
+  ScriptedCluster cluster(1, scenario);
+  Context& context = cluster.get_context();
+  SqlClient& owner = cluster.add_client(1);
+  cluster.start_task(owner.connect(Protocol::simple));
+  context.loop.run_for(100ms);
+  for (const std::string& text : list_setup_statements(options.site_count, workload != "booking"))
+    CHECK(cluster.run_query(owner, text).is_success());
+  context.loop.run_for(5s);  // The mirrors are copied.
+  for (std::uint64_t index = 0; index < options.site_count * options.clients_per_site; ++index) {
+    SqlClient& client = cluster.add_client(1 + index % options.site_count);
+    cluster.start_task(run_client(cluster, client, workload, options.protocol, progress));
   }
+  context.loop.run_for(1s);
 
-  cluster.is_stubbed = true;
-  const std::clock_t start = std::clock();
-  for (int wave = 0; wave < wave_count; ++wave) {
-    for (int index = 0; index < connection_count; ++index) {
-      clients[index].output.clear();
-      clients[index].connection->receive_bytes(bookings[(index + wave) % connection_count]);
+  const auto meter = std::make_shared<CostMeter>();
+  const auto idle_meter = std::exchange(context.gateway_meter, meter);
+  const Progress initial = progress;
+  while (progress.commit_count < initial.commit_count + options.booking_count)
+    context.loop.run_for(1ms);
+  context.gateway_meter = idle_meter;
+  const auto count = static_cast<double>(progress.commit_count - initial.commit_count);
+  const double allocations = static_cast<double>(meter->allocations) / count;
+  fmt::print("{}: {:.1f} us, {:.1f} allocations, {:.3f} retries\n", workload,
+             static_cast<double>(meter->nanoseconds) / 1000 / count, allocations,
+             static_cast<double>(progress.retry_count - initial.retry_count) / count);
+
+  progress.should_stop = true;
+  while (progress.running_client_count != 0) context.loop.run_for(10ms);
+  const Response stored = cluster.run_query(owner, std::string(booking_count_query));
+  CHECK(stored.results.at(0).rows.at(0).at(0) == std::to_string(progress.commit_count));
+  return allocations;
+}
+
+Options parse_options(std::span<char*> arguments) {
+  Options options;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const std::string_view name = arguments[index];
+    const bool has_value = index + 1 < arguments.size();
+    if (std::ranges::count(booking_workloads, name) != 0) {
+      options.workloads.push_back(name);
+    } else if (name == "--simple") {
+      options.protocol = Protocol::simple;
+    } else if (name == "--sites" && has_value) {
+      options.site_count = std::stoi(arguments[++index]);
+    } else if (name == "--clients" && has_value) {
+      options.clients_per_site = std::stoul(arguments[++index]);
+    } else if (name == "--bookings" && has_value) {
+      options.booking_count = std::stoul(arguments[++index]);
+    } else if (name == "--max-allocations" && has_value) {
+      options.max_allocation_count = std::stod(arguments[++index]);
+    } else {
+      throw std::invalid_argument(fmt::format("unknown argument {}", name));
     }
-    for (int round = 0; round < (style == Style::function ? 5 : 1); ++round)
-      cluster.answer_rounds();
-    CHECK(cluster.commit_count == (wave + 1) * connection_count);
   }
-  const double seconds = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
-  for (TestClient& client : clients) {
-    CHECK(client.take_replies().ends_with(
-        style == Style::function ? "SELECT 1, I" : "UPDATE 1, INSERT 0 1, COMMIT, I"));
-  }
-  return seconds * 1e6 / (wave_count * connection_count);
+  if (options.workloads.empty())
+    options.workloads.assign(booking_workloads.begin(), booking_workloads.end());
+  return options;
 }
 
 }  // namespace
-}  // namespace interlock::pgwire
+}  // namespace interlock::simulation
 
-// An argument selects one style by its name.
 int main(int argument_count, char** arguments) {
-  using namespace interlock::pgwire;
-  for (const auto& [name, style] : {std::pair{std::string_view("prepared"), Style::prepared},
-                                    {"unnamed", Style::unnamed},
-                                    {"simple", Style::simple},
-                                    {"function", Style::function}}) {
-    if (argument_count == 1 || name == arguments[1])
-      fmt::print("{}: {:.1f} us\n", name, measure_microseconds(style));
+  using namespace interlock::simulation;
+  Options options;
+  try {
+    options = parse_options(std::span(arguments, argument_count).subspan(1));
+  } catch (const std::logic_error& error) {
+    fmt::print(stderr,
+               "{}\nusage: gateway_benchmark [booking|statements|service|procedure]... [--simple] "
+               "[--sites N] [--clients N] [--bookings N] [--max-allocations N]\n",
+               error.what());
+    return 2;
+  }
+  for (const std::string_view workload : options.workloads) {
+    const double allocations = measure_workload(workload, options);
+    if (allocations <= options.max_allocation_count.value_or(allocations)) continue;
+    fmt::print(stderr, "{} exceeds --max-allocations={}\n", workload,
+               *options.max_allocation_count);
+    return 1;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -7,6 +8,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <map>
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <utility>
@@ -28,6 +30,15 @@ enum class TraceLevel { none, events, messages };
 
 // Counts of what happened, by name. They show which paths a set of seeds has exercised.
 using Statistics = std::map<std::string, std::uint64_t, std::less<>>;
+
+// Runs the work of the gateways, which a node does on its SQL threads. A benchmark overrides it.
+class GatewayMeter {
+ public:
+  virtual ~GatewayMeter() = default;
+  virtual void measure_work(absl::FunctionRef<void()> work) { work(); }
+  // For the simulated sockets and queues that a gateway calls.
+  virtual void exclude_work(absl::FunctionRef<void()> work) { work(); }
+};
 
 // What every part of one run shares.
 struct Context {
@@ -65,6 +76,7 @@ struct Context {
   Random random;
   const TraceLevel trace_level;
   Statistics statistics;
+  std::shared_ptr<GatewayMeter> gateway_meter = std::make_shared<GatewayMeter>();
   bool checks_replica_invariants = true;  // If Scenario::checks_invariants.
 };
 

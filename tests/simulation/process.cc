@@ -26,8 +26,11 @@ class Process::ClientTransport final : public pgwire::Transport {
   }
 
   void send_bytes(std::string_view bytes) override {
-    process_.context_.loop.schedule_task(
-        client_latency, [socket = socket_, copy = std::string(bytes)] { socket->on_bytes(copy); });
+    process_.context_.gateway_meter->exclude_work([&] {
+      process_.context_.loop.schedule_task(
+          client_latency,
+          [socket = socket_, copy = std::string(bytes)] { socket->on_bytes(copy); });
+    });
   }
   std::size_t get_unsent_byte_count() const override { return 0; }
   void set_reading_paused(bool /*is_paused*/) override {}
@@ -131,7 +134,9 @@ Process::ConnectionId Process::accept_connection(std::shared_ptr<ClientSocket> s
 void Process::receive_bytes(ConnectionId id, std::string bytes) {
   schedule_task(client_latency, [this, id, bytes = std::move(bytes)] {
     const auto transport = transports_.find(id);
-    if (transport != transports_.end()) transport->second->connection->receive_bytes(bytes);
+    if (transport == transports_.end()) return;
+    context_.gateway_meter->measure_work(
+        [&] { transport->second->connection->receive_bytes(bytes); });
   });
 }
 
@@ -230,7 +235,7 @@ void Process::send_gateway_reply(proto::GatewayReply reply) {
   schedule_task(thread_latency_, [this, reply = std::move(reply)]() mutable {
     if (reply.gateway_index() == MaintenanceService::gateway_index)
       return maintenance_->receive_reply(std::move(reply));
-    gateway_->receive_reply(std::move(reply));
+    context_.gateway_meter->measure_work([&] { gateway_->receive_reply(std::move(reply)); });
   });
 }
 
@@ -249,8 +254,10 @@ void Process::log_event(std::string_view message) {
 }
 
 void Process::send_request(proto::GatewayRequest request) {
-  schedule_task(thread_latency_, [this, request = std::move(request)]() mutable {
-    replica_->receive_gateway_request(std::move(request));
+  context_.gateway_meter->exclude_work([&] {
+    schedule_task(thread_latency_, [this, request = std::move(request)]() mutable {
+      replica_->receive_gateway_request(std::move(request));
+    });
   });
 }
 
@@ -344,8 +351,10 @@ void Process::schedule_turn(Duration delay) {
 }
 
 void Process::run_turn() {
-  if (get_time() >= server_->get_next_deadline()) server_->run_timers();
-  if (get_time() >= gateway_->get_next_deadline()) gateway_->run_timers();
+  if (get_time() >= server_->get_next_deadline())
+    context_.gateway_meter->measure_work([this] { server_->run_timers(); });
+  if (get_time() >= gateway_->get_next_deadline())
+    context_.gateway_meter->measure_work([this] { gateway_->run_timers(); });
   if (maintenance_) maintenance_->run_timers();
   replica_->process_pending_work();
   check_invariants();

@@ -94,7 +94,8 @@ class Process final : site::ReplicaEnvironment,
   void receive_session_message(NodeAddress source, const proto::SessionMessage& message);
   void finish_survey(std::uint64_t call_id);
   void post_task(std::function<void()> task) override {
-    schedule_task(thread_latency_, std::move(task));
+    schedule_task(thread_latency_,
+                  [this, task = std::move(task)] { context_.gateway_meter->measure_work(task); });
   }
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override;
   std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) override;

@@ -41,7 +41,10 @@ std::string format_statement(const Statement& statement) {
       text += statement.text[index];
       continue;
     }
-    const std::string& value = statement.parameters.at(statement.text[++index] - '1');
+    std::size_t digit_count = 0;
+    const std::size_t number = std::stoul(statement.text.substr(index + 1, 3), &digit_count);
+    index += digit_count;
+    const std::string& value = statement.parameters.at(number - 1);
     const bool is_number = !value.empty() && std::ranges::all_of(value, absl::ascii_isdigit);
     text += is_number ? value : "'" + value + "'";
   }

@@ -14,7 +14,7 @@
 namespace interlock::simulation {
 
 struct Statement {
-  std::string text;  // With $1, $2, ... for at most 9 parameters.
+  std::string text;  // With $1, $2, ... for the parameters.
   std::vector<std::string> parameters;
 };
 

@@ -98,7 +98,7 @@ def assert_cases(connection, options):
 
 @pytest.mark.parametrize("is_mirrored", [False, True])
 def test_interlock_omits_changed_rows(start_cluster, is_mirrored):
-    assert_cases(start_cluster(site_count=2).connect(),
+    assert_cases(start_cluster(2).connect(),
                  f"WITH (site_column = 'site', mirrored = {is_mirrored})")
 
 
