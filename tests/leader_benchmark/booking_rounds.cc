@@ -80,7 +80,8 @@ class RoundRecorder final : public kv::TransactionService, public pgwire::Server
   Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) override {
     return sites_.confirm_catalog_version(timeout);
   }
-  SiteId get_site_count() const override { return sites_.get_site_count(); }
+  SiteSet get_connected_sites() const override { return sites_.get_connected_sites(); }
+  SiteId get_founding_site_count() const override { return sites_.get_founding_site_count(); }
   ClusterVersion get_cluster_version() const override { return latest_cluster_version; }
   TimePoint get_time() const override { return {}; }
   WallTime get_wall_time() const override { return {}; }

@@ -166,7 +166,7 @@ struct Node final : site::ReplicaEnvironment {
   kv::QueryResources query_resources;
   const std::unique_ptr<kv::OperationExecutor> executor =
       sql::create_operation_executor(query_resources);
-  mirror::MirrorSet views{1, site_count};
+  mirror::MirrorSet views{1, {1, 2, 3, 4, 5, 6, 7, 8}};
   std::unique_ptr<site::Replica> replica;
 };
 
