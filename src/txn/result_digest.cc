@@ -43,4 +43,11 @@ bool is_expected_result(const proto::OperationResult& expected,
   return encode_expected_result(expected) == encode_expected_result(result);
 }
 
+bool matches_expected_result(std::string_view encoded_expected,
+                             const proto::OperationResult& result) {
+  if (encode_expected_result(result) == encoded_expected) return true;
+  proto::OperationResult expected;
+  return parse_message(encoded_expected, expected) && is_expected_result(expected, result);
+}
+
 }  // namespace interlock::txn

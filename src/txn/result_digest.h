@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string_view>
+
 #include "proto/operation.pb.h"
 
 // A gateway remembers each result that it gave without locks, and the rows' site compares it.
@@ -9,5 +11,8 @@ namespace interlock::txn {
 proto::OperationResult make_expected_result(const proto::OperationResult& result);
 bool is_expected_result(const proto::OperationResult& expected,
                         const proto::OperationResult& result);
+// As is_expected_result(), for an encoded proto::OperationResult.
+bool matches_expected_result(std::string_view encoded_expected,
+                             const proto::OperationResult& result);
 
 }  // namespace interlock::txn

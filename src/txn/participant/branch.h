@@ -86,12 +86,17 @@ enum class Suspension {
   reply,         // It has finished. Its reply waits for a prepare record or a leadership check.
 };
 
+// The views point into `encoding`.
+struct RunningPart : kv::PartView {
+  std::string encoding;
+};
+
 // The state of a round that is being executed.
 struct RoundProgress {
   Suspension suspension = Suspension::none;
   proto::Execute request;  // Without its parts.
   PartQueue parts;
-  std::shared_ptr<proto::Part> part;  // Shared with a worker thread. Null unless it is running.
+  std::shared_ptr<RunningPart> part;  // Shared with a worker thread. Null unless it is running.
   std::size_t part_byte_count = 0;
   bool is_part_predicted = false;  // It has only an earlier attempt's locks, which may be skipped.
   TimePoint deadline;
@@ -119,10 +124,13 @@ struct RoundProgress {
   bool is_group_step = false;
   std::size_t skipped_claim_count = 0;
   std::unique_ptr<PendingWriters> pending_writers;
-  proto::PartResult result;  // Its size is the index of the next operation.
+  int operation_index = 0;  // Of the next operation.
+  // The proto::PartResult is `encoded_result`, which has the leading small results, followed by
+  // `result`. Once the round has finished, `encoded_result` has all, and only the error remains.
+  std::string encoded_result;
+  proto::PartResult result;
   std::size_t result_byte_count = 0;
   WaitingResults waiting_results;
-  std::string encoded_result;  // Once the round has finished; only the error of `result` remains.
   LogicalTime vote_time = 0;
   TimePoint seal_deadline = TimePoint::max();  // While its writes wait for the WriteAccount.
 };

@@ -9,17 +9,15 @@ namespace {
 
 using lock::LockMode;
 
-void add_step(Branch& branch, const proto::Lock& lock, int operation_index,
-              const proto::Operation* declaring_operation = nullptr) {
-  const bool is_range = !lock.end_key().empty();
-  if (is_range && lock.end_key() <= lock.key()) return;
-  LockMode mode = kv::get_access(lock) | LockMode::existence;
+void add_step(Branch& branch, const kv::LockView& lock, int operation_index,
+              const kv::OperationView* declaring_operation = nullptr) {
+  const bool is_range = !lock.end_key.empty();
+  if (is_range && lock.end_key <= lock.key) return;
+  LockMode mode = lock.access | LockMode::existence;
   if (declaring_operation != nullptr && !is_range)
-    mode = branch.workspace->get_needed_lock(*declaring_operation, lock.key(), mode);
-  branch.round->steps.push_back({{lock.key(), lock.end_key(), mode},
-                                 operation_index,
-                                 nullptr,
-                                 lock.is_exclusive_if_absent()});
+    mode = branch.workspace->get_needed_lock(*declaring_operation, lock.key, mode);
+  branch.round->steps.push_back(
+      {{lock.key, lock.end_key, mode}, operation_index, nullptr, lock.is_exclusive_if_absent});
 }
 
 void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
@@ -28,7 +26,7 @@ void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
   }
   branch.round->owned_locks = std::move(locks);
   for (const proto::Lock& lock : branch.round->owned_locks) {
-    add_step(branch, lock, branch.round->result.results_size());
+    add_step(branch, kv::LockView(lock), branch.round->operation_index);
   }
 }
 
@@ -68,32 +66,31 @@ void order_steps(RoundProgress& round) {
 
 void plan_declared_locks(Branch& branch) {
   RoundProgress& round = *branch.round;
-  const auto& operations = round.part->operations();
+  const auto& operations = round.part->operations;
   std::size_t lock_count = branch.workspace->locks.size();
-  for (const proto::Operation& operation : operations) lock_count += operation.locks_size();
+  for (const kv::OperationView& operation : operations) lock_count += operation.locks.size();
 
   round.steps.reserve(2 * operations.size());
   std::size_t reservation_count = branch.workspace->reservation_count;
   std::vector<proto::Lock> escalated_locks;
-  for (int index = 0; index < operations.size(); ++index) {
-    const proto::Operation& operation = operations[index];
-    for (const proto::VersionCheck& check : operation.version_checks()) {
-      if (std::ranges::find(branch.version_keys, check.key()) != branch.version_keys.end())
-        continue;
-      round.steps.push_back({{check.key(), {}, LockMode::shared, true}, index});
+  for (int index = 0; index < std::ssize(operations); ++index) {
+    const kv::OperationView& operation = operations[index];
+    for (const kv::VersionCheckView& check : operation.version_checks) {
+      if (std::ranges::find(branch.version_keys, check.key) != branch.version_keys.end()) continue;
+      round.steps.push_back({{check.key, {}, LockMode::shared, true}, index});
     }
-    if (operation.has_reservation() && reservation_count++ < max_reservation_count) {
+    if (operation.reservation && reservation_count++ < max_reservation_count) {
       round.declared_reservations.push_back(
-          {operation.reservation().key(), kv::decode_reservation(operation.reservation()), index});
+          {std::string(operation.reservation->key), operation.reservation->changes, index});
     }
     // An escalation, here or by the gateway, would include skipped rows. The run finds its locks.
-    if (branch.workspace->has_claimed_rows && !operation.arguments().empty() &&
-        (lock_count > max_row_lock_count || (operation.is_bulk() && operation.locks_size() == 1))) {
+    if (branch.workspace->has_claimed_rows && !operation.arguments.empty() &&
+        (lock_count > max_row_lock_count || (operation.is_bulk && operation.locks.size() == 1))) {
       continue;
     }
-    for (const proto::Lock& lock : operation.locks()) {
+    for (const kv::LockView& lock : operation.locks) {
       if (lock_count > max_row_lock_count) {
-        escalated_locks.push_back(lock);
+        escalated_locks.push_back(lock.make_message());
       } else {
         add_step(branch, lock, index, &operation);
       }
@@ -125,7 +122,7 @@ bool plan_lock_group(Branch& branch) {
   round.steps.clear();
   round.next_step = 0;
   round.owned_locks = {round.lock_groups->start_next_group(branch.workspace->locks.size())};
-  add_step(branch, round.owned_locks.front(), round.result.results_size());
+  add_step(branch, kv::LockView(round.owned_locks.front()), round.operation_index);
   return true;
 }
 

@@ -48,11 +48,11 @@ void await_writers(Branch& branch, const OperationRun& run, const BranchMap& bra
   branch.workspace->has_claimed_rows = true;
   round.pending_writers = std::make_unique<PendingWriters>();
   round.pending_writers->deadline = context.now + decision_timeout;
-  const auto& checks = round.part->operations(round.result.results_size()).version_checks();
+  const auto& checks = round.part->operations[round.operation_index].version_checks;
   std::vector<std::pair<TimePoint, TransactionId>> writers;
   for (const auto& [id, other] : branches) {
     if (may_be_acknowledged(other.get(), context) &&
-        std::ranges::find_first_of(checks, other->version_keys, {}, &proto::VersionCheck::key) !=
+        std::ranges::find_first_of(checks, other->version_keys, {}, &kv::VersionCheckView::key) !=
             checks.end()) {
       writers.emplace_back(other->prepare_time, id);
     }

@@ -33,9 +33,9 @@ const lock::LockRequest& get_request(const Branch& branch) {
 
 proto::Precedence get_wait_precedence(const Branch& branch) {
   const LockStep& step = branch.round->steps[branch.round->next_step];
-  const proto::Operation& operation = branch.round->part->operations(step.operation_index);
-  return !operation.locks().empty() && operation.locks(0).key() == step.request.key
-             ? operation.precedence()
+  const kv::OperationView& operation = branch.round->part->operations[step.operation_index];
+  return !operation.locks.empty() && operation.locks.front().key == step.request.key
+             ? operation.precedence
              : proto::PRECEDENCE_NONE;
 }
 

@@ -27,7 +27,7 @@ bool are_key_spaces_unchanged(const OperationRun& run, const kv::RowReader& stor
 class View final : public kv::TransactionView {
  public:
   // `inline_rows` is null on a worker thread, where `budget` does not apply.
-  View(const proto::Operation& operation, const Workspace& workspace, const kv::RowReader& store,
+  View(const kv::OperationView& operation, const Workspace& workspace, const kv::RowReader& store,
        const CommittedRows* inline_rows, kv::OperationExecutor& executor, kv::Work budget = {})
       : operation_(operation),
         workspace_(workspace),
@@ -220,7 +220,7 @@ class View final : public kv::TransactionView {
         workspace_.get_needed_lock(operation_, {}, assignment | kv::Access::for_update);
     const kv::Access held = workspace_.locks.get_access(key);
     // Whole rows cost the replica thread less.
-    if (!(operation_.is_bulk() && held.covers(replacement)) && can_update_columns(key) &&
+    if (!(operation_.is_bulk && held.covers(replacement)) && can_update_columns(key) &&
         old_row.size() + update.size() <= max_updated_row_bytes) {
       if (!held.covers(assignment)) require_key_lock(key, assignment);
       return run_.writes.add_update(key, std::string(update));
@@ -280,7 +280,7 @@ class View final : public kv::TransactionView {
 
   void apply_own_updates(std::string_view key, std::string& row) const {
     if (const auto* earlier =
-            workspace_.history.find_state(key, operation_.read_statement_number())) {
+            workspace_.history.find_state(key, operation_.read_statement_number)) {
       if (!earlier->update.empty()) executor_.apply_uncommitted_update(row, earlier->update);
       return;
     }
@@ -452,7 +452,7 @@ class View final : public kv::TransactionView {
     }
   }
 
-  const proto::Operation& operation_;
+  const kv::OperationView& operation_;
   const Workspace& workspace_;
   const kv::RowReader& store_;
   const CommittedRows* inline_rows_;
@@ -466,11 +466,11 @@ class View final : public kv::TransactionView {
 
 }  // namespace
 
-kv::Access Workspace::get_needed_lock(const proto::Operation& operation, std::string_view key,
+kv::Access Workspace::get_needed_lock(const kv::OperationView& operation, std::string_view key,
                                       kv::Access access) const {
   // The transaction's own assignment hides the committed value, so reading it locks nothing more.
   if (!key.empty() && !writes.get_updates().empty() && !access.covers(kv::Access::shared) &&
-      operation.read_statement_number() == 0) {
+      operation.read_statement_number == 0) {
     access.reads =
         access.reads - (writes.get_assigned_columns(key) & kv::ColumnMask::unshared_columns);
   }
@@ -478,8 +478,8 @@ kv::Access Workspace::get_needed_lock(const proto::Operation& operation, std::st
 }
 
 const std::optional<std::string>* Workspace::find_written_row(
-    std::string_view key, const proto::Operation& operation) const {
-  if (const auto* earlier = history.find_state(key, operation.read_statement_number()))
+    std::string_view key, const kv::OperationView& operation) const {
+  if (const auto* earlier = history.find_state(key, operation.read_statement_number))
     return earlier->has_row ? &earlier->row : nullptr;
   const auto found = writes.get_rows().find(key);
   return found != writes.get_rows().end() ? &found->second : nullptr;
@@ -496,7 +496,7 @@ bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const Co
          });
 }
 
-OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
+OperationRun run_operation_inline(const kv::OperationView& operation, const Workspace& workspace,
                                   const CommittedRows& rows, kv::OperationExecutor& executor,
                                   kv::Work& turn_budget) {
   View view(operation, workspace, rows.get_store(), &rows, executor,
@@ -506,7 +506,7 @@ OperationRun run_operation_inline(const proto::Operation& operation, const Works
   return run;
 }
 
-OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,
+OperationRun run_operation_on_store(const kv::OperationView& operation, const Workspace& workspace,
                                     const kv::RowReader& store, kv::OperationExecutor& executor) {
   return View(operation, workspace, store, nullptr, executor).run_operation();
 }

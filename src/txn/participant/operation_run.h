@@ -29,7 +29,7 @@ using KeySet = absl::btree_set<std::string, std::less<>>;
 // replica thread touches only `is_aborted`.
 struct Workspace {
   // `later` has the writes of `operation`.
-  void merge_writes(WriteBuffer later, const proto::Operation& operation) {
+  void merge_writes(WriteBuffer later, const kv::OperationView& operation) {
     undo_log.record_merge(writes, later);
     history.record_merge(writes, later, operation);
     writes.merge_buffer(std::move(later));
@@ -40,11 +40,11 @@ struct Workspace {
     ++reservation_count;
   }
   // Returns the lock that `access` to `key` needs in `operation`, or to a range if `key` is empty.
-  kv::Access get_needed_lock(const proto::Operation& operation, std::string_view key,
+  kv::Access get_needed_lock(const kv::OperationView& operation, std::string_view key,
                              kv::Access access) const;
   // Returns null unless `operation` sees a write of the whole row at `key`.
   const std::optional<std::string>* find_written_row(std::string_view key,
-                                                     const proto::Operation& operation) const;
+                                                     const kv::OperationView& operation) const;
   std::size_t get_memory_bytes() const {
     return writes.get_memory_bytes() + history.get_memory_bytes();
   }
@@ -111,12 +111,12 @@ inline constexpr kv::Work max_inline_work_per_turn = std::chrono::milliseconds(4
 
 // Runs `operation` on the replica thread, where it may only read single rows and do little work.
 // Subtracts that work from `turn_budget`.
-OperationRun run_operation_inline(const proto::Operation& operation, const Workspace& workspace,
+OperationRun run_operation_inline(const kv::OperationView& operation, const Workspace& workspace,
                                   const CommittedRows& rows, kv::OperationExecutor& executor,
                                   kv::Work& turn_budget);
 
 // Runs `operation` on any thread. `store` must be up to date for the workspace's locks.
-OperationRun run_operation_on_store(const proto::Operation& operation, const Workspace& workspace,
+OperationRun run_operation_on_store(const kv::OperationView& operation, const Workspace& workspace,
                                     const kv::RowReader& store, kv::OperationExecutor& executor);
 
 }  // namespace interlock::txn

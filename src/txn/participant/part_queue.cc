@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "kv/wire_format.h"
 #include "txn/result_digest.h"
 
 namespace interlock::txn {
@@ -25,22 +26,26 @@ std::string PartQueue::take_next_part() {
   WaitingPart next = std::move(waiting_parts_.back());
   waiting_parts_.pop_back();
   expected_results_ = std::move(next.expected_results);
+  expected_offset_ = 0;
   return std::move(next.part);
 }
 
-std::uint32_t PartQueue::remove_expected_results(const proto::Part& part,
-                                                 proto::PartResult& result) {
-  if (expected_results_.empty()) return 0;
-  proto::PartResult expected;
-  if (!parse_message(expected_results_, expected)) return validated_count_ + 1;
-  for (int index = 0; index < expected.results_size(); ++index) {
-    if (index == result.results_size()) return validated_count_ + 1;
-    if (!is_expected_result(expected.results(index), result.results(index)))
-      return validated_count_ + 1;
-    if (!part.operations(index).program().empty()) ++validated_count_;
+bool PartQueue::validate_result(const kv::OperationView& operation,
+                                const proto::OperationResult& result) {
+  std::string_view remainder = std::string_view(expected_results_).substr(expected_offset_);
+  kv::WireField field;
+  try {
+    field = kv::consume_wire_field(remainder);
+  } catch (const Error&) {
+    return false;
   }
-  result.mutable_results()->DeleteSubrange(0, expected.results_size());
-  return 0;
+  if (field.tag != kv::make_bytes_tag(proto::PartResult::kResultsFieldNumber) ||
+      !matches_expected_result(field.bytes, result)) {
+    return false;
+  }
+  expected_offset_ = expected_results_.size() - remainder.size();
+  if (!operation.program.empty()) ++validated_count_;
+  return true;
 }
 
 }  // namespace interlock::txn

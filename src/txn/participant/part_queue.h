@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <cstddef>
 #include <cstdint>
 #include <string>
-#include <vector>
 
+#include "kv/operation_view.h"
 #include "proto/site.pb.h"
 
 namespace interlock::txn {
@@ -21,9 +24,15 @@ class PartQueue {
   std::string take_next_part();
   bool has_expected_results() const { return !expected_results_.empty(); }  // For the running part.
 
-  // Removes the expected results from `result`, that of the running `part`. Returns 0, or
-  // ExecuteReply.differing_result_number if one differs or its operation has failed.
-  std::uint32_t remove_expected_results(const proto::Part& part, proto::PartResult& result);
+  // True while the next operation of the running part has an expected result.
+  bool has_next_expected_result() const { return expected_offset_ < expected_results_.size(); }
+  // Compares that with `result`, which `operation` has returned, and passes it if they are equal.
+  [[nodiscard]] bool validate_result(const kv::OperationView& operation,
+                                     const proto::OperationResult& result);
+  // Returns 0, or ExecuteReply.differing_result_number if an expected result has not been passed.
+  std::uint32_t get_differing_result_number() const {
+    return has_next_expected_result() ? validated_count_ + 1 : 0;
+  }
 
  private:
   struct WaitingPart {
@@ -31,8 +40,9 @@ class PartQueue {
     std::string expected_results;
   };
 
-  std::vector<WaitingPart> waiting_parts_;  // The next one is last.
+  absl::InlinedVector<WaitingPart, 1> waiting_parts_;  // The next one is last.
   std::string expected_results_;
+  std::size_t expected_offset_ = 0;  // Of the next result in expected_results_.
   std::uint32_t validated_count_ = 0;
 };
 

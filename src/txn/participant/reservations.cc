@@ -31,7 +31,7 @@ void revoke_declared_grants(Branch& branch, std::string_view key, lock::LockTabl
 bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wakeups& wakeups) {
   RoundProgress& round = *branch.round;
   Workspace& workspace = *branch.workspace;
-  const int index = round.result.results_size();
+  const int index = round.operation_index;
   auto* const declared = std::ranges::lower_bound(round.declared_reservations, index, {},
                                                   &PlannedReservation::operation_index);
   if (declared == round.declared_reservations.end() || declared->operation_index != index ||
@@ -47,7 +47,7 @@ bool apply_declared_reservation(Branch& branch, lock::LockTable& lock_table, Wak
   declared->is_granted = false;
   workspace.record_reservation(declared->key);
   workspace.undo_log.record_write(workspace.writes, declared->key);
-  workspace.history.record_write(workspace.writes, declared->key, round.part->operations(index));
+  workspace.history.record_write(workspace.writes, declared->key, round.part->operations[index]);
   workspace.writes.add_update(declared->key, declared->reservation.encode_update());
   return true;
 }
@@ -58,9 +58,8 @@ void plan_run_reservations(Branch& branch, lock::LockTable& lock_table, Wakeups&
   round.next_step = 0;
   for (PlannedReservation& planned : round.reserving_run->reservations) {
     revoke_declared_grants(branch, planned.key, lock_table, wakeups);
-    round.steps.push_back({{planned.key, {}, planned.reservation.get_access()},
-                           round.result.results_size(),
-                           &planned});
+    round.steps.push_back(
+        {{planned.key, {}, planned.reservation.get_access()}, round.operation_index, &planned});
   }
   std::ranges::sort(round.steps, {}, [](const LockStep& step) {
     return std::pair(step.request.key, step.reservation);

@@ -10,6 +10,7 @@
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "kv/transaction_service.h"
+#include "kv/wire_format.h"
 #include "txn/errors.h"
 #include "txn/participant/lock_plan.h"
 #include "txn/participant/lock_refusal.h"
@@ -24,6 +25,9 @@ using lock::LockStatus;
 // A part that may be declined locks no more rows than this.
 constexpr std::size_t max_locked_read_row_count = 4096;
 constexpr std::size_t max_reused_part_bytes = 4096;
+constexpr std::size_t max_spare_part_count = 64;
+// Results are encoded at once while all of them have at most this size.
+constexpr std::size_t max_small_encoded_result_bytes = std::size_t{16} << 10;
 // Above these sizes, parsing, encoding and freeing take about a millisecond, and use another
 // thread.
 constexpr std::size_t max_inline_part_bytes = std::size_t{256} << 10;
@@ -40,11 +44,25 @@ void suspend_round(Branch& branch, Suspension reason) {
   branch.round->suspension = reason;
 }
 
-// Returns false if `encoded_part` is malformed.
-bool parse_part(Branch& branch, std::string_view encoded_part) {
-  if (!parse_message(encoded_part, *branch.round->part)) return false;
-  plan_declared_locks(branch);
-  return true;
+void add_result(RoundProgress& round, proto::OperationResult result) {
+  if (round.parts.has_next_expected_result()) {
+    if (!round.parts.validate_result(round.part->operations[round.operation_index], result))
+      round.differing_result_number = round.parts.get_differing_result_number();
+  } else if (round.result_byte_count <= max_small_encoded_result_bytes) {
+    const std::size_t byte_count = result.ByteSizeLong();
+    kv::append_varint(round.encoded_result,
+                      kv::make_bytes_tag(proto::PartResult::kResultsFieldNumber));
+    kv::append_varint(round.encoded_result, byte_count);
+    append_measured_message(result, byte_count, round.encoded_result);
+  } else {
+    *round.result.add_results() = std::move(result);
+  }
+  ++round.operation_index;
+}
+
+bool has_next_operation(const RoundProgress& round) {
+  return !round.result.has_error() && round.differing_result_number == 0 &&
+         round.operation_index < std::ssize(round.part->operations);
 }
 
 bool has_final_writes(const Branch& branch) {
@@ -60,8 +78,8 @@ Error make_capacity_error(SiteId site, std::string_view kind, std::size_t max_by
   return error;
 }
 
-const proto::Operation& get_next_operation(const RoundProgress& round) {
-  return round.part->operations(round.result.results_size());
+const kv::OperationView& get_next_operation(const RoundProgress& round) {
+  return round.part->operations[round.operation_index];
 }
 
 // True if the next operation must run again, because `run` read the clock before it had its locks.
@@ -69,7 +87,7 @@ const proto::Operation& get_next_operation(const RoundProgress& round) {
 // Each run may find rows that have expired since, so only a wait causes any number of runs.
 bool needs_later_clock(RoundProgress& round, const OperationRun& run) {
   constexpr int max_clock_rerun_count = 2;
-  return get_next_operation(round).samples_clock() &&
+  return get_next_operation(round).samples_clock &&
          (round.result.lock_wait_count() != round.earlier_lock_wait_count ||
           (run.unlocked_key_spaces != 0 && ++round.clock_rerun_count <= max_clock_rerun_count));
 }
@@ -86,10 +104,9 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       executor_(executor),
       listener_(listener),
       prefetcher_(context, rows.get_store(),
-                  [this](TransactionId id, std::string_view encoded_part) {
-                    if (Branch* branch = resume_round(id, Suspension::prefetch)) {
-                      start_part(*branch, encoded_part);
-                    }
+                  [this](TransactionId id) {
+                    if (Branch* branch = resume_round(id, Suspension::prefetch))
+                      start_part(*branch);
                   }),
       waits_(
           context, branches, lock_table, [this](std::string_view key) { return describe_key(key); },
@@ -114,13 +131,20 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
 }
 
 void RoundExecutor::start_next_part(Branch& branch) {
-  std::string encoded_part = branch.round->parts.take_next_part();
-  branch.round->part_byte_count = encoded_part.size();
-  if (encoded_part.size() > max_inline_part_bytes)
-    return start_large_part(branch, std::move(encoded_part));
-  if (prefetcher_.add_round(branch.id, encoded_part))
+  RoundProgress& round = *branch.round;
+  if (spare_parts_.empty()) {
+    round.part = std::make_shared<RunningPart>();
+  } else {
+    round.part = std::move(spare_parts_.back());
+    spare_parts_.pop_back();
+  }
+  round.part->encoding = round.parts.take_next_part();
+  round.part_byte_count = round.part->encoding.size();
+  if (round.part_byte_count > max_inline_part_bytes) return start_large_part(branch);
+  if (!kv::parse_part(round.part->encoding, *round.part)) return abort_malformed_round(branch);
+  if (prefetcher_.add_part(branch.id, *round.part))
     return suspend_round(branch, Suspension::prefetch);
-  start_part(branch, encoded_part);
+  start_part(branch);
 }
 
 Branch* RoundExecutor::resume_round(TransactionId id, Suspension reason) {
@@ -161,24 +185,24 @@ void RoundExecutor::free_history(Workspace& workspace) {
     free_in_background(std::make_shared<WriteHistory>(std::move(history)));
 }
 
-void RoundExecutor::start_part(Branch& branch, std::string_view encoded_part) {
-  branch.round->part = spare_part_ ? std::move(spare_part_) : std::make_shared<proto::Part>();
-  if (!parse_part(branch, encoded_part)) return abort_malformed_round(branch);
+void RoundExecutor::start_part(Branch& branch) {
+  plan_declared_locks(branch);
   apply_savepoints(branch);
 }
 
 // The other thread plans with a copy of the branch, because the branch may end meanwhile.
-void RoundExecutor::start_large_part(Branch& branch, std::string encoded_part) {
+void RoundExecutor::start_large_part(Branch& branch) {
   const auto copy = std::make_shared<Branch>();
   copy->workspace = branch.workspace;
   copy->version_keys = branch.version_keys;
   copy->round = std::make_unique<RoundProgress>();
   copy->round->request = branch.round->request;
-  copy->round->part = std::make_shared<proto::Part>();
+  copy->round->part = std::move(branch.round->part);
   run_in_background(
       branch, WorkKind::serialization,
-      [copy, encoded_part = std::move(encoded_part)] {
-        if (!parse_part(*copy, encoded_part)) copy->round.reset();
+      [copy] {
+        RunningPart& part = *copy->round->part;
+        kv::parse_part(part.encoding, part) ? plan_declared_locks(*copy) : copy->round.reset();
       },
       [this, copy](Branch& waiting) {
         if (!copy->round) return abort_malformed_round(waiting);
@@ -196,8 +220,8 @@ void RoundExecutor::abort_malformed_round(Branch& branch) {
 }
 
 void RoundExecutor::apply_savepoints(Branch& branch) {
-  for (const proto::Operation& operation : branch.round->part->operations())
-    branch.precedence = std::max(branch.precedence, operation.precedence());
+  for (const kv::OperationView& operation : branch.round->part->operations)
+    branch.precedence = std::max(branch.precedence, operation.precedence);
   upgrades_.revise_steps(branch, context_.site);
   Workspace& workspace = *branch.workspace;
   if (!workspace.undo_log.is_expensive(*branch.round->part, workspace.writes)) {
@@ -253,7 +277,7 @@ void RoundExecutor::release_branch(Branch& branch) {
 void RoundExecutor::continue_round(Branch& branch) {
   RoundProgress& round = *branch.round;
   CHECK(round.suspension == Suspension::none);
-  while (!round.result.has_error() && round.result.results_size() < round.part->operations_size()) {
+  while (has_next_operation(round)) {
     if (branch.workspace->is_aborted.load(std::memory_order_relaxed)) {
       *round.result.mutable_error() =
           kv::encode_error(Error(error_code::query_canceled, "the statement was canceled"));
@@ -266,7 +290,7 @@ void RoundExecutor::continue_round(Branch& branch) {
 
 void RoundExecutor::finish_part(Branch& branch) {
   RoundProgress& round = *branch.round;
-  round.differing_result_number = round.parts.remove_expected_results(*round.part, round.result);
+  round.differing_result_number = round.parts.get_differing_result_number();
   if (round.differing_result_number != 0) {
     return listener_.on_round_aborted(branch, make_validation_error(context_.site));
   }
@@ -298,20 +322,24 @@ void RoundExecutor::finish_round(Branch& branch) {
   if (round.part_byte_count <= max_inline_part_bytes &&
       round.result_byte_count <= max_inline_result_bytes &&
       !(is_sealing && branch.workspace->writes.is_large())) {
-    round.encoded_result = serialize_message(round.result);
-    if (round.part_byte_count <= max_reused_part_bytes) spare_part_ = std::move(round.part);
+    append_message(round.result, round.encoded_result);
+    // A worker may not have released its reference yet.
+    if (round.part_byte_count <= max_reused_part_bytes && round.part.use_count() == 1 &&
+        spare_parts_.size() < max_spare_part_count) {
+      spare_parts_.push_back(std::move(round.part));
+    }
     round.part.reset();
     return report_result(branch);
   }
   const auto result = std::make_shared<proto::PartResult>(std::move(round.result));
-  const auto encoded_result = std::make_shared<std::string>();
+  const auto encoded_result = std::make_shared<std::string>(std::move(round.encoded_result));
   round.result.Clear();
   if (result->has_error()) *round.result.mutable_error() = result->error();
   run_in_background(
       branch, WorkKind::serialization,
       [result, encoded_result, is_sealing, workspace = branch.workspace,
        part = std::move(round.part)] {
-        *encoded_result = serialize_message(*result);
+        append_message(*result, *encoded_result);
         if (is_sealing) workspace->writes.encode_writes();
       },
       [this, encoded_result](Branch& waiting) {
@@ -387,10 +415,10 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
     }
     // Both consume is_step_counted, so a step may use only one of them.
-    if (!(round.part->may_decline() ? check_small_read(branch) : choose_range_mode(branch)))
+    if (!(round.part->may_decline ? check_small_read(branch) : choose_range_mode(branch)))
       return false;
     const LockStatus status = request_lock(branch, step);
-    if (status == LockStatus::waiting && round.part->may_decline()) {
+    if (status == LockStatus::waiting && round.part->may_decline) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
       decline_round(branch);
       return false;
@@ -409,7 +437,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
       record_claim(branch);
     }
     if (status == LockStatus::waiting &&
-        (round.refuses_waits || round.part->operations(step.operation_index).refuses_waits())) {
+        (round.refuses_waits || round.part->operations[step.operation_index].refuses_waits)) {
       add_wakeups(lock_table_.cancel_wait(branch.id));
       *round.result.mutable_error() = kv::encode_error(Error(
           error_code::lock_not_available, fmt::format("could not obtain lock on {}relation \"{}\"",
@@ -549,10 +577,10 @@ void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {
 
 bool RoundExecutor::run_next_operation(Branch& branch) {
   RoundProgress& round = *branch.round;
-  const proto::Operation& operation = get_next_operation(round);
+  const kv::OperationView& operation = get_next_operation(round);
   if (branch.workspace->history.is_obsolete(operation)) free_history(*branch.workspace);
-  if (operation.program().empty() && round.parts.has_expected_results()) {
-    round.result.add_results();
+  if (operation.program.empty() && round.parts.has_expected_results()) {
+    add_result(round, {});
     return true;
   }
   if (const std::optional<Error> error = find_version_error(branch, operation)) {
@@ -565,10 +593,12 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
     add_wakeups(wakeups);
     const auto run = std::move(round.reserving_run);
     if (is_confirmed) return accept_run(branch, std::move(*run));
-  } else if (operation.has_reservation()) {
+  } else if (operation.reservation) {
     Wakeups wakeups;
     if (apply_declared_reservation(branch, lock_table_, wakeups)) {
-      round.result.add_results()->set_row_count(1);
+      proto::OperationResult result;
+      result.set_row_count(1);
+      add_result(round, std::move(result));
       return true;
     }
     add_wakeups(wakeups);
@@ -578,7 +608,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
       are_reads_current(*run, branch.workspace->locks, rows_)) {
     return accept_run(branch, std::move(*run));
   }
-  if (!operation.is_bulk()) {
+  if (!operation.is_bulk) {
     OperationRun run =
         run_operation_inline(operation, *branch.workspace, rows_, executor_, turn_budget_);
     if (!run.needs_worker || run.has_missing_locks()) return accept_run(branch, std::move(run));
@@ -588,25 +618,25 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
 }
 
 std::optional<Error> RoundExecutor::find_version_error(const Branch& branch,
-                                                       const proto::Operation& operation) const {
+                                                       const kv::OperationView& operation) const {
   std::string version;
-  for (const proto::VersionCheck& check : operation.version_checks()) {
-    if (const auto* written = branch.workspace->find_written_row(check.key(), operation)) {
+  for (const kv::VersionCheckView& check : operation.version_checks) {
+    if (const auto* written = branch.workspace->find_written_row(check.key, operation)) {
       version = written->value_or("");
-    } else if (!rows_.read_row(check.key(), version)) {
+    } else if (!rows_.read_row(check.key, version)) {
       version.clear();
     }
-    if (version != check.expected_value()) return make_changed_table_error();
+    if (version != check.expected_value) return make_changed_table_error();
   }
   return std::nullopt;
 }
 
 void RoundExecutor::run_on_worker(Branch& branch) {
-  const proto::Operation& operation = get_next_operation(*branch.round);
+  const kv::OperationView& operation = get_next_operation(*branch.round);
   // Its result and its writes may be large, so it starts only if they could leave again.
   if (worker_operation_count_ >= context_.max_worker_operation_count ||
       context_.is_congested(get_home_site(branch.id)) ||
-      (operation.is_bulk() && context_.log.is_overloaded())) {
+      (operation.is_bulk && context_.log.is_overloaded())) {
     return apply_backpressure(branch, &RoundExecutor::run_on_worker);
   }
   if (rows_.has_unapplied_writes(branch.workspace->locks)) {
@@ -716,8 +746,8 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
     }
     write_account_.set_charge(branch.write_charge, {.open_bytes = open_bytes});
   }
-  const proto::Operation& operation = get_next_operation(round);
-  *round.result.add_results() = std::move(run.result);
+  const kv::OperationView& operation = get_next_operation(round);
+  add_result(round, std::move(run.result));
   if (run.writes.is_large()) {
     run_in_background(
         branch, WorkKind::serialization,

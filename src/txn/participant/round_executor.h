@@ -91,8 +91,8 @@ class RoundExecutor {
   void free_in_background(std::shared_ptr<void> object);
   void free_history(Workspace& workspace);
 
-  void start_part(Branch& branch, std::string_view encoded_part);
-  void start_large_part(Branch& branch, std::string encoded_part);
+  void start_part(Branch& branch);
+  void start_large_part(Branch& branch);
   void abort_malformed_round(Branch& branch);
   void apply_savepoints(Branch& branch);
   void revoke_reservations(Branch& branch, const std::vector<std::string>& keys);
@@ -120,7 +120,7 @@ class RoundExecutor {
   void release_unused_assignments(Branch& branch, OperationRun& run);
   void finish_lock_step(Branch& branch, lock::LockStatus status);
   std::optional<Error> find_version_error(const Branch& branch,
-                                          const proto::Operation& operation) const;
+                                          const kv::OperationView& operation) const;
   void wait_for_pending_rows(Branch& branch);
   void run_on_worker(Branch& branch);
   void apply_backpressure(Branch& branch, RoundStep retry);
@@ -140,8 +140,8 @@ class RoundExecutor {
   LockWaits waits_;
   UpgradePredictor upgrades_;
 
-  // The last finished part. Parsing into it reuses allocations that are still in the CPU caches.
-  std::shared_ptr<proto::Part> spare_part_;
+  // Finished parts. Parsing into one reuses its memory, which is still in the CPU's caches.
+  std::vector<std::shared_ptr<RunningPart>> spare_parts_;
   std::deque<lock::Wakeup> wakeups_;
   std::vector<DelayedRound> delayed_rounds_;  // Under backpressure, oldest first.
   TimePoint next_resume_time_;

@@ -12,9 +12,9 @@ constexpr std::size_t max_inline_byte_count = std::size_t{1} << 20;
 
 // The coordinator makes such a part, or an empty one, by itself, so it says nothing about the
 // session's savepoints.
-bool has_only_predicted_locks(const proto::Part& part) {
-  return std::ranges::all_of(part.operations(), [](const proto::Operation& operation) {
-    return operation.program().empty();
+bool has_only_predicted_locks(const kv::PartView& part) {
+  return std::ranges::all_of(part.operations, [](const kv::OperationView& operation) {
+    return operation.program.empty();
   });
 }
 
@@ -25,15 +25,15 @@ std::vector<UndoLog::Mark>::const_iterator UndoLog::find_mark(std::uint64_t save
                         : std::ranges::lower_bound(marks_, savepoint, {}, &Mark::savepoint);
 }
 
-bool UndoLog::is_expensive(const proto::Part& part, const WriteBuffer& writes) const {
-  const auto mark = part.savepoint() == 0 ? marks_.begin() : find_mark(part.rollback_savepoint());
+bool UndoLog::is_expensive(const kv::PartView& part, const WriteBuffer& writes) const {
+  const auto mark = part.savepoint == 0 ? marks_.begin() : find_mark(part.rollback_savepoint);
   return mark != marks_.end() && (entries_.size() - mark->entry_count > max_inline_entry_count ||
                                   writes.byte_count_ - mark->byte_count > max_inline_byte_count);
 }
 
-std::vector<std::string> UndoLog::begin_part(const proto::Part& part, WriteBuffer& writes) {
+std::vector<std::string> UndoLog::begin_part(const kv::PartView& part, WriteBuffer& writes) {
   std::vector<std::string> revoked;
-  if (const auto mark = find_mark(part.rollback_savepoint()); mark != marks_.end()) {
+  if (const auto mark = find_mark(part.rollback_savepoint); mark != marks_.end()) {
     for (; entries_.size() > mark->entry_count; entries_.pop_back()) {
       undo_entry(entries_.back(), writes);
     }
@@ -45,13 +45,13 @@ std::vector<std::string> UndoLog::begin_part(const proto::Part& part, WriteBuffe
     writes.byte_count_ = mark->byte_count;
     marks_.erase(mark, marks_.end());
   }
-  if (part.savepoint() == 0) {
+  if (part.savepoint == 0) {
     if (has_only_predicted_locks(part)) return revoked;
     marks_.clear();
     entries_.clear();
     reserved_keys_.clear();
-  } else if (marks_.empty() || marks_.back().savepoint < part.savepoint()) {
-    marks_.push_back({part.savepoint(), entries_.size(), reserved_keys_.size(),
+  } else if (marks_.empty() || marks_.back().savepoint < part.savepoint) {
+    marks_.push_back({part.savepoint, entries_.size(), reserved_keys_.size(),
                       writes.dropped_ranges_.size(), writes.byte_count_});
   }
   return revoked;

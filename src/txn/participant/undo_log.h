@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "proto/operation.pb.h"
+#include "kv/operation_view.h"
 #include "txn/participant/write_buffer.h"
 
 namespace interlock::txn {
@@ -18,9 +18,9 @@ class UndoLog {
  public:
   // Undoes the writes that `part` rolls back, and prepares to record those of its operations.
   // Returns the keys of the reservations that the lock table must revoke, newest first.
-  [[nodiscard]] std::vector<std::string> begin_part(const proto::Part& part, WriteBuffer& writes);
+  [[nodiscard]] std::vector<std::string> begin_part(const kv::PartView& part, WriteBuffer& writes);
   // True if begin_part() may take too long for the replica thread.
-  bool is_expensive(const proto::Part& part, const WriteBuffer& writes) const;
+  bool is_expensive(const kv::PartView& part, const WriteBuffer& writes) const;
 
   // Call these before the corresponding changes to `writes`.
   void record_merge(const WriteBuffer& writes, const WriteBuffer& later);

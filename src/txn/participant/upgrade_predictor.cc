@@ -19,10 +19,10 @@ constexpr double min_upgrade_ratio = 0.5;
 
 // A request omits the columns that its transaction has assigned. After a predicted upgrade, those
 // include the read that shows the prediction to be right.
-lock::LockMode get_declared_mode(const proto::Operation& operation,
+lock::LockMode get_declared_mode(const kv::OperationView& operation,
                                  const lock::LockRequest& request) {
-  const auto lock = std::ranges::find(operation.locks(), request.key, &proto::Lock::key);
-  return lock == operation.locks().end() ? request.mode : request.mode | kv::get_access(*lock);
+  const auto* const lock = std::ranges::find(operation.locks, request.key, &kv::LockView::key);
+  return lock == operation.locks.end() ? request.mode : request.mode | lock->access;
 }
 
 // True if the gateway would have answered the assignment `mode`, had the read taken its lock.
@@ -41,11 +41,11 @@ void UpgradePredictor::revise_steps(Branch& branch, SiteId site) const {
   const bool is_remote = get_home_site(branch.id) != site;
   for (LockStep& step : round.steps) {
     lock::LockRequest& request = step.request;
-    const proto::Operation& operation = round.part->operations(step.operation_index);
-    const std::string& program = operation.program();
+    const kv::OperationView& operation = round.part->operations[step.operation_index];
+    const std::string_view program = operation.program;
     // Only statements on tables have version checks. The catalog's version must not be upgraded:
     // its readers include its holder's own session, in other transactions.
-    if (request.is_logged || program.empty() || operation.version_checks().empty()) continue;
+    if (request.is_logged || program.empty() || operation.version_checks.empty()) continue;
     const std::pair origin(branch.round_number, step.operation_index);
     for (UpgradeCandidate& candidate : candidates) {
       if (candidate.origin == origin ||

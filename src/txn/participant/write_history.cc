@@ -5,15 +5,15 @@
 namespace interlock::txn {
 
 void WriteHistory::record_merge(const WriteBuffer& writes, const WriteBuffer& later,
-                                const proto::Operation& operation) {
-  if (operation.statement_number() == 0) return;
+                                const kv::OperationView& operation) {
+  if (operation.statement_number == 0) return;
   for (const auto& [key, row] : later.get_rows()) record_write(writes, key, operation);
   for (const auto& [key, update] : later.get_updates()) record_write(writes, key, operation);
 }
 
 void WriteHistory::record_write(const WriteBuffer& writes, const std::string& key,
-                                const proto::Operation& operation) {
-  const std::uint64_t statement_number = operation.statement_number();
+                                const kv::OperationView& operation) {
+  const std::uint64_t statement_number = operation.statement_number;
   if (statement_number == 0) return;
   auto& versions = versions_[key];
   if (!versions.empty() && versions.back().statement_number >= statement_number) return;

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "proto/operation.pb.h"
+#include "kv/operation_view.h"
 #include "txn/participant/write_buffer.h"
 
 namespace interlock::txn {
@@ -24,9 +24,9 @@ class WriteHistory {
  public:
   // Call these before the corresponding changes to `writes`, which `operation` makes.
   void record_merge(const WriteBuffer& writes, const WriteBuffer& later,
-                    const proto::Operation& operation);
+                    const kv::OperationView& operation);
   void record_write(const WriteBuffer& writes, const std::string& key,
-                    const proto::Operation& operation);
+                    const kv::OperationView& operation);
 
   // Returns the state of `key` when the statement `read_statement_number` began. Returns null if
   // that is its current state, or if the number is 0.
@@ -34,8 +34,8 @@ class WriteHistory {
                                           std::uint64_t read_statement_number) const;
 
   // True if it has states, and no operation from `operation` on reads one.
-  bool is_obsolete(const proto::Operation& operation) const {
-    return !versions_.empty() && max_statement_number_ < operation.min_read_statement_number();
+  bool is_obsolete(const kv::OperationView& operation) const {
+    return !versions_.empty() && max_statement_number_ < operation.min_read_statement_number;
   }
   // An upper estimate, as WriteBuffer::get_memory_bytes().
   std::size_t get_memory_bytes() const { return memory_bytes_; }

@@ -28,7 +28,8 @@ Branch make_branch(const proto::Part& part) {
   Branch branch;
   branch.workspace = std::make_shared<Workspace>();
   branch.round = std::make_unique<RoundProgress>();
-  branch.round->part = std::make_shared<proto::Part>(part);
+  branch.round->part = std::make_shared<RunningPart>();
+  branch.round->part->operations.assign(part.operations().begin(), part.operations().end());
   return branch;
 }
 

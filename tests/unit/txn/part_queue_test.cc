@@ -22,9 +22,7 @@ bool is_validated(const std::string& expected_changed_rows) {
   request.set_expected_results(serialize_message(expected));
   PartQueue queue(request);
   queue.take_next_part();
-  proto::Part part;
-  part.add_operations();
-  return queue.remove_expected_results(part, actual) == 0;
+  return queue.validate_result({}, actual.results(0)) && queue.get_differing_result_number() == 0;
 }
 
 TEST(PartQueueTest, ValidatesChangedRowsBesideADigest) {
