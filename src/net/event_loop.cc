@@ -72,6 +72,7 @@ void EventLoop::run(const std::function<TimePoint()>& finish_turn) {
     while (event_count < max_events_per_turn && context.poll_one() > 0) ++event_count;
     const TimePoint deadline = finish_turn();
     run_deferred_callbacks();
+    delay_meter_.record_turn(turn_start, read_clock(), event_count < max_events_per_turn);
     if (context.stopped()) break;
     if (event_count == max_events_per_turn) continue;
     if (turn_interval_ > 0us) std::this_thread::sleep_until(turn_start + turn_interval_);

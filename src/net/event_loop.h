@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/queue_delay_meter.h"
 #include "base/time.h"
 
 namespace boost::asio {
@@ -40,6 +41,9 @@ class EventLoop {
   // the next turn's system calls, but wait for up to `interval`.
   void set_turn_interval(Duration interval) { turn_interval_ = interval; }
 
+  // How long events have lately waited for this thread.
+  Duration get_queue_delay() const { return delay_meter_.get_delay(read_clock()); }
+
   boost::asio::io_context& get_context();
 
  private:
@@ -49,6 +53,7 @@ class EventLoop {
 
   std::unique_ptr<State> state_;
   std::vector<std::function<void()>> deferred_;
+  QueueDelayMeter delay_meter_;
   Duration turn_interval_{0};
 };
 

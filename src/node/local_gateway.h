@@ -26,6 +26,7 @@ class LocalGateway final : private txn::GatewayEnvironment {
 
  private:
   TimePoint get_time() const override { return net::read_clock(); }
+  Duration get_queue_delay() const override { return loop_.get_queue_delay(); }
   void send_request(proto::GatewayRequest request) override;
   void run_in_background(std::function<void()> work, std::function<void()> on_done) override;
   void post_task(std::function<void()> task) override { loop_.post(std::move(task)); }

@@ -79,6 +79,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
 
  private:
   TimePoint get_time() const override { return net::read_clock(); }
+  Duration get_queue_delay() const override { return loop_.get_queue_delay(); }
   WallTime get_wall_time() const override { return net::read_wall_clock(); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     proto::PeerMessage message) override;

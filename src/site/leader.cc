@@ -156,9 +156,10 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   renew_clock_bound();
   backup_.mark_log(message.backup_id());
   if (message.has_heartbeat()) {
-    context_.round_trip_times.record_heartbeat(source, context_.now, message);
+    context_.round_trip_times.record_heartbeat(source, context_.now, message, queue_delay_);
     resources_.failure_detector.set_round_trip_time(source,
-                                                    context_.round_trip_times.get_estimate(source));
+                                                    context_.round_trip_times.get_estimate(source),
+                                                    context_.round_trip_times.is_too_slow(source));
     if (const auto mean = context_.round_trip_times.get_mean()) tuner_.set_round_trip_time(*mean);
   }
   if (is_new_leader) {
@@ -356,6 +357,7 @@ void Leader::on_leadership_confirmed(std::uint64_t sequence) {
 
 void Leader::run_pending_work() {
   update_time();
+  update_queue_delay();
   update_site_health();
   if (context_.now >= next_sweep_time_) sweep_timeouts();
   if (context_.now >= next_heartbeat_time_) {
@@ -435,6 +437,16 @@ bool Leader::is_congested(SiteId home_site) const {
   return false;
 }
 
+void Leader::update_queue_delay() {
+  if (context_.now < next_queue_delay_time_) return;
+  next_queue_delay_time_ = context_.now + txn::admission_interval;
+  const Duration delay = resources_.environment.get_queue_delay();
+  const Duration reported_delay = delay > txn::target_queue_delay / 4 ? delay : 0us;
+  if (std::exchange(queue_delay_, reported_delay) > 0us || reported_delay > 0us)
+    coordinator_.report_queue_delay(reported_delay);
+  resources_.failure_detector.set_own_queue_delay(queue_delay_);
+}
+
 // Any change starts a sweep, which acts on it and tells the other site.
 void Leader::update_site_health() {
   if (resources_.failure_detector.update_health(context_.now) != 0) next_sweep_time_ = context_.now;
@@ -511,6 +523,7 @@ void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
 void Leader::stamp_message(SiteId destination, proto::SiteMessage& message) const {
   context_.failure_detector.stamp_message(destination, context_.now, message);
   message.set_term(context_.term);
+  message.set_queue_delay_us(queue_delay_.count());
   message.set_cluster_version(to_integer(log_.get_cluster_version()));
   message.set_clock(context_.read_clock());
   message.set_backup_id(backup_.get_marked_id());

@@ -96,6 +96,7 @@ class Leader {
     return resources_.topology.get_known()->get_site(site).get_connected_nodes();
   }
   bool is_congested(SiteId home_site) const;
+  void update_queue_delay();
   void update_site_health();
   void advance_tuner();
   LogicalTime close_timestamp();
@@ -124,6 +125,8 @@ class Leader {
   txn::LogicalTime last_renewal_clock_ = 0;
   Duration extra_clock_bound_lead_{};
   txn::SiteMask reported_unreachable_sites_ = 0;  // As last logged.
+  Duration queue_delay_{};
+  TimePoint next_queue_delay_time_;
   TimePoint next_sweep_time_;
   TimePoint next_heartbeat_time_;
 };

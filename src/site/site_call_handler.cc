@@ -47,7 +47,8 @@ proto::TextTable get_site_rows(const SiteCallHandler& handler) {
       fmt::format("{}", fmt::join(handler.node_monitor.list_unavailable_nodes(), ",")),
       statistics.read_only_commit_count, format_percentile(statistics.read_latencies, 50),
       format_percentile(statistics.read_latencies, 99),
-      fmt::join(handler.node_monitor.list_disconnected_nodes(), ","));
+      fmt::join(handler.node_monitor.list_disconnected_nodes(), ","),
+      handler.coordinator.count_admission_waiters(), statistics.refusal_count);
   return table;
 }
 

@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace interlock::txn {
+namespace {
+
+constexpr Duration max_queueing_allowance = 1s;
+
+}  // namespace
 
 FailureDetector::FailureDetector(SiteId own_site, SiteSet sites)
     : own_site_(own_site), all_sites_{own_site} {
@@ -29,6 +34,7 @@ FailureDetector::Sender FailureDetector::record_message(NodeAddress source,
   site.leader = source.node;
   site.term = term;
   site.last_heard_time = now;
+  site.queue_delay = Duration(message.queue_delay_us());
   site.last_send_time_us = sender == Sender::new_leader
                                ? message.send_time_us()
                                : std::max(site.last_send_time_us, message.send_time_us());
@@ -42,8 +48,16 @@ FailureDetector::Sender FailureDetector::record_message(NodeAddress source,
   return sender;
 }
 
-void FailureDetector::set_round_trip_time(SiteId site, Duration round_trip_time) {
+void FailureDetector::set_round_trip_time(SiteId site, Duration round_trip_time, bool is_too_slow) {
   sites_[site].round_trip_time = round_trip_time;
+  if (std::exchange(sites_[site].is_too_slow, is_too_slow) != is_too_slow)
+    next_deadline_ = TimePoint::min();
+}
+
+void FailureDetector::record_leadership_end() {
+  own_term_ = 0;
+  own_queue_delay_ = {};
+  for (Site& site : sites_) site.is_too_slow = false;  // Only a leader measures round trips.
 }
 
 void FailureDetector::record_leadership_start(Term term, TimePoint now) {
@@ -69,9 +83,11 @@ void FailureDetector::evaluate_site(SiteId site_id, TimePoint now) {
     // An echo takes a round trip, and may wait a sweep for a message to carry it.
     contact_time = std::min(contact_time, site.echoed_time + site.round_trip_time + sweep_interval);
   }
+  // An overloaded thread reads a message late, and answers it late.
+  contact_time += std::min(2 * (own_queue_delay_ + site.queue_delay), max_queueing_allowance);
   const TimePoint suspicion_time = contact_time + suspicion_timeout + site.round_trip_time;
   SiteHealth health = SiteHealth::unreachable;
-  if (site.is_outbound_link_up && now < contact_time + silence_timeout) {
+  if (site.is_outbound_link_up && !site.is_too_slow && now < contact_time + silence_timeout) {
     health = now < suspicion_time ? SiteHealth::healthy : SiteHealth::suspected;
     next_deadline_ = std::min(
         next_deadline_, now < suspicion_time ? suspicion_time : contact_time + silence_timeout);

@@ -14,7 +14,7 @@ namespace interlock::txn {
 enum class SiteHealth {
   healthy,
   suspected,    // Interrupted for suspicion_timeout plus the round trip.
-  unreachable,  // Interrupted for silence_timeout, or never established.
+  unreachable,  // Interrupted for silence_timeout, never established, or too slow.
 };
 
 // What a node knows of every site: its leader, and its health. Followers keep it too, from
@@ -31,10 +31,12 @@ class FailureDetector {
 
   enum class Sender { deposed_leader, known_leader, new_leader };
   Sender record_message(NodeAddress source, const proto::SiteMessage& message, TimePoint now);
-  void set_round_trip_time(SiteId site, Duration round_trip_time);
+  void set_round_trip_time(SiteId site, Duration round_trip_time, bool is_too_slow = false);
+  // Messages wait this long for this node's thread, which is no evidence against their senders.
+  void set_own_queue_delay(Duration delay) { own_queue_delay_ = delay; }
   // While this node leads, it also judges whether other sites hear it, by what they echo.
   void record_leadership_start(Term term, TimePoint now);
-  void record_leadership_end() { own_term_ = 0; }
+  void record_leadership_end();
   // Sets the times of a leader's message to `destination`.
   void stamp_message(SiteId destination, TimePoint now, proto::SiteMessage& message) const;
 
@@ -63,6 +65,8 @@ class FailureDetector {
     Term term{};
     TimePoint last_heard_time;
     Duration round_trip_time{};
+    bool is_too_slow = false;            // As in RoundTripTimes.
+    Duration queue_delay{};              // As in its last message.
     bool is_outbound_link_up = false;    // As of its last heartbeat.
     std::int64_t last_send_time_us = 0;  // On its clock. 0 from a node of cluster version 1.
     TimePoint
@@ -79,6 +83,7 @@ class FailureDetector {
   SiteMask unreachable_sites_ = 0;
   SiteMask changed_sites_ = 0;
   TimePoint next_deadline_ = TimePoint::max();
+  Duration own_queue_delay_{};
   Term own_term_ = 0;  // 0 unless this node leads.
 };
 

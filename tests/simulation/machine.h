@@ -64,6 +64,8 @@ struct Machine {
   kv::Topology cluster_file;                                  // It may be outdated.
   Disk disk;
   bool is_recovery_forced = false;  // For the next start.
+  // If not 0, the node has one processor, on which each received byte takes this long.
+  std::chrono::nanoseconds time_per_byte{};
   TimePoint slow_disk_end_time;
   Duration min_slow_disk_latency{};
   Duration max_slow_disk_latency{};

@@ -44,6 +44,7 @@ void Network::send_message(Link link, site::StreamKind stream_kind,
   TimePoint arrival_time = now + latency;
   ++state.counters.sent_segment_count;
   for (const auto& [fault, end_time] : state.faults) {
+    arrival_time += fault.added_latency;
     if (fault.retransmission_probability > 0 &&
         random.draw_chance(fault.retransmission_probability)) {
       state.counters = state.counters + LinkCounters{1, 1};
@@ -67,7 +68,8 @@ void Network::add_fault(Link link, const LinkFault& fault, Duration duration) {
   LinkState& state = links_.at(link);
   const TimePoint end_time = context_.get_time() + duration;
   state.faults.emplace_back(fault, end_time);
-  quiet_time_ = std::max(quiet_time_, end_time + fault.max_delay + 2 * state.latency);
+  quiet_time_ =
+      std::max(quiet_time_, end_time + fault.max_delay + fault.added_latency + 2 * state.latency);
 }
 
 void Network::schedule_delivery(Link link, TimePoint time, const proto::PeerMessage& message) {

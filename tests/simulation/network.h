@@ -23,6 +23,7 @@ struct LinkFault {
   TimePoint hold_until{};
   // A segment that TCP has to send again delays its stream for the retransmission timeout.
   double retransmission_probability = 0;
+  Duration added_latency{};
 };
 
 // One-way links between all nodes. Without a fault, each stream of a link delivers once and in

@@ -10,6 +10,8 @@ namespace interlock::simulation {
 namespace {
 
 constexpr Duration client_latency = 100us;
+constexpr Duration max_turn_work =
+    10ms;  // Of a limited processor. Further tasks wait for a later turn.
 constexpr std::size_t max_overdue_turn_count = 2000;
 
 }  // namespace
@@ -108,6 +110,7 @@ Process::~Process() {
 
 void Process::receive_message(NodeAddress source, proto::PeerMessage message) {
   schedule_task(Duration(0), [this, source, message = std::move(message)]() mutable {
+    if (machine_.time_per_byte > 0ns) unpaid_byte_count_ += message.ByteSizeLong();
     if (message.has_session()) return receive_session_message(source, message.session());
     if (!message.stream().has_batch() && !message.stream().has_copy_reply()) {
       return replica_->receive_message(source, std::move(message));
@@ -256,6 +259,7 @@ void Process::log_event(std::string_view message) {
 void Process::send_request(proto::GatewayRequest request) {
   context_.gateway_meter->exclude_work([&] {
     schedule_task(thread_latency_, [this, request = std::move(request)]() mutable {
+      if (machine_.time_per_byte > 0ns) unpaid_byte_count_ += request.ByteSizeLong();
       replica_->receive_gateway_request(std::move(request));
     });
   });
@@ -326,11 +330,13 @@ void Process::schedule_task(Duration delay, std::function<void()> task) {
 }
 
 void Process::run_ready_tasks() {
-  for (const std::function<void()>& task : ready_tasks_) {
-    task();
+  auto task = ready_tasks_.begin();
+  for (; task != ready_tasks_.end() && machine_.time_per_byte * unpaid_byte_count_ < max_turn_work;
+       ++task) {
+    (*task)();
     check_invariants();
   }
-  ready_tasks_.clear();
+  ready_tasks_.erase(ready_tasks_.begin(), task);
   schedule_turn(thread_latency_ / 4);
 }
 
@@ -362,6 +368,7 @@ void Process::run_turn() {
   server_->set_isolated(replica_->get_status().is_isolated);
   follow_replacement();
   on_progress_();
+  spend_processor_time();
 
   const TimePoint now = get_time();
   const TimePoint deadline = std::min(
@@ -372,6 +379,16 @@ void Process::run_turn() {
     throw Violation("busy loop: the next deadline of {} stays in the past", machine_.address);
   }
   schedule_turn(machine_.clock.get_delay(std::max(deadline, now + 5us)));
+}
+
+void Process::spend_processor_time() {
+  if (machine_.time_per_byte == 0ns) return;
+  const TimePoint now = context_.get_time();
+  const auto duration =
+      std::chrono::ceil<Duration>(machine_.time_per_byte * std::exchange(unpaid_byte_count_, 0));
+  if (duration == 0us) return;
+  delay_meter_.record_turn(now, now + duration, ready_tasks_.empty());
+  pause_until(now + duration);
 }
 
 Duration Process::draw_disk_latency() {

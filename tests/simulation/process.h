@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/queue_delay_meter.h"
 #include "pgwire/connection.h"
 #include "simulation/machine.h"
 #include "simulation/network.h"
@@ -67,6 +68,7 @@ class Process final : site::ReplicaEnvironment,
   friend class MaintenanceService;
 
   TimePoint get_time() const override { return machine_.clock.get_time(); }
+  Duration get_queue_delay() const override { return delay_meter_.get_delay(context_.get_time()); }
   void send_message(NodeAddress destination, site::StreamKind stream_kind,
                     proto::PeerMessage message) override;
   void run_on_publisher(std::function<void(site::MessageSender)> work) override;
@@ -112,6 +114,7 @@ class Process final : site::ReplicaEnvironment,
   // A turn runs the timers and pending work of every component.
   void schedule_turn(Duration delay);
   void run_turn();
+  void spend_processor_time();
   void shut_down_clients();
   void follow_replacement();
   Duration draw_disk_latency();
@@ -130,6 +133,8 @@ class Process final : site::ReplicaEnvironment,
   bool is_leaving_ = false;
   TimePoint pause_end_time_;
   std::vector<std::function<void()>> ready_tasks_;
+  std::size_t unpaid_byte_count_ = 0;  // See Machine::time_per_byte.
+  QueueDelayMeter delay_meter_;
   TimePoint next_turn_time_ = TimePoint::max();
   std::size_t overdue_turn_count_ = 0;
 

@@ -77,7 +77,11 @@ Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const 
 
 void Coordinator::receive_gateway_request(proto::GatewayRequest request) {
   const proto::GatewayAddress& gateway = request.gateway();
-  gateway_heard_times_[get_gateway_key(gateway)] = context_.now;
+  GatewayState& state = gateways_[get_gateway_key(gateway)];
+  state.heard_time = context_.now;
+  if (request.body_case() == proto::GatewayRequest::BODY_NOT_SET)
+    state.waiting_count = request.waiting_count();
+  statistics_.refusal_count += request.refusal_count();
   statistics_.commit_count += request.uncoordinated_commit_count();
   statistics_.read_only_commit_count += request.uncoordinated_commit_count();
   if (request.has_round())
@@ -211,19 +215,54 @@ void Coordinator::admit_transactions() {
   while (const std::optional<TransactionId> id = backoff_queue_.take_due_retry(context_.now)) {
     admission_queue_.push_back(*id);
   }
-  while (!admission_queue_.empty() && !stop_deadline_) {
+  if (stop_deadline_) return;
+  while (const std::optional<TransactionId> id = remote_admission_.take_ready_waiter())
+    try_admit(*find_transaction(*id));
+  while (!admission_queue_.empty()) {
     Transaction* transaction = find_transaction(admission_queue_.front());
     admission_queue_.pop_front();
-    if (transaction == nullptr) continue;
-    if (needs_suspected_site(*transaction)) {
-      postponed_ids_.push_back(transaction->id);
-      continue;
-    }
-    retries_.verify_claim(transaction->attempt);
-    transaction->serial = next_serial_++;
-    running_serials_.insert(transaction->serial);
-    start_round(*transaction);
+    if (transaction != nullptr) try_admit(*transaction);
   }
+}
+
+void Coordinator::try_admit(Transaction& transaction) {
+  if (needs_suspected_site(transaction)) {
+    remote_admission_.remove_waiter(transaction.id);
+    return postponed_ids_.push_back(transaction.id);
+  }
+  SiteMask sites = 0;
+  for (const proto::EncodedPart& part : transaction.request.parts()) {
+    // start_round() refuses an invalid or unreachable site at once.
+    if (context_.is_valid_site(part.site()) && context_.is_reachable(part.site()))
+      sites |= get_site_bit(part.site());
+  }
+  sites &= transaction.attempt.has_client ? ~get_site_bit(context_.site) : 0;
+  if (!remote_admission_.try_admit(transaction.id, sites, transaction.attempt.first_start_time,
+                                   context_.now))
+    return;
+  transaction.admitted_sites = sites;
+  retries_.verify_claim(transaction.attempt);
+  transaction.serial = next_serial_++;
+  running_serials_.insert(transaction.serial);
+  start_round(transaction);
+}
+
+void Coordinator::report_queue_delay(Duration delay) {
+  for (const auto& [key, state] : gateways_) {
+    proto::GatewayAddress gateway;
+    gateway.set_node(std::get<0>(key));
+    gateway.set_index(std::get<1>(key));
+    gateway.set_incarnation(std::get<2>(key));
+    proto::GatewayReply reply;
+    reply.set_queue_delay_us(delay.count());
+    send_to_gateway_(gateway, std::move(reply));
+  }
+}
+
+std::size_t Coordinator::count_admission_waiters() const {
+  std::size_t waiting_count = remote_admission_.get_waiting_count();
+  for (const auto& [key, state] : gateways_) waiting_count += state.waiting_count;
+  return waiting_count;
 }
 
 bool Coordinator::needs_suspected_site(const Transaction& transaction) const {
@@ -267,8 +306,7 @@ void Coordinator::receive_preemption(const proto::Preemption& preemption) {
 }
 
 void Coordinator::forget_gateways(NodeId node) {
-  absl::erase_if(gateway_heard_times_,
-                 [node](const auto& entry) { return std::get<0>(entry.first) == node; });
+  absl::erase_if(gateways_, [node](const auto& entry) { return std::get<0>(entry.first) == node; });
 }
 
 proto::TextTable Coordinator::get_speculation_rows() const {
@@ -580,6 +618,7 @@ void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& re
 }
 
 void Coordinator::receive_clock(SiteId source, const proto::SiteMessage& message) {
+  remote_admission_.record_queue_delay(source, Duration(message.queue_delay_us()), context_.now);
   try_finish_rounds(assigner_clocks_.receive_message(source, message));
 }
 
@@ -810,6 +849,8 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
   }
   backoff_queue_.record_end(transaction.id);
   running_serials_.erase(transaction.serial);
+  remote_admission_.record_end(transaction.admitted_sites);
+  if (transaction.serial == 0) remote_admission_.remove_waiter(transaction.id);
   transactions_.erase(TransactionId{transaction.id});
 }
 
@@ -818,7 +859,7 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
   if (stop_deadline_ && context_.now >= *stop_deadline_) {
     return make_leader_change_error(context_.site);
   }
-  if (!gateway_heard_times_.contains(get_gateway_key(transaction.gateway))) {
+  if (!gateways_.contains(get_gateway_key(transaction.gateway))) {
     return make_site_error(context_.site, "lost contact with the transaction's node");
   }
   for (const SiteState& site : transaction.sites) {
@@ -837,13 +878,17 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
 void Coordinator::sweep_timeouts() {
   admission_queue_.insert(admission_queue_.begin(), postponed_ids_.begin(), postponed_ids_.end());
   postponed_ids_.clear();
+  for (const auto& [id, site] : remote_admission_.take_refusals(context_.now)) {
+    ++statistics_.refusal_count;
+    abort_transaction(*find_transaction(id), kv::encode_error(make_overload_error(site)));
+  }
   retries_.remove_expired_transactions(context_.now);
   absl::erase_if(aborted_changes_, [&](const auto& entry) {
     return context_.now >= entry.second.abort_time + retry_timeout;
   });
   try_finish_rounds(assigner_clocks_.sweep_timeouts());
-  absl::erase_if(gateway_heard_times_, [&](const auto& entry) {
-    return context_.now - entry.second >= progress_timeout;
+  absl::erase_if(gateways_, [&](const auto& entry) {
+    return context_.now - entry.second.heard_time >= progress_timeout;
   });
   const LogicalTime renewal_time = context_.read_clock() + lease_renewal_margin.count();
   std::vector<std::pair<Transaction*, Error>> aborts;

@@ -19,6 +19,7 @@
 #include "proto/gateway.pb.h"
 #include "proto/site.pb.h"
 #include "tuner/tuner.h"
+#include "txn/admission/remote_admission.h"
 #include "txn/coordinator/assigner_clocks.h"
 #include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/id_allocator.h"
@@ -41,6 +42,7 @@ struct CoordinatorStatistics {
   std::uint64_t read_only_commit_count = 0;  // Part of commit_count.
   std::uint64_t validated_count = 0;  // Transactions that sent results for their sites to compare.
   std::uint64_t failed_validation_count = 0;
+  std::uint64_t refusal_count = 0;  // By admission, here or at a gateway.
   // From the first attempt to the commit.
   LatencyWindow write_latencies;
   LatencyWindow read_latencies;
@@ -76,6 +78,8 @@ class Coordinator {
   // Starts the queued transactions whose backoff has passed, unless admission is stopped. Those
   // that need a suspected site wait for the next sweep, without locks.
   void admit_transactions();
+  // Tells the gateways how long events wait for this thread.
+  void report_queue_delay(Duration delay);
   // Starts the home parts that were deferred until now. Call it at get_next_deadline().
   void start_due_home_parts();
   TimePoint get_next_deadline() const;
@@ -90,6 +94,7 @@ class Coordinator {
 
   std::uint64_t get_watermark() const;
   std::size_t get_running_count() const { return running_serials_.size(); }
+  std::size_t count_admission_waiters() const;  // Here and at the gateways.
   bool needs_new_term() const { return ids_.is_nearly_exhausted(); }
   const CoordinatorStatistics& get_statistics() const { return statistics_; }
   proto::TextTable get_speculation_rows() const;
@@ -147,7 +152,8 @@ class Coordinator {
     std::uint32_t lock_count = 0;  // Held at, or requested in the current round from, any site.
     std::uint32_t remote_round_count = 0;
     absl::InlinedVector<SiteState, 4> sites;
-    bool is_validated = false;  // As in CoordinatorStatistics.
+    bool is_validated = false;    // As in CoordinatorStatistics.
+    SiteMask admitted_sites = 0;  // Those for which RemoteAdmission counts it.
 
     SiteState* find_site(SiteId site);
   };
@@ -161,6 +167,7 @@ class Coordinator {
                               const proto::StatusRequest& request);
   void abandon_transaction(TransactionId id, bool expects_retry);
 
+  void try_admit(Transaction& transaction);
   bool needs_suspected_site(const Transaction& transaction) const;
   void start_round(Transaction& transaction);
   void update_rank(Transaction& transaction);
@@ -216,11 +223,16 @@ class Coordinator {
   BackoffQueue backoff_queue_;
   std::deque<TransactionId> admission_queue_;
   std::vector<TransactionId> postponed_ids_;  // They need a suspected site.
+  RemoteAdmission remote_admission_;
   std::optional<TimePoint> stop_deadline_;
   absl::btree_set<std::pair<TimePoint, TransactionId>> deferred_home_parts_;  // By start time.
   std::uint64_t next_serial_ = 1;
   absl::btree_set<std::uint64_t> running_serials_;
-  absl::btree_map<GatewayKey, TimePoint> gateway_heard_times_;
+  struct GatewayState {
+    TimePoint heard_time;
+    std::size_t waiting_count = 0;  // As in proto::GatewayRequest.
+  };
+  absl::btree_map<GatewayKey, GatewayState> gateways_;
   CoordinatorStatistics statistics_;
 };
 

@@ -86,6 +86,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
       case proto::GatewayReply::kPositionError:
         position_error_ = kv::decode_error(reply.position_error());
         return router_.fail_position_requests();
+      case proto::GatewayReply::kQueueDelayUs:
+        return admission_.record_leader_delay(Duration(reply.queue_delay_us()), get_time());
       case proto::GatewayReply::BODY_NOT_SET:
         return;
     }
@@ -107,14 +109,16 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
       const auto found = attempts_.find(handle);
       if (found != attempts_.end()) resume_attempt(*found->second);
     }
+    admission_.run_timers(now);
     router_.run_timers();
   }
 
   TimePoint get_next_deadline() const override {
     const bool is_idle = attempts_.empty() && calls_.empty() && abandon_times_.empty() &&
-                         uncoordinated_commit_count_ == 0;
+                         uncoordinated_commit_count_ == 0 && !has_admission_news();
     const TimePoint sweep_time =
-        std::min(is_idle ? TimePoint::max() : next_sweep_time_, router_.get_next_deadline());
+        std::min({is_idle ? TimePoint::max() : next_sweep_time_, router_.get_next_deadline(),
+                  admission_.get_next_deadline()});
     return wakeups_.empty() ? sweep_time : std::min(sweep_time, wakeups_.begin()->first);
   }
 
@@ -209,6 +213,9 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
                                                 TimePoint start_time) override {
     return std::make_unique<Attempt>(*this, session_id, start_time);
   }
+
+  GatewayAdmission& get_admission() override { return admission_; }
+  bool has_admission_news() const { return admission_.has_activity() || has_reported_waiters_; }
 
   void record_uncoordinated_commit() override { ++uncoordinated_commit_count_; }
 
@@ -357,7 +364,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     if (attempt.phase == Phase::failing) report_error(attempt);
   }
 
-  static void report_error(Attempt& attempt, proto::RoundReply reply = {}) {
+  void report_error(Attempt& attempt, proto::RoundReply reply = {}) {
+    if (attempt.error->is_retryable()) admission_.expect_retry(attempt.session_id, get_time());
     *reply.mutable_error() = kv::encode_error(*attempt.error);
     complete_round(attempt, Phase::ended, std::move(reply));
   }
@@ -465,11 +473,14 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
 
   void sweep_timeouts(TimePoint now) {
     next_sweep_time_ = now + sweep_interval;
-    if ((!attempts_by_id_.empty() || uncoordinated_commit_count_ > 0) &&
+    if ((!attempts_by_id_.empty() || uncoordinated_commit_count_ > 0 || has_admission_news()) &&
         now >= next_heartbeat_time_) {
       next_heartbeat_time_ = now + heartbeat_interval;
       proto::GatewayRequest heartbeat = make_request();
       heartbeat.set_uncoordinated_commit_count(std::exchange(uncoordinated_commit_count_, 0));
+      heartbeat.set_refusal_count(admission_.take_refusal_count());
+      heartbeat.set_waiting_count(admission_.get_waiting_count());
+      has_reported_waiters_ = heartbeat.waiting_count() > 0;
       environment_.send_request(std::move(heartbeat));
     }
     absl::erase_if(id_waiters_, [this](Handle handle) { return !attempts_.contains(handle); });
@@ -522,6 +533,9 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   const GatewayOptions options_;
   GatewayEnvironment& environment_;
   proto::GatewayAddress address_;
+  GatewayAdmission admission_{options_.address.site,
+                              [this] { return environment_.get_queue_delay(); }};
+  bool has_reported_waiters_ = false;
   Router router_{options_.address.site, *options_.mirrors, *options_.executor, *options_.history,
                  *this};
   Router::Timer isolation_timer_{router_, [this] { router_.fail_position_requests(); }};

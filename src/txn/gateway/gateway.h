@@ -30,6 +30,7 @@ class GatewayEnvironment {
  public:
   virtual ~GatewayEnvironment() = default;
   virtual TimePoint get_time() const = 0;
+  virtual Duration get_queue_delay() const { return {}; }  // Of its thread; see QueueDelayMeter.
   // Queues `request` for site::Replica::receive_gateway_request() on this node.
   virtual void send_request(proto::GatewayRequest request) = 0;
   // Runs `work` on a worker thread, then `on_done` on the gateway's thread, which destroys both.

@@ -47,6 +47,8 @@ RoutedTransaction::~RoutedTransaction() {
 
 void RoutedTransaction::run_round(proto::Round round, Callback on_result) {
   CHECK(!on_result_);
+  if (mode_ == Mode::starting && !ticket_.try_admit(get_time()))
+    return wait_for_admission(std::move(round), std::move(on_result));
   if (mode_ == Mode::starting && round.commit() && !round.has_read_options() &&
       round.timeout_us() == 0) {
     mode_ = Mode::writing;
@@ -70,14 +72,31 @@ void RoutedTransaction::run_round(proto::Round round, Callback on_result) {
   update_timer();
 }
 
+void RoutedTransaction::wait_for_admission(proto::Round round, Callback on_result) {
+  const Duration timeout =
+      round.timeout_us() != 0 ? Duration(round.timeout_us()) : kv::transaction_timeout;
+  ticket_.wait_for_turn(get_time(), start_time_ + timeout,
+                        [this, round = std::move(round),
+                         on_result = std::move(on_result)](std::optional<Error> error) mutable {
+                          if (!error) return run_round(std::move(round), std::move(on_result));
+                          // The transaction survives the cancel of a round with a savepoint.
+                          if (!error->is_retryable() && round.has_savepoint())
+                            return on_result(make_part_errors(round, *error));
+                          end_transaction(*error);
+                          on_result(std::move(*error));
+                        });
+}
+
 void RoutedTransaction::inherit_deadline(const kv::Transaction& earlier) {
   const auto& repeated = static_cast<const RoutedTransaction&>(earlier);
   start_time_ = repeated.start_time_;
+  ticket_.inherit_age(repeated.ticket_);
   needs_all_clocks_ = repeated.needs_all_clocks_ || repeated.has_read_;
   allows_staleness_ = false;
 }
 
 void RoutedTransaction::cancel() {
+  if (ticket_.cancel_wait()) return;
   if (!on_result_) {
     if (mode_ == Mode::writing) current_.cancel_round(/*expects_retry=*/false);
     return;
@@ -365,6 +384,8 @@ void RoutedTransaction::end_transaction(Error error) {
                                             get_time());
     }
   }
+  if (error.is_retryable())
+    router_.environment.get_admission().expect_retry(session_id_, get_time());
   error_ = std::move(error);
   mode_ = Mode::ended;
   idle_deadline_ = TimePoint::max();

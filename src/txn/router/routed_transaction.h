@@ -66,6 +66,7 @@ class RoutedTransaction final : public kv::Transaction {
   bool may_write_later() const;
   bool expects_write() const;
 
+  void wait_for_admission(proto::Round round, Callback on_result);
   void start_round();
   Task<> run_client_round();
   Task<proto::RoundResult> route_round();
@@ -88,6 +89,7 @@ class RoutedTransaction final : public kv::Transaction {
 
   Router& router_;
   const std::uint32_t session_id_;
+  GatewayAdmission::Ticket ticket_{router_.environment.get_admission(), session_id_};
   TimePoint start_time_;
   std::optional<Duration> timeout_ = kv::transaction_timeout;
   Mode mode_ = Mode::starting;

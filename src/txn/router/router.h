@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "kv/operation_executor.h"
 #include "mirror/mirror_set.h"
+#include "txn/admission/gateway_admission.h"
 #include "txn/router/locking_attempt.h"
 #include "txn/router/snapshot_client.h"
 #include "txn/router/statement_history.h"
@@ -25,6 +26,7 @@ class RouterEnvironment : public SnapshotClient::Environment {
   virtual ClusterVersion get_cluster_version() const = 0;
   virtual std::unique_ptr<LockingAttempt> begin_attempt(std::uint32_t session_id,
                                                         TimePoint start_time) = 0;
+  virtual GatewayAdmission& get_admission() = 0;
   // Counts a client's read-only transaction that has committed without a coordinator.
   virtual void record_uncoordinated_commit() = 0;
   virtual void request_position(std::uint64_t request_number) = 0;

@@ -98,6 +98,9 @@ function listLoadProblems({views}, sites) {
   // A few aborts at an idle site are no problem.
   const busySites = sites.filter(site => getAbortRate(site) >= 2);
   return [
+    ...findWorst(sites, site => site.queued_transactions, 1,
+      ({site, overload_refusals}, count) =>
+        `Site ${site} is overloaded, or needs a site that is: ${count} transactions wait to start, and ${overload_refusals} were refused`),
     ...findWorst(busySites, site => 100 * getAbortRate(site) / (site.commit_rate + getAbortRate(site)), maxAbortPercent,
       ({site}, percent) => `${Math.round(percent)}% of the attempts of site ${site} are aborted`),
     ...findWorst(sites, site => site.oldest_retry_ms, maxRetryAgeMs,

@@ -1,0 +1,100 @@
+#include "txn/admission/admission_queue.h"
+
+#include <algorithm>
+
+#include "txn/errors.h"
+
+namespace interlock::txn {
+namespace {
+
+// These apply to each update.
+constexpr double max_limit_decrease = 0.1;
+constexpr double limit_increase = 0.02;
+constexpr double idle_limit_increase = 0.1;
+
+constexpr Duration unneeded_limit_lifetime = 1s;
+constexpr Duration start_rate_window = 2s;
+// A client retries at once, so an immediate refusal would cost more than the wait.
+constexpr Duration min_wait_before_refusal = 1s;
+constexpr Duration refusal_interval = 100ms;
+
+double to_fractional_seconds(Duration duration) { return to_milliseconds(duration) / 1000; }
+
+}  // namespace
+
+Error make_overload_error(SiteId site) {
+  Error error = make_site_error(site, "is overloaded");
+  error.detail = "The transaction was refused while it waited to start.";
+  error.hint = "Retry the transaction after a pause.";
+  return error;
+}
+
+void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
+  const Duration elapsed = now - std::exchange(last_update_time_, now);
+  next_update_time_ = now + admission_interval;
+  const auto started_count = static_cast<double>(std::exchange(started_count_, 0));
+  const auto running_count = static_cast<double>(running_count_);
+  const bool is_delayed = queue_delay > target_delay_;
+  const bool was_delayed = last_delayed_time_ == now - elapsed;
+  if (is_delayed) last_delayed_time_ = now;
+  if (is_delayed || !waiters_.empty()) last_needed_time_ = now;
+
+  if (!limit_) {
+    if (!is_delayed || !was_delayed || running_count_ <= min_limit) return;
+    limit_ = running_count;
+    limit_start_time_ = now;
+    start_rate_ = started_count / to_fractional_seconds(elapsed);
+  }
+  const double weight =
+      std::min(1.0, to_milliseconds(elapsed) / to_milliseconds(start_rate_window));
+  start_rate_ += weight * (started_count / to_fractional_seconds(elapsed) - start_rate_);
+
+  const double load = to_milliseconds(queue_delay) / to_milliseconds(target_delay_);
+  if (now - last_needed_time_ >= unneeded_limit_lifetime) {
+    limit_.reset();
+  } else if (is_delayed) {
+    // Until the last decrease has taken effect, the delay says nothing about the limit.
+    if (running_count > *limit_ + 1) return;
+    const double interval_count =
+        std::min(3.0, to_milliseconds(elapsed) / to_milliseconds(admission_interval));
+    const double decrease = max_limit_decrease * interval_count * std::min(1.0, (load - 1) / 2);
+    const double demand = running_count + static_cast<double>(waiters_.size());
+    limit_ = std::max(std::min(*limit_, demand) * (1 - decrease), double{min_limit});
+  } else if (!waiters_.empty()) {
+    // If none could start, the running transactions wait for locks or for their clients.
+    *limit_ +=
+        1 + *limit_ * (started_count == 0 ? idle_limit_increase : limit_increase) * (1 - load);
+  }
+}
+
+void AdmissionQueue::add_waiter(Key key, TimePoint now, TimePoint refusal_time) {
+  waiters_.emplace(key, Waiter{now, refusal_time});
+}
+
+std::uint64_t AdmissionQueue::take_oldest_waiter() {
+  const std::uint64_t id = waiters_.begin()->first.second;
+  waiters_.erase(waiters_.begin());
+  return id;
+}
+
+std::vector<std::uint64_t> AdmissionQueue::take_refused_waiters(TimePoint now) {
+  std::vector<std::uint64_t> ids;
+  if (now < next_refusal_time_) return ids;
+  next_refusal_time_ = now + refusal_interval;
+  // Only a saturated resource keeps its rate. Otherwise the limit is still growing.
+  const bool is_rate_known =
+      now - limit_start_time_ >= start_rate_window && now - last_delayed_time_ < start_rate_window;
+  double earlier_count = 0;
+  absl::erase_if(waiters_, [&](const auto& entry) {
+    const auto& [key, waiter] = entry;
+    const bool is_refused =
+        now >= waiter.refusal_time ||
+        (is_rate_known && now - waiter.arrival_time >= min_wait_before_refusal &&
+         earlier_count > start_rate_ * to_fractional_seconds(waiter.refusal_time - now));
+    is_refused ? ids.push_back(key.second) : void(++earlier_count);
+    return is_refused;
+  });
+  return ids;
+}
+
+}  // namespace interlock::txn
