@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} has no leader."
 
+      - alert: InterlockSiteIsUnprotected
+        expr: max by (site) (interlock_survival_required) > max by (site) (interlock_protected)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} would not survive the loss of a region. See the view interlock_survival."
+
       - alert: InterlockOldInDoubtTransaction
         expr: max by (site) (interlock_oldest_in_doubt_seconds) > 30
         labels: {severity: critical}

@@ -31,6 +31,8 @@ void add_topology_commands(CLI::App& application);
 // These add an option of the commands that change nodes. The variable must outlive `command`.
 CLI::Option* add_node_set_option(CLI::App& command, const char* name, NodeSet& nodes,
                                  const char* help);
+CLI::Option* add_survival_option(CLI::App& command, const char* name,
+                                 std::optional<kv::Survival>& survival, const char* help);
 CLI::Option* add_region_option(CLI::App& command, std::optional<kv::RegionId>& region);
 
 // Makes every option that takes a path refuse a URL. Call it once all commands are added.

@@ -8,6 +8,7 @@
 #include "cli/local/connection_help.h"
 #include "cli/local/local_changes.h"
 #include "cli/local/local_cluster.h"
+#include "kv/survival.h"
 
 namespace interlock::cli {
 namespace {
@@ -51,6 +52,7 @@ void print_status_json(const LocalCluster& cluster) {
       {"database", config.database},
       {"nodes", nodes},
       {"rtt_ms", format_round_trip_range(cluster.read_round_trip_range())},
+      {"survival", kv::get_survival_name(config.topology.survival)},
       {"proxy_pid", convert_pid(cluster.get_proxy_daemon().find_pid())}};
   fmt::print("{}\n", status.dump(2));
 }
@@ -154,6 +156,22 @@ void add_node_change_commands(const LocalCommandBuilder& builder) {
       ->required();
 }
 
+void add_survival_commands(const LocalCommandBuilder& builder) {
+  LocalArguments& values = builder.get_arguments();
+  CLI::App* survival = builder.add_cluster_command(
+      "set-survival", "Spread each site's nodes over three regions, or gather them at home",
+      [](auto& cluster, auto& arguments) {
+        set_local_survival(cluster, *arguments.options.survival);
+      });
+  add_survival_option(*survival, "survival", values.options.survival, "none or voters")->required();
+  CLI::App* move = builder.add_site_command(
+      "move-site", "Give a site another home region, and wait until it serves there",
+      [](auto& cluster, auto& arguments) {
+        move_local_site(cluster, arguments.site, *arguments.region);
+      });
+  add_region_option(*move, values.region)->required()->description("Its new home region");
+}
+
 }  // namespace
 
 void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) {
@@ -161,6 +179,9 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
       ->check(CLI::Range(SiteId{1}, max_site_count));
   command.add_option("--nodes-per-site", options.nodes_per_site, "Default: 3")
       ->check(CLI::Range(NodeId{1}, NodeId{kv::max_nodes_per_site}));
+  add_survival_option(
+      command, "--survival", options.survival,
+      "With voters, each site has at least 3 nodes, in three regions. Default: none");
   command.add_option_function<std::string>(
       "--rtt-ms",
       [&](const std::string& text) { options.round_trip_range = parse_round_trip_range(text); },
@@ -186,6 +207,7 @@ void add_local_commands(CLI::App& application) {
   builder.add_cluster_command("down", "Stop all processes, and keep the data",
                               [](auto& cluster, auto&) { cluster.stop(); });
   add_node_change_commands(builder);
+  add_survival_commands(builder);
   builder
       .add_node_command(
           "partition", "Silently drop the traffic into and out of a region, site or node",

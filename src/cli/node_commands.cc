@@ -4,7 +4,9 @@
 #include "cli/commands.h"
 #include "cli/common/address_parser.h"
 #include "cli/common/cluster_directory.h"
+#include "cli/common/node_health.h"
 #include "cli/proxy/partition_set.h"
+#include "kv/survival.h"
 #include "net/certificates.h"
 #include "node/node.h"
 
@@ -14,6 +16,7 @@ namespace {
 struct InitArguments {
   std::string output_directory;
   std::vector<std::string> sites;
+  std::optional<kv::Survival> survival;
   std::vector<std::string> settings;
 };
 
@@ -33,8 +36,10 @@ struct NodeArguments {
 
 kv::Topology::Site parse_site(const std::string& text, kv::RegionId region) {
   kv::Topology::Site site;
-  for (kv::NodeEndpoints& endpoints : parse_nodes(text))
-    site.nodes.push_back({.region = region, .endpoints = std::move(endpoints)});
+  for (kv::NewNode& node : parse_nodes(text)) {
+    site.nodes.push_back(
+        {.region = node.region.value_or(region), .endpoints = std::move(node.endpoints)});
+  }
   site.founding_node_count = site.nodes.size();
   return site;
 }
@@ -44,6 +49,11 @@ void initialize_cluster(const InitArguments& arguments) {
   std::vector<kv::Topology::Site>& sites = config.topology.sites;
   for (const std::string& site : arguments.sites)
     sites.push_back(parse_site(site, sites.size() + 1));
+  const bool has_remote_voters = std::ranges::any_of(sites, [](const kv::Topology::Site& site) {
+    return kv::get_regions(site, site.get_target_voters()).size() > 1;
+  });
+  config.topology.survival =
+      arguments.survival.value_or(has_remote_voters ? kv::Survival::voters : kv::Survival::none);
   for (const std::string& setting : arguments.settings) {
     node::assign_setting(config.settings, setting);
   }
@@ -51,10 +61,10 @@ void initialize_cluster(const InitArguments& arguments) {
   directory.create(config);
   fmt::print(
       "Wrote {} and the certificates of {} nodes.\n"
-      "The password of user {} is in {}.\n"
+      "The password of user {} is in {}.\n{}\n"
       "On each node, run `interlock bootstrap` once, then `interlock node`.\n",
       directory.get_config_path().string(), config.list_nodes().size(), config.administrator_name,
-      directory.get_password_path().string());
+      directory.get_password_path().string(), describe_survival(config.topology.survival));
 }
 
 void add_init_command(CLI::App& application) {
@@ -64,10 +74,14 @@ void add_init_command(CLI::App& application) {
   command->add_option("--output-dir", arguments->output_directory, "A missing or empty directory")
       ->required();
   command
-      ->add_option("--site", arguments->sites,
-                   "The nodes of one site: HOST[:PORT],... A node uses PORT (default 6400) for "
-                   "SQL, PORT+1 for HTTP and PORT+2 for peers. Repeat for each site")
+      ->add_option(
+          "--site", arguments->sites,
+          "The nodes of one site: HOST[:PORT][@REGION],... A node uses PORT (default 6400) "
+          "for SQL, PORT+1 for HTTP and PORT+2 for peers. REGION defaults to the site's "
+          "number, and the first node's is the home region. Repeat for each site")
       ->required();
+  add_survival_option(*command, "--survival", arguments->survival,
+                      "none or voters. Default: voters if a site has nodes in several regions");
   command->add_option("--set", arguments->settings, "A setting: KEY=VALUE");
   command->callback([arguments] { initialize_cluster(*arguments); });
 }

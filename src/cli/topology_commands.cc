@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/common/address_parser.h"
 #include "cli/topology/topology_client.h"
+#include "kv/survival.h"
 
 namespace interlock::cli {
 namespace {
@@ -12,6 +13,7 @@ struct TopologyArguments {
   SiteId site = 0;
   std::optional<std::string> added_nodes;
   std::optional<kv::RegionId> region;
+  std::optional<kv::Survival> survival;
   NodeSet removed_nodes;
   bool is_detached = false;
 };
@@ -53,8 +55,8 @@ void change_site_nodes(const TopologyArguments& arguments) {
     throw CLI::RequiredError("--add or --remove");
   std::vector<kv::NewNode> added_nodes;
   if (arguments.added_nodes) {
-    for (const kv::NodeEndpoints& endpoints : parse_nodes(*arguments.added_nodes))
-      added_nodes.push_back({endpoints, arguments.region});
+    for (const auto& [endpoints, region] : parse_nodes(*arguments.added_nodes))
+      added_nodes.push_back({endpoints, region ? region : arguments.region});
   }
   run_topology_change(arguments,
                       request_node_change(arguments.site, added_nodes, arguments.removed_nodes));
@@ -90,8 +92,17 @@ CLI::Option* add_node_set_option(CLI::App& command, const char* name, NodeSet& n
       ->check(CLI::Range(1U, kv::max_node_id.get_value()));
 }
 
+CLI::Option* add_survival_option(CLI::App& command, const char* name,
+                                 std::optional<kv::Survival>& survival, const char* help) {
+  return command.add_option_function<std::string>(
+      name, [&survival](const std::string& text) { survival = kv::parse_survival(text); }, help);
+}
+
 CLI::Option* add_region_option(CLI::App& command, std::optional<kv::RegionId>& region) {
-  return command.add_option("--region", region, "Of the new nodes. Default: that of their site")
+  return command
+      .add_option(
+          "--region", region,
+          "Of the new nodes. Default: that of the nodes that they replace, or the home region")
       ->check(CLI::Range(1U, kv::max_region_id.get_value()));
 }
 
@@ -116,10 +127,20 @@ void add_topology_commands(CLI::App& application) {
       "change-nodes", "Add nodes to a site, and then remove others", change_site_nodes);
   nodes->add_option("--site", arguments->site, "The site, from 1")->required();
   nodes->add_option("--add", arguments->added_nodes,
-                    "The new nodes: HOST[:PORT],... as for `interlock init`");
+                    "The new nodes: HOST[:PORT][@REGION],... as for `interlock init`");
   add_region_option(*nodes, arguments->region)->needs("--add");
   add_node_set_option(*nodes, "--remove", arguments->removed_nodes,
                       "The nodes to remove: NODE,...");
+  CLI::App* survival = add_command(
+      "set-survival", "Require that every site survives the loss of a region, or stop that",
+      [](auto& values) { TopologyClient(values.config_path).set_survival(*values.survival); });
+  add_survival_option(*survival, "survival", arguments->survival, "none or voters")->required();
+  CLI::App* move = add_command(
+      "move-site", "Move a site's leadership to a region in which it has a node", [](auto& values) {
+        TopologyClient(values.config_path).move_site(values.site, *values.region);
+      });
+  move->add_option("--site", arguments->site, "The site, from 1")->required();
+  add_region_option(*move, arguments->region)->required()->description("Its new home region");
   add_change_command("cancel", "Reverse the running change", cancel_running_change);
   add_command("wait", "Show the progress of the running change until it ends", wait_for_change);
   add_command("refresh", "Bring the cluster file up to date", refresh_config);

@@ -44,6 +44,8 @@ inline constexpr std::string_view list_site_ids = "list_site_ids";
 inline constexpr std::string_view read_topology = "read_topology";
 // Cluster version 5. It is also a view, with one row.
 inline constexpr std::string_view list_members = "interlock_members";
+// Cluster version 5. Likewise.
+inline constexpr std::string_view read_survival = "interlock_survival";
 // Cluster version 5. Returns one value: a proto::SiteHistory in Base64.
 inline constexpr std::string_view read_site_history = "read_site_history";
 // Cluster version 5. Argument: a proto::HeardPosition in Base64, with a restore term. The site

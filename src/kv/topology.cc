@@ -165,8 +165,10 @@ proto::Topology encode_topology(const Topology& topology, std::uint64_t origin) 
   encoded.set_format_version(topology_format_version);
   encoded.set_epoch(topology.epoch);
   encoded.set_origin(origin);
+  encoded.set_survival(static_cast<std::uint32_t>(topology.survival));
   for (const Topology::Site& site : topology.sites) {
     proto::TopologySite& encoded_site = *encoded.add_sites();
+    encoded_site.set_home_region(site.home_region);
     encoded_site.set_founding_node_count(site.founding_node_count);
     if (site.state != SiteState::active)
       encoded_site.set_state(static_cast<std::uint32_t>(site.state));
@@ -184,9 +186,14 @@ Topology decode_topology(const proto::Topology& encoded) {
                 "a topology has format_version={}, but this build reads only {}",
                 encoded.format_version(), topology_format_version);
   }
-  Topology topology{.epoch = encoded.epoch()};
+  check_topology_field(encoded.survival() <= static_cast<std::uint32_t>(Survival::voters),
+                       "survival");
+  Topology topology{.epoch = encoded.epoch(),
+                    .survival = static_cast<Survival>(encoded.survival())};
   for (const proto::TopologySite& encoded_site : encoded.sites()) {
+    check_topology_field(encoded_site.home_region() <= max_region_id, "home_region");
     Topology::Site& site = topology.sites.emplace_back();
+    site.home_region = encoded_site.home_region();
     site.founding_node_count = encoded_site.founding_node_count();
     check_topology_field(
         encoded_site.state() <= static_cast<std::uint32_t>(SiteState::retired) &&

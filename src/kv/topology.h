@@ -50,6 +50,12 @@ enum class NodeState : std::uint8_t {
 std::string_view get_state_name(SiteState state);
 std::string_view get_state_name(NodeState state);
 
+// What every site's layout must provide when a region is lost. The values are stored.
+enum class Survival : std::uint8_t {
+  none = 0,
+  voters = 1,  // The voters outside any one region are a majority.
+};
+
 struct NodeEndpoints {
   std::string host;  // Peers and clients connect to it.
   std::uint16_t sql_port = 0;
@@ -95,6 +101,7 @@ struct Topology {
     // These are set from `draining` on. A site that has never been active has no successor.
     SiteId successor = 0;
     RemovalMode removal_mode = RemovalMode::require_empty;
+    RegionId home_region = 0;  // 0 stands for that of node 1. See get_home_region().
   };
 
   // Returns epoch 0 of a cluster whose site S has node_counts[S - 1] nodes, in region S and without
@@ -126,6 +133,7 @@ struct Topology {
 
   std::uint64_t epoch = 0;
   std::vector<Site> sites;  // Site S is sites[S - 1].
+  Survival survival = Survival::none;
 };
 
 // Returns `later` with the endpoints that `configured` has for the same nodes. An operator can edit

@@ -1,6 +1,7 @@
 #include "kv/topology_change.h"
 
 #include "base/error.h"
+#include "kv/survival.h"
 #include "kv/topology_validation.h"
 
 namespace interlock::kv {
@@ -48,7 +49,8 @@ Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> a
                 "a site can have {} nodes at one time, and {} in its lifetime", max_nodes_per_site,
                 max_node_id);
   }
-  const RegionId region = changed.nodes[changed.get_connected_nodes().get_min() - 1].region;
+  const RegionId home_region = get_home_region(changed);
+  set_home_region(changed, home_region);
   for (const NodeId node : removed_nodes) {
     if (topology.is_removed({site, node})) {
       throw_error(error_code::invalid_parameter_value, "site {} node {} was already removed", site,
@@ -58,11 +60,32 @@ Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> a
       throw_error(error_code::invalid_parameter_value, "site {} has no node {}", site, node);
     changed.nodes[node - 1].state = NodeState::leaving;
   }
-  for (const NewNode& node : added_nodes)
+  for (auto replaced = removed_nodes.begin(); const NewNode& node : added_nodes) {
+    const RegionId region =
+        replaced == removed_nodes.end() ? home_region : changed.nodes[*replaced++ - 1].region;
     changed.nodes.push_back({NodeState::joining, node.region.value_or(region), node.endpoints});
+  }
   if (changed.get_target_voters().empty())
     throw_error(error_code::invalid_parameter_value, "site {} would have no node left", site);
   validate_topology(topology);
+  return topology;
+}
+
+Topology change_survival(Topology topology, Survival survival) {
+  start_change(topology);
+  topology.survival = survival;
+  validate_topology(topology);
+  return topology;
+}
+
+Topology move_site(Topology topology, SiteId site, RegionId region) {
+  Topology::Site& moved = topology.get_site(site);
+  start_change(topology);
+  if (!get_regions(moved, moved.get_target_voters()).contains(region)) {
+    throw_error(error_code::invalid_parameter_value,
+                "site {} has no node in region {}: change its nodes first", site, region);
+  }
+  set_home_region(moved, region);
   return topology;
 }
 

@@ -11,12 +11,18 @@ namespace interlock::kv {
 
 struct NewNode {
   NodeEndpoints endpoints;
-  std::optional<RegionId> region;  // By default that of its site's first active node.
+  // By default the Nth added node gets that of the Nth removed node, or else the site's home
+  // region.
+  std::optional<RegionId> region;
 };
 
 // Starts to give `site` the `added_nodes`, with the next numbers, and then to remove others.
 Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> added_nodes,
                       NodeSet removed_nodes);
+
+// These two changes take one step. The nodes must already be in the regions that they need.
+Topology change_survival(Topology topology, Survival survival);
+Topology move_site(Topology topology, SiteId site, RegionId region);
 
 // Takes the running change to its next state.
 Topology advance_change(Topology topology);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kv/survival.h"
 
 namespace interlock::kv {
 namespace {
@@ -56,15 +57,6 @@ void validate_site(const Topology::Site& site, SiteId id) {
     throw_error(error_code::invalid_parameter_value, "site {} has {} nodes, expected 1 to {}", id,
                 nodes.size(), max_nodes_per_site);
   }
-  // The timeouts of Raft and of site::NodeMonitor assume a LAN.
-  const RegionId region = site.nodes[nodes.get_min() - 1].region;
-  for (const NodeId node : nodes) {
-    if (site.nodes[node - 1].region == region) continue;
-    throw_error(error_code::feature_not_supported,
-                "the nodes of a site must be in one region, but site {} has node {} in region {} "
-                "and node {} in region {}",
-                id, nodes.get_min(), region, node, site.nodes[node - 1].region);
-  }
 }
 
 }  // namespace
@@ -75,6 +67,7 @@ void validate_topology(const Topology& topology) {
                 topology.sites.size(), max_site_count);
   }
   for (const SiteId site : topology.get_sites()) validate_site(topology.get_site(site), site);
+  for (const SiteId site : topology.get_sites()) validate_regions(topology, site);
   validate_endpoints(topology);
 }
 

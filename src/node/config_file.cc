@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "kv/survival.h"
 #include "node/config.h"
 #include "storage/io/file.h"
 
@@ -97,8 +98,10 @@ void read_settings(const toml::node& node, const std::string& key, SettingValues
 // Covers what only a change of the topology may alter. Hosts and ports can be edited.
 std::string compute_checksum(const kv::Topology& topology) {
   std::string text = std::to_string(topology.epoch);
+  if (topology.survival != kv::Survival::none) text += kv::get_survival_name(topology.survival);
   for (const kv::Topology::Site& site : topology.sites) {
     text += fmt::format("\n{}", site.founding_node_count);
+    if (site.home_region != 0) text += fmt::format("@{}", site.home_region);
     for (const kv::Topology::Node& node : site.nodes)
       text += fmt::format(" {} {}", kv::get_state_name(node.state), node.region);
   }
@@ -139,12 +142,16 @@ void read_node(const toml::node& value, ClusterConfig& config) {
 // A file without the table `topology` is at epoch 0. The data directories check its counts.
 void read_topology(const TableReader& root, ClusterConfig& config) {
   kv::Topology& topology = config.topology;
+  if (root.contains("survival"))
+    topology.survival = kv::parse_survival(root.get_string("survival"));
   bool is_founding = true;
   for (const toml::node& value : root.get_array("sites")) {
-    const TableReader table(value, {"site", "founding_node_count", "nodes"});
+    const TableReader table(value, {"site", "founding_node_count", "home_region", "nodes"});
     kv::Topology::Site& site = topology.sites.emplace_back();
     table.check_integer("site", std::ssize(topology.sites));
     for (const toml::node& node : table.get_array("nodes")) read_node(node, config);
+    if (table.contains("home_region"))
+      site.home_region = table.get_positive_integer("home_region", kv::max_region_id);
     site.founding_node_count =
         table.contains("founding_node_count")
             ? table.get_positive_integer("founding_node_count", kv::max_node_id)
@@ -161,15 +168,16 @@ void read_topology(const TableReader& root, ClusterConfig& config) {
     is_unedited = table.get_string("checksum") == compute_checksum(topology);
   }
   if (is_unedited) return;
-  throw Error(error_code::invalid_parameter_value,
-              "its sites, nodes, regions or epoch were edited by hand. Undo the edit, and use "
-              "`interlock topology` to change the cluster");
+  throw Error(
+      error_code::invalid_parameter_value,
+      "its sites, nodes, regions, survival or epoch were edited by hand. Undo the edit, and use "
+      "`interlock topology` to change the cluster");
 }
 
 ClusterConfig read_cluster(const toml::table& document) {
-  const TableReader root(document,
-                         {"format_version", "cluster_id", "database", "certificate_directory",
-                          "administrator", "settings", "topology", "sites"});
+  const TableReader root(
+      document, {"format_version", "cluster_id", "database", "certificate_directory", "survival",
+                 "administrator", "settings", "topology", "sites"});
   root.check_integer("format_version", format_version);
   const TableReader administrator(root.get_value("administrator"), {"name", "verifier"});
   ClusterConfig config{.cluster_id = root.get_string("cluster_id"),
@@ -220,6 +228,7 @@ std::string format_topology(const ClusterConfig& config) {
     text += fmt::format("\n[[sites]]\nsite = {}\n", id);
     if (site.founding_node_count != site.nodes.size())
       text += fmt::format("founding_node_count = {}\n", site.founding_node_count);
+    if (site.home_region != 0) text += fmt::format("home_region = {}\n", site.home_region);
     text += "nodes = [\n";
     for (const NodeId node : NodeSet::from_count(site.nodes.size()))
       text += format_node(config, {id, node});
@@ -252,11 +261,16 @@ void save_config(const ClusterConfig& config, const std::filesystem::path& path)
   if (certificates.empty() || *certificates.begin() == "..") {
     certificates = config.certificate_directory;
   }
+  // Release 0.3.1 refuses the key.
+  const std::string survival =
+      config.topology.survival == kv::Survival::none
+          ? ""
+          : fmt::format("survival = \"{}\"\n", kv::get_survival_name(config.topology.survival));
   std::string text = fmt::format(
-      "format_version = {}\ncluster_id = {}\ndatabase = {}\ncertificate_directory = {}\n\n"
+      "format_version = {}\ncluster_id = {}\ndatabase = {}\ncertificate_directory = {}\n{}\n"
       "[administrator]\nname = {}\nverifier = {}\n\n[settings]\n",
       format_version, quote_string(config.cluster_id), quote_string(config.database),
-      quote_string(certificates), quote_string(config.administrator_name),
+      quote_string(certificates), survival, quote_string(config.administrator_name),
       quote_string(config.administrator_verifier));
   for (const auto& [key, value] : config.settings) {
     text += fmt::format("{} = {}\n", quote_string(key), quote_string(value));

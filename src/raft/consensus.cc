@@ -145,11 +145,12 @@ bool Consensus::request_stop() {
   // The leader would not resend the chunks that this incarnation has acknowledged.
   if (!stop_ && !node_.is_recovering && node_.get_configuration().voters.contains(contact_node_) &&
       !follower_.is_receiving_snapshot()) {
-    stop_ = {.id = random_.draw_bits() | 1,
-             .probe_round = ++campaign_count_,
-             .send_time = node_.now,
-             .preference_deadline =
-                 node_.now + preferred_witness_probe_count * node_.options.heartbeat_interval};
+    stop_ = {
+        .id = random_.draw_bits() | 1,
+        .probe_round = ++campaign_count_,
+        .send_time = node_.now,
+        .preference_deadline = node_.now + node_.options.round_trip_time +
+                               preferred_witness_probe_count * node_.options.heartbeat_interval};
   }
   return stop_.has_value();
 }
@@ -283,7 +284,8 @@ bool Consensus::should_grant_vote(NodeId source, const proto::RaftMessage& messa
   // Of two nodes with equal logs that campaign together, the lower one proceeds.
   const bool is_competing =
       node_.is_recovering ||
-      (campaign_ && node_.now - campaign_->get_start_time() < get_pre_vote_interval());
+      (campaign_ && node_.now - campaign_->get_start_time() <
+                        get_pre_vote_interval() + node_.options.round_trip_time);
   const bool has_priority = candidate_position == own_position && node_.membership.node < source;
   return !has_live_leader() && !(is_competing && has_priority);
 }

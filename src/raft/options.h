@@ -10,6 +10,8 @@
 namespace interlock::raft {
 
 struct Options {
+  // To the farthest member in another region; see ReplicatedLog::set_link_conditions().
+  Duration round_trip_time{};
   Duration heartbeat_interval = 50ms;
   // A follower campaigns after 1 to 1.5 times this long without a message from its leader.
   Duration election_timeout = 450ms;

@@ -90,9 +90,16 @@ class Driver final : public ReplicatedLog {
 
   void set_known_voters(NodeSet voters) override { node_.known_voters = voters; }
 
-  void set_timeout_factor(int factor) override {
-    node_.options.election_timeout = factor * configured_options_.election_timeout;
-    node_.options.quorum_timeout = factor * configured_options_.quorum_timeout;
+  // A lost packet stalls its stream for about two round trips longer than on a LAN.
+  void set_link_conditions(Duration round_trip_time, int timeout_factor) override {
+    const Options& base = configured_options_;
+    Options& options = node_.options;
+    options.round_trip_time = round_trip_time;
+    options.election_timeout = timeout_factor * base.election_timeout + 2 * round_trip_time;
+    options.quorum_timeout = timeout_factor * base.quorum_timeout + 2 * round_trip_time;
+    options.retransmission_timeout = base.retransmission_timeout + round_trip_time;
+    // A follower that is woken late would add the timeout to a commit that is slow already.
+    options.acknowledgement_timeout = round_trip_time > 0us ? 0us : base.acknowledgement_timeout;
   }
 
   bool transfer_leadership() override {

@@ -70,8 +70,10 @@ class ReplicatedLog {
   // promotions it is outdated: this node then leads only in the term of a forced recovery.
   virtual void set_known_voters(NodeSet voters) = 0;
 
-  // Multiplies the election and quorum timeouts of the Options, from their next start.
-  virtual void set_timeout_factor(int factor) = 0;
+  // Adapts the timeouts of the Options, from their next start. `round_trip_time` is that to the
+  // farthest member in another region, or 0. `timeout_factor` multiplies the election and quorum
+  // timeouts.
+  virtual void set_link_conditions(Duration round_trip_time, int timeout_factor) = 0;
 
   // Ends this node's part in the protocol, and leaves its state with another member, so that its
   // next process counts again even if no majority can admit it. Status::is_stop_recorded shows

@@ -9,6 +9,8 @@ namespace interlock::raft {
 namespace {
 
 constexpr std::size_t max_inflight_message_count = 256;
+// The window also has room for one message in each such part of a round trip.
+constexpr Duration min_wan_message_interval = 500us;
 constexpr std::size_t max_control_message_bytes = std::size_t{256} << 10;
 
 }  // namespace
@@ -44,7 +46,8 @@ bool Replicator::is_responsive() const {
 
 bool Replicator::is_active() const {
   return get_counted_sequence() != 0 &&
-         node_.now - response_time_ < 3 * node_.options.heartbeat_interval;
+         node_.now - response_time_ <
+             3 * node_.options.heartbeat_interval + node_.options.round_trip_time;
 }
 
 bool Replicator::is_caught_up() const {
@@ -196,8 +199,10 @@ proto::RaftMessage Replicator::create_probe() const {
 // Sends one message, and returns false if there is nothing to send or no room in the window.
 bool Replicator::send_entries() {
   const LogIndex last_index = node_.log.get_flushed_index();
+  const std::size_t max_message_count =
+      max_inflight_message_count + node_.options.round_trip_time / min_wan_message_interval;
   if (sent_index_ >= last_index || inflight_bytes_ >= node_.options.max_inflight_bytes ||
-      inflight_.size() >= max_inflight_message_count) {
+      inflight_.size() >= max_message_count) {
     return false;
   }
   const LogEntry* entry = cursor_.fetch_stored_entry(sent_index_ + 1);

@@ -26,6 +26,7 @@ const kv::Topology::Site* MembershipController::find_own_site() const {
 void MembershipController::update_target(TimePoint now) {
   next_update_time_ = now + target_update_interval;
   const raft::Status status = raft_log_.get_status();
+  protection_.record_sample(status, now);
   topology_.read_row();
   topology_.notify_silent_nodes(now, status.role == raft::Role::leader);
   const kv::Topology& known = *topology_.get_known();

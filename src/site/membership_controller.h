@@ -7,6 +7,7 @@
 #include "proto/operation.pb.h"
 #include "raft/replicated_log.h"
 #include "site/node_monitor.h"
+#include "site/protection_monitor.h"
 #include "site/topology_tracker.h"
 
 namespace interlock::site {
@@ -29,6 +30,13 @@ class MembershipController {
   bool is_own_node_replaced() const { return is_own_node_replaced_; }
   // Returns the row of the view interlock_members.
   proto::TextTable get_member_rows() const;
+  // These are as in ProtectionMonitor.
+  bool is_protected() const {
+    return protection_.find_problem(*topology_.get_known(), raft_log_.get_status()).empty();
+  }
+  proto::TextTable get_survival_rows() const {
+    return protection_.get_survival_rows(*topology_.get_known(), raft_log_.get_status());
+  }
 
  private:
   // Returns null unless the applied topology is the newest that this node knows.
@@ -42,6 +50,7 @@ class MembershipController {
   TopologyTracker& topology_;
   raft::ReplicatedLog& raft_log_;
   const NodeMonitor& node_monitor_;
+  ProtectionMonitor protection_{address_, node_monitor_};
   TimePoint next_update_time_;
   std::uint64_t epoch_ = 0;  // Of `replacement_time_`.
   // Since when the leaving nodes are no longer needed.

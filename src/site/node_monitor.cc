@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "kv/survival.h"
 #include "raft/configuration.h"
 #include "txn/protocol.h"
 
@@ -56,6 +57,12 @@ void NodeMonitor::set_topology(const kv::Topology& topology) {
     heard_times_[site - 1].resize(topology.get_site(site).nodes.size());
     site_nodes_.push_back(topology.get_site(site).get_connected_nodes());
   }
+  const kv::Topology::Site& own_site = topology.get_site(address_.site);
+  round_trips_.set_remote_nodes(
+      own_site.get_connected_nodes() -
+      kv::get_region_nodes(own_site, topology.find_node(address_)->region));
+  home_nodes_ = (own_site.get_target_voters() | NodeSet{address_.node}) &
+                kv::get_region_nodes(own_site, kv::get_home_region(own_site));
   add_missing_links(report_);
   for (Member& member : members_) {
     if (member.report) add_missing_links(*member.report);
@@ -157,13 +164,15 @@ bool NodeMonitor::has_lost_site_of(const proto::NodeReport& follower) const {
   return false;
 }
 
-void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report) {
+void NodeMonitor::receive_report(NodeAddress source, proto::NodeReport report,
+                                 TimePoint arrival_time) {
   if (source.site != address_.site) {
     if ((report.heard_nodes() & get_node_bit(address_.node)) != 0)
       remote_sites_[source.site - 1].probe_time = now_;
     return;
   }
   add_missing_links(report);
+  round_trips_.record_report(source.node, arrival_time, report);
   Member& member = members_[source.node - 1];
   const bool has_restarted = member.report && member.report->incarnation() != report.incarnation();
   if (has_restarted && !member.is_lost && selector_) callbacks_.on_node_lost(source.node);
@@ -196,6 +205,7 @@ void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
     const proto::NodeReport* leader = status.leader == 0 ? nullptr : find_report(status.leader);
     const bool is_probing_fast = !selector_ && leader != nullptr && leader->requests_probes();
     next_report_time_ = now_ + (is_probing_fast ? fast_probe_interval : sample_interval);
+    round_trips_.stamp_report(now, report_);
     send_reports(!selector_ && (is_probing_fast || now_ >= next_probe_time_));
   }
 }
@@ -323,13 +333,16 @@ void NodeMonitor::check_leadership() {
     if (!std::exchange(members_[node - 1].is_lost, is_lost) && is_lost)
       callbacks_.on_node_lost(node);
   }
+  selector_->set_regions(home_nodes_, get_round_trip_time());
   const std::optional<Successor> successor =
       selector_->select_successor(reports, voters_, callbacks_.get_sync_duration(), now_);
   if (!successor || now_ < next_transfer_time_) return;
-  if (!successor->is_for_speed && !has_lost_site_of(*reports[successor->node - 1])) return;
+  if (successor->cause == Successor::Cause::connections &&
+      !has_lost_site_of(*reports[successor->node - 1]))
+    return;
   if (!callbacks_.transfer_leadership(*successor)) return;
   next_transfer_time_ = now_ + transfer_retry_interval;
-  if (!successor->is_for_speed) return;
+  if (successor->cause != Successor::Cause::speed) return;
   const bool is_repeated = now_ < hold_down_end_time_ + max_hold_down_duration;
   hold_down_duration_ = std::clamp(is_repeated ? 2 * hold_down_duration_ : 0s,
                                    min_hold_down_duration, max_hold_down_duration);

@@ -13,6 +13,7 @@
 #include "proto/site.pb.h"
 #include "raft/status.h"
 #include "site/link_loss_meter.h"
+#include "site/member_round_trips.h"
 #include "site/successor_selector.h"
 #include "txn/failure_detector.h"
 
@@ -50,7 +51,7 @@ class NodeMonitor {
 
   // Call it for every message. These take the time of the last advance_time().
   void record_message(NodeAddress source) { heard_times_[source.site - 1][source.node - 1] = now_; }
-  void receive_report(NodeAddress source, proto::NodeReport report);
+  void receive_report(NodeAddress source, proto::NodeReport report, TimePoint arrival_time);
   // From the leader of `source`.
   void receive_heartbeat(SiteId source, const proto::Heartbeat& heartbeat);
 
@@ -80,6 +81,8 @@ class NodeMonitor {
   // More than 1 while links between followers lose packets. TCP then stalls for longer than the
   // usual timeouts now and then, and another leader would be no better.
   int get_timeout_factor() const;
+  // Returns that to the farthest node of this site in another region, or 0.
+  Duration get_round_trip_time() const { return round_trips_.get_maximum(); }
 
  private:
   // Another node of this site.
@@ -100,7 +103,9 @@ class NodeMonitor {
   };
 
   // A node that has been silent for this long counts as not heard.
-  Duration get_peer_timeout() const { return get_timeout_factor() * base_peer_timeout_; }
+  Duration get_peer_timeout() const {
+    return get_timeout_factor() * base_peer_timeout_ + 2 * get_round_trip_time();
+  }
   bool is_recent(TimePoint time) const;
   NodeSet get_own_nodes() const { return site_nodes_[address_.site - 1]; }
   bool is_majority(NodeMask nodes) const;
@@ -133,7 +138,9 @@ class NodeMonitor {
   std::vector<RemoteSite> remote_sites_;             // From site 1.
   std::vector<NodeSet> site_nodes_;                  // From site 1, without the removed nodes.
   NodeSet voters_;                                   // In this node's log.
+  NodeSet home_nodes_;  // In the home region: this one, and those that stay.
   proto::NodeReport report_;
+  MemberRoundTrips round_trips_{address_.node};
 
   TimePoint site_loss_end_time_;
   TimePoint leader_contact_time_;

@@ -125,7 +125,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       return;
     }
     if (message.has_node_report()) {
-      return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()));
+      return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()),
+                                          environment_.get_time());
     }
     if (message.has_stream())
       return receive_stream_message(source, std::move(*message.mutable_stream()));
@@ -220,7 +221,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             node_monitor_.get_recovering_nodes(),
             lineage_guard_.get_repair_term(),
             membership_.is_own_node_replaced(),
-            get_recovery_status().description};
+            get_recovery_status().description,
+            leader_ != nullptr && is_protected_};
   }
 
  private:
@@ -328,6 +330,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void update_membership() {
     node_monitor_.set_building_mirrors(mirror_controller_.is_building_mirrors());
     membership_.update_target(environment_.get_time());
+    is_protected_ = leader_ != nullptr && membership_.is_protected();
     lineage_guard_.set_has_silent_node(!node_monitor_.hears_all_nodes());
     node_monitor_.set_drained(membership_.is_own_node_replaced() && !has_clients_);
   }
@@ -518,7 +521,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void update_node_monitor() {
     const bool was_isolated = node_monitor_.is_isolated();
     node_monitor_.advance_time(environment_.get_time(), raft_log_->get_status());
-    raft_log_->set_timeout_factor(node_monitor_.get_timeout_factor());
+    raft_log_->set_link_conditions(node_monitor_.get_round_trip_time(),
+                                   node_monitor_.get_timeout_factor());
     if (leader_) leader_->record_sync_duration(node_monitor_.get_site_sync_duration());
     if (node_monitor_.is_isolated() == was_isolated) return;
     environment_.log_event(
@@ -541,16 +545,18 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void continue_stop() {
-    const Duration elapsed = environment_.get_time() - stop_time_;
+    // A running transaction may have to wait for two logs, and so may the record of a stop.
+    const Duration wan_allowance = 2 * node_monitor_.get_round_trip_time();
+    const Duration elapsed = environment_.get_time() - stop_time_ - wan_allowance;
     if (leader_ && elapsed < handover_timeout) {
-      leader_->stop_admission(stop_time_ + drain_timeout);
+      leader_->stop_admission(stop_time_ + wan_allowance + drain_timeout);
       if (is_handing_over_ || (!leader_->is_drained() && elapsed < delivery_timeout)) return;
       is_handing_over_ = raft_log_->transfer_leadership();
       if (is_handing_over_) return;
     }
     if (raft_log_->record_stop() && !raft_log_->get_status().is_stop_recorded) {
       if (!stop_record_deadline_)
-        stop_record_deadline_ = environment_.get_time() + stop_record_timeout;
+        stop_record_deadline_ = environment_.get_time() + wan_allowance + stop_record_timeout;
       if (environment_.get_time() < *stop_record_deadline_) return;
       environment_.log_event(
           "no other node has recorded this stop. If one of them is down, the site may need it to "
@@ -583,6 +589,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;
   MembershipController membership_{options_.address, topology_, *raft_log_, node_monitor_};
+  bool is_protected_ = false;
   bool has_clients_ = true;
   std::unique_ptr<Leader> leader_;
   NodeId leader_node_ = 0;

@@ -109,6 +109,7 @@ struct ReplicaStatus {
   bool is_replaced = false;  // It is leaving, and the remaining nodes are ready for its clients.
   // What the site's recovery job does or waits for. Unless it is empty, clients are refused.
   std::string recovery;
+  bool is_protected = false;  // It leads, and its site would survive the loss of any region.
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

@@ -65,6 +65,7 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
   if (name == "interlock_sites") return get_site_rows(handler);
   if (name == kv::site_call::list_members) return handler.membership.get_member_rows();
+  if (name == kv::site_call::read_survival) return handler.membership.get_survival_rows();
   if (name == "interlock_lock_waits") return rounds.get_waits().get_lock_wait_rows();
   if (name == kv::site_call::list_locks || name == kv::site_call::list_waiting_locks) {
     return rounds.get_waits().get_lock_rows(name == kv::site_call::list_locks);

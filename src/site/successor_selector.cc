@@ -19,6 +19,9 @@ constexpr Duration connection_advantage_duration = 1s;
 // If only the link between two leaders is cut, one move is enough. The lower site waits for it.
 constexpr Duration lower_site_delay = 1s;
 
+// A node that has just returned may fail again, and each move aborts the running transactions.
+constexpr Duration home_parity_duration = 2s;
+
 // A slow sample adds 1 to the score, and any other subtracts 2.
 constexpr int max_slow_disk_score = 20;
 
@@ -69,15 +72,16 @@ std::optional<Successor> SuccessorSelector::select_successor(Reports reports, No
   const auto get_rank = [&](NodeId node) {
     const proto::NodeReport& report = *reports[node - 1];
     return std::tuple(rank_connections(report), !has_lossy_link(node, reports),
-                      -get_mean_sync(report));
+                      home_nodes_.contains(node), -get_mean_sync(report));
   };
   for (NodeId node = 1; node <= reports.size(); ++node) {
     if (node == leader_.node) continue;
     const bool is_better_connected = has_better_connections(node, reports, now);
+    const bool is_ready = is_ready_at_home(node, reports, now);
     if (!is_eligible(node, reports) || (best && get_rank(node) <= get_rank(best->node))) continue;
     const proto::NodeReport& report = *reports[node - 1];
     if (is_better_connected) {
-      best = {node, false,
+      best = {node, Successor::Cause::connections,
               count_sites(report) > count_sites(own)
                   ? fmt::format("it reaches {} other sites, and this node reaches {}",
                                 count_sites(report), count_sites(own))
@@ -87,13 +91,16 @@ std::optional<Successor> SuccessorSelector::select_successor(Reports reports, No
     } else if (slow_disk_score_ == max_slow_disk_score &&
                (is_lossy || !has_lossy_link(node, reports))) {
       best = {
-          node, true,
+          node, Successor::Cause::speed,
           fmt::format("its log syncs in {:.1f} ms, and this node's in {:.1f} ms",
                       to_milliseconds(get_mean_sync(report)), to_milliseconds(get_mean_sync(own)))};
     } else if (loss_start_time_ && now - *loss_start_time_ >= min_loss_duration &&
                has_better_links(node, reports) &&
                !is_much_slower(get_mean_sync(report), get_mean_sync(own))) {
-      best = {node, true, "this node's links lose packets, and its links do not"};
+      best = {node, Successor::Cause::speed,
+              "this node's links lose packets, and its links do not"};
+    } else if (is_ready) {
+      best = {node, Successor::Cause::home_region, "it is in the site's home region"};
     }
   }
   return best;
@@ -123,9 +130,29 @@ bool SuccessorSelector::has_better_connections(NodeId node, Reports reports, Tim
          connection_advantage_duration + (is_lower_site ? lower_site_delay : 0s);
 }
 
+// No other rule would move leadership away from `node` again.
+bool SuccessorSelector::is_ready_at_home(NodeId node, Reports reports, TimePoint now) {
+  const proto::NodeReport& own = *reports[leader_.node - 1];
+  const proto::NodeReport* report = reports[node - 1];
+  std::optional<TimePoint>& start_time = candidates_[node - 1].parity_start_time;
+  const auto is_heard_by = [node](const proto::NodeReport* other) {
+    return other == nullptr || NodeSet::from_mask(other->heard_nodes()).contains(node);
+  };
+  const bool has_parity =
+      home_nodes_.contains(node) && !home_nodes_.contains(leader_.node) &&
+      is_eligible(node, reports) && std::ranges::all_of(reports, is_heard_by) &&
+      rank_connections(*report) >= rank_connections(own) &&
+      !is_much_slower(get_mean_sync(*report) - round_trip_time_, get_mean_sync(own)) &&
+      (loss_start_time_ || !has_lossy_link(node, reports));
+  start_time = has_parity ? std::optional(start_time.value_or(now)) : std::nullopt;
+  return start_time && now - *start_time >= home_parity_duration;
+}
+
 // A commit needs a majority's disks, so a move gains only if a majority of faster ones remains.
 void SuccessorSelector::update_disk_score(Reports reports, Duration sync_duration) {
-  const Duration own = std::min(sync_duration, get_mean_sync(*reports[leader_.node - 1]));
+  // The leader's sync runs in parallel with the round trip to its followers.
+  const Duration own =
+      std::min(sync_duration, get_mean_sync(*reports[leader_.node - 1])) - round_trip_time_;
   const auto faster_count = std::ranges::count_if(reports, [&](const proto::NodeReport* report) {
     return report != nullptr && report->commit_index() > 0 &&
            is_much_slower(own, get_mean_sync(*report));

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "kv/topology.h"
+#include "kv/topology_change.h"
 #include "net/endpoint.h"
 
 namespace interlock::cli {
@@ -14,7 +14,8 @@ namespace interlock::cli {
 net::Endpoint parse_endpoint(const std::string& text,
                              std::optional<std::uint16_t> default_port = {});
 
-// Parses HOST[:PORT],... A node uses PORT for SQL, PORT+1 for HTTP and PORT+2 for peers. Throws.
-std::vector<kv::NodeEndpoints> parse_nodes(const std::string& text);
+// Parses HOST[:PORT][@REGION],... A node uses PORT for SQL, PORT+1 for HTTP and PORT+2 for peers.
+// Throws.
+std::vector<kv::NewNode> parse_nodes(const std::string& text);
 
 }  // namespace interlock::cli

@@ -1,6 +1,6 @@
 #include "cli/common/node_health.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
@@ -29,6 +29,20 @@ void fetch_node_health(const kv::NodeEndpoints& node, NodeHealth& health) {
   health.epoch = body.value("epoch", health.epoch);
   health.problem = body.value("problem", "");
   health.recovery = body.value("recovery", "");
+  health.is_protected = body.value("is_protected", false);
+}
+
+void print_protection(const kv::Topology& topology, const std::vector<NodeHealth>& nodes) {
+  SiteSet unprotected_sites = topology.get_sites();
+  for (const NodeHealth& health : nodes) {
+    if (health.is_protected) unprotected_sites.erase(health.address.site);
+  }
+  if (unprotected_sites.empty())
+    return fmt::print("Every site is protected against the loss of a region.\n");
+  fmt::print("Unprotected against the loss of a region: site{} {}. {}.\n",
+             unprotected_sites.size() > 1 ? "s" : "", fmt::join(unprotected_sites, ", "),
+             topology.survival == kv::Survival::none ? "Survival is none"
+                                                     : "See the view interlock_survival");
 }
 
 }  // namespace
@@ -48,6 +62,14 @@ std::uint64_t get_latest_epoch(const std::vector<NodeHealth>& nodes) {
   return std::ranges::max(nodes, {}, &NodeHealth::epoch).epoch;
 }
 
+std::string_view describe_survival(kv::Survival survival) {
+  return survival == kv::Survival::voters
+             ? "Survival is voters: the loss of any one region loses no transaction, and a region "
+               "that is cut off stops."
+             : "Survival is none: the loss of a region stops its sites, and can lose their "
+               "transactions. See docs/survival.md.";
+}
+
 nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config,
                                        const NodeHealth& health) {
   const kv::NodeEndpoints& node = config.get_node(health.address);
@@ -61,7 +83,8 @@ nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config,
           {"sql_port", node.sql_port},
           {"http_port", node.http_port},
           {"problem", health.problem},
-          {"recovery", health.recovery}};
+          {"recovery", health.recovery},
+          {"is_protected", health.is_protected}};
 }
 
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes) {
@@ -83,6 +106,7 @@ void print_health_table(const node::ClusterConfig& config, const std::vector<Nod
     if (health.problem.empty()) continue;
     fmt::print("Site {} node {}: {}.\n", health.address.site, health.address.node, health.problem);
   }
+  print_protection(config.topology, nodes);
 }
 
 }  // namespace interlock::cli

@@ -16,6 +16,7 @@ struct NodeHealth {
   std::uint64_t epoch = 0;
   std::string problem;   // The operator's mistake that keeps it from serving, if any.
   std::string recovery;  // What the recovery job of its site does or waits for, if there is one.
+  bool is_protected = false;  // It leads, and its site would survive the loss of any region.
 
   bool is_reachable() const { return role != "unreachable"; }
   bool is_leader() const { return role == "leader"; }
@@ -27,6 +28,9 @@ std::vector<NodeHealth> fetch_health(const node::ClusterConfig& config,
 
 // Returns the newest epoch of the topology that any of `nodes` knows.
 std::uint64_t get_latest_epoch(const std::vector<NodeHealth>& nodes);
+
+// Returns a sentence that states what `survival` means for the operator.
+std::string_view describe_survival(kv::Survival survival);
 
 nlohmann::ordered_json convert_to_json(const node::ClusterConfig& config, const NodeHealth& health);
 void print_health_table(const node::ClusterConfig& config, const std::vector<NodeHealth>& nodes);

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "cli/topology/topology_client.h"
+#include "kv/survival.h"
 
 namespace interlock::cli {
 namespace {
@@ -80,7 +81,72 @@ void run_local_change(const LocalCluster& previous, TopologyClient& client,
   }
 }
 
+// An interrupted command may have started a change, but not its nodes.
+void finish_running_change(const LocalCluster& previous, TopologyClient& client) {
+  client.refresh_config();
+  const kv::Topology& topology = client.get_config().topology;
+  if (topology.find_changing_site() == 0) return;
+  const std::filesystem::path& path = previous.get_directory().get_path();
+  LocalCluster(path).start_nodes(
+      topology.list_nodes(kv::NodeState::joining, kv::NodeState::joining));
+  client.wait_for_change();
+  LocalCluster(path).stop_removed_nodes();
+}
+
+// Gives `site` one node in each of `regions`. It keeps as many nodes as it can, the leader first.
+void relocate_nodes(const LocalCluster& cluster, TopologyClient& client, SiteId site,
+                    std::vector<kv::RegionId> regions) {
+  const kv::Topology& topology = client.get_config().topology;
+  NodeSet removed_nodes;
+  for (const NodeHealth& node : LocalCluster(cluster.get_directory().get_path()).get_status()) {
+    if (node.address.site != site) continue;
+    const auto region = std::ranges::find(regions, topology.find_node(node.address)->region);
+    if (region == regions.end()) {
+      removed_nodes.insert(node.address.node);
+    } else {
+      regions.erase(region);
+    }
+  }
+  if (regions.empty() && removed_nodes.empty()) return;
+  std::vector<kv::NewNode> nodes;
+  for (const kv::NodeEndpoints& endpoints :
+       allocate_endpoints(topology, {.node_count = static_cast<unsigned>(regions.size())}))
+    nodes.push_back({endpoints, regions[nodes.size()]});
+  run_local_change(cluster, client, request_node_change(site, nodes, removed_nodes));
+}
+
 }  // namespace
+
+void set_local_survival(const LocalCluster& cluster, kv::Survival survival) {
+  TopologyClient client = create_topology_client(cluster);
+  finish_running_change(cluster, client);
+  // The requirement holds only while every site's layout meets it.
+  if (survival == kv::Survival::none) client.start_change(request_survival(survival));
+  const kv::Topology topology = client.get_config().topology;
+  for (const SiteId id : topology.get_sites()) {
+    const kv::Topology::Site& site = topology.get_site(id);
+    const NodeSet voters = site.get_target_voters();
+    if (survival == kv::Survival::voters && kv::find_critical_region(site, voters) == 0) continue;
+    relocate_nodes(cluster, client, id,
+                   choose_node_regions(survival, kv::get_home_region(site), topology.sites.size(),
+                                       voters.size()));
+  }
+  client.set_survival(survival);
+}
+
+void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId region) {
+  TopologyClient client = create_topology_client(cluster);
+  finish_running_change(cluster, client);
+  const kv::Topology::Site& moved = client.get_config().topology.get_site(site);
+  std::vector<kv::RegionId> regions;
+  for (const NodeId node : moved.get_target_voters())
+    regions.push_back(moved.nodes[node - 1].region);
+  if (std::ranges::count(regions, region) == 0) {
+    std::ranges::replace(regions, kv::get_home_region(moved), region);
+    relocate_nodes(cluster, client, site, std::move(regions));
+  }
+  client.move_site(site, region);
+}
 
 void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,
                      NodeSet replaced_nodes) {

@@ -18,5 +18,8 @@ struct LocalAddition {
 void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,
                      NodeSet replaced_nodes);
 void remove_local_nodes(const LocalCluster& cluster, SiteId site, NodeSet nodes);
+// These first replace the nodes that are in the wrong regions.
+void set_local_survival(const LocalCluster& cluster, kv::Survival survival);
+void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId region);
 
 }  // namespace interlock::cli

@@ -16,6 +16,7 @@
 #include "cli/common/parallel.h"
 #include "cli/common/sql_connection.h"
 #include "cli/proxy/wan_proxy.h"
+#include "kv/survival.h"
 #include "net/preamble.h"
 #include "node/node.h"
 #include "storage/io/file.h"
@@ -51,6 +52,28 @@ std::filesystem::path get_node_path(const ClusterDirectory& directory, NodeAddre
 void assign_settings(node::ClusterConfig& config, const std::vector<std::string>& assignments) {
   for (const std::string& assignment : assignments) {
     node::assign_setting(config.settings, assignment);
+  }
+}
+
+kv::Topology make_local_topology(SiteId site_count, const LocalClusterOptions& options) {
+  kv::Topology topology{.survival = options.survival.value_or(kv::Survival::none)};
+  for (const SiteId id : SiteSet::from_count(site_count)) {
+    kv::Topology::Site& site = topology.sites.emplace_back();
+    for (const kv::RegionId region :
+         choose_node_regions(topology.survival, id.get_value(), site_count,
+                             options.nodes_per_site.value_or(default_nodes_per_site)))
+      site.nodes.push_back({.region = region});
+    site.founding_node_count = site.nodes.size();
+  }
+  return topology;
+}
+
+// Throws if a site is unprotected.
+void check_protection(const std::string& connection_string) {
+  SqlConnection connection(connection_string);
+  for (const std::vector<std::string>& row :
+       connection.execute("SELECT site, problem FROM interlock_survival WHERE NOT is_protected")) {
+    throw_error(error_code::cannot_connect_now, "site {} is not protected: {}", row[0], row[1]);
   }
 }
 
@@ -107,8 +130,7 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
   const std::optional<RecoveryTarget> target =
       backup ? options.recovery.find_target(site_count) : std::nullopt;
   node::ClusterConfig config;
-  config.topology = kv::Topology::make_founding(
-      std::vector<NodeId>(site_count, options.nodes_per_site.value_or(default_nodes_per_site)));
+  config.topology = make_local_topology(site_count, options);
   assign_local_endpoints(config.topology, options.base_port.value_or(default_base_port));
   assign_settings(config, options.settings);
   directory.create(config);
@@ -125,7 +147,14 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
 void LocalCluster::reconfigure(const LocalClusterOptions& options) {
   const kv::Topology::Site& first_site = config_.topology.sites.front();
   check_unchanged("--sites", options.site_count, config_.topology.sites.size());
-  check_unchanged("--nodes-per-site", options.nodes_per_site, first_site.founding_node_count);
+  if (options.survival.value_or(config_.topology.survival) != config_.topology.survival) {
+    throw std::runtime_error(fmt::format(
+        "the existing cluster has --survival {}; change it with `interlock local set-survival`",
+        kv::get_survival_name(config_.topology.survival)));
+  }
+  if (make_local_topology(1, options).sites.front().founding_node_count !=
+      first_site.founding_node_count)
+    check_unchanged("--nodes-per-site", options.nodes_per_site, first_site.founding_node_count);
 
   node::ClusterConfig config = config_;
   if (options.base_port && *options.base_port != first_site.nodes.front().endpoints.sql_port)
@@ -390,6 +419,10 @@ void LocalCluster::wait_for_links(bool is_restored) const {
       try {
         const std::string connection_string = get_connection_string(select_nodes(index + 1));
         check_links(connection_string);
+        // A change that was interrupted may leave a site unprotected until it is resumed.
+        if (config_.topology.survival != kv::Survival::none &&
+            config_.topology.find_changing_site() == 0)
+          check_protection(connection_string);
         // It logs a commit, which a site refuses until its repair.
         if (is_restored) SqlConnection(connection_string).execute("SELECT pg_current_xact_id()");
         return;

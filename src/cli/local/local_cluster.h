@@ -21,6 +21,7 @@ namespace interlock::cli {
 struct LocalClusterOptions {
   std::optional<SiteId> site_count;
   std::optional<NodeId> nodes_per_site;
+  std::optional<kv::Survival> survival;
   std::optional<RoundTripRange> round_trip_range;
   std::optional<std::uint16_t> base_port;
   std::vector<std::string> settings;            // KEY=VALUE
@@ -91,7 +92,8 @@ class LocalCluster {
   // being removed, or after a timeout.
   void wait_for_nodes(const std::vector<NodeAddress>& addresses,
                       bool (*is_ready)(const NodeHealth&)) const;
-  // Polls until every site can reach every other. Throws after a timeout.
+  // Polls until every site can reach every other and, with survival, is protected. Throws after a
+  // timeout.
   void wait_for_links(bool is_restored) const;
 
   ClusterDirectory directory_;

@@ -56,6 +56,21 @@ Duration get_round_trip_time(const RoundTripRange& range, kv::RegionId region_co
   return range.minimum + (range.maximum - range.minimum) * rank / (pair_count - 1);
 }
 
+std::vector<kv::RegionId> choose_node_regions(kv::Survival survival, kv::RegionId home_region,
+                                              SiteId site_count, std::size_t node_count) {
+  if (survival == kv::Survival::none) return std::vector(node_count, home_region);
+  constexpr std::uint32_t voter_region_count = 3;
+  const auto ring_size = std::max<std::uint32_t>({voter_region_count, site_count, home_region});
+  // Of 4 nodes in three regions, one region would have half.
+  node_count = node_count == 4 ? 5 : std::max<std::size_t>(node_count, voter_region_count);
+  std::vector<kv::RegionId> regions;
+  for (std::size_t index = 0; const std::uint32_t offset : {0U, 1U, ring_size - 1}) {
+    const std::size_t count = (node_count + voter_region_count - 1 - index++) / voter_region_count;
+    regions.insert(regions.end(), count, (home_region - 1 + offset) % ring_size + 1);
+  }
+  return regions;
+}
+
 std::vector<kv::NodeEndpoints> make_local_endpoints(unsigned node_count, unsigned base_port,
                                                     unsigned proxy_port) {
   const unsigned last_port = std::max(base_port + 3 * node_count - 1, proxy_port);

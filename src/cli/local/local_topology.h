@@ -27,6 +27,11 @@ std::string format_round_trip_range(const RoundTripRange& range);
 Duration get_round_trip_time(const RoundTripRange& range, kv::RegionId region_count,
                              kv::RegionId first, kv::RegionId second);
 
+// Returns the region of each node of a site with about `node_count` nodes. With voters they are in
+// `home_region` and its two neighbours on the ring, and there may be more nodes than asked for.
+std::vector<kv::RegionId> choose_node_regions(kv::Survival survival, kv::RegionId home_region,
+                                              SiteId site_count, std::size_t node_count);
+
 // Returns the endpoints of N = `node_count` nodes on 127.0.0.1. The ports from `base_port` are N
 // SQL ports, N HTTP ports and N peer ports. Throws if a port would be too high.
 std::vector<kv::NodeEndpoints> make_local_endpoints(unsigned node_count, unsigned base_port,

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kv/survival.h"
 
 namespace interlock::cli {
 namespace {
@@ -62,6 +63,23 @@ ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& a
             const kv::Topology::Site& changed = topology.get_site(site);
             return has_added_nodes(changed, added_nodes) &&
                    (removed_nodes - changed.get_nodes(kv::NodeState::removed)).empty();
+          },
+          site};
+}
+
+ChangeRequest request_survival(kv::Survival survival) {
+  return {"SELECT interlock_set_survival($1, $2)",
+          {std::string(kv::get_survival_name(survival))},
+          [=](const kv::Topology& topology) { return kv::change_survival(topology, survival); },
+          [=](const kv::Topology& topology) { return topology.survival == survival; }};
+}
+
+ChangeRequest request_site_move(SiteId site, kv::RegionId region) {
+  return {"SELECT interlock_move_site($1, $2, $3)",
+          {std::to_string(site), std::to_string(region)},
+          [=](const kv::Topology& topology) { return kv::move_site(topology, site, region); },
+          [=](const kv::Topology& topology) {
+            return kv::get_home_region(topology.get_site(site)) == region;
           },
           site};
 }

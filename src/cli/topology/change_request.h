@@ -24,6 +24,8 @@ struct ChangeRequest {
 
 ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,
                                   NodeSet removed_nodes);
+ChangeRequest request_survival(kv::Survival survival);
+ChangeRequest request_site_move(SiteId site, kv::RegionId region);
 // Throws Error unless a change runs in `current`.
 ChangeRequest request_cancellation(const kv::Topology& current);
 

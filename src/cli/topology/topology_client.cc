@@ -9,6 +9,7 @@
 #include "cli/common/cluster_directory.h"
 #include "cli/common/connection_string.h"
 #include "cli/common/directory_lock.h"
+#include "cli/common/node_health.h"
 #include "net/certificates.h"
 #include "net/event_loop.h"
 
@@ -101,6 +102,35 @@ void TopologyClient::finish_change(const ChangeRequest& request) {
   wait_for_change();
   if (!request.has_result(config_.topology))
     throw Error(error_code::query_canceled, "the change was canceled");
+}
+
+void TopologyClient::set_survival(kv::Survival survival) {
+  start_change(request_survival(survival));
+  if (survival != kv::Survival::none) {
+    wait_for_empty_result(
+        "SELECT 'Site ' || site || ' is not protected: ' || problem || '.' "
+        "FROM interlock_survival WHERE NOT is_protected");
+  }
+  print_progress(std::string(describe_survival(survival)));
+}
+
+void TopologyClient::move_site(SiteId site, kv::RegionId region) {
+  start_change(request_site_move(site, region));
+  wait_for_empty_result(fmt::format(
+      "SELECT 'Waiting for a node of site {0} in region {1} to lead.' FROM interlock_survival "
+      "WHERE site = {0} AND region IS DISTINCT FROM {1}",
+      site, region));
+  print_progress(fmt::format("Site {} serves in region {}.", site, region));
+}
+
+void TopologyClient::wait_for_empty_result(const std::string& sql) {
+  run_with_retries(Duration::max(), [&] {
+    for (;; std::this_thread::sleep_for(poll_interval)) {
+      const auto rows = get_connection().execute(sql);
+      if (rows.empty()) return;
+      print_progress(rows.front().at(0));
+    }
+  });
 }
 
 SqlConnection& TopologyClient::get_connection() {

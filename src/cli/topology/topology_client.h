@@ -31,8 +31,15 @@ class TopologyClient {
   void wait_for_change();
   // As wait_for_change(), but throws if `request` was canceled.
   void finish_change(const ChangeRequest& request);
+  // Changes the cluster's survival. With a mode other than none, it then waits until every site is
+  // protected.
+  void set_survival(kv::Survival survival);
+  // Makes `region` the home of `site`, and waits until the site serves there.
+  void move_site(SiteId site, kv::RegionId region);
 
  private:
+  // Repeats `sql`, and prints its first value as the progress, until it returns no row.
+  void wait_for_empty_result(const std::string& sql);
   SqlConnection& get_connection();
   // Repeats `attempt` through other nodes while it fails with a transient error, up to `timeout`.
   void run_with_retries(Duration timeout, const std::function<void()>& attempt);

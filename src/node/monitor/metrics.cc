@@ -218,6 +218,12 @@ std::string format_metrics(const NodeReport& report, const ViewCache& views,
   writer.add_metric("interlock_certificate_expiry_timestamp_seconds",
                     "When this node's certificate or its authority's expires.",
                     certificate_expiry_time.time_since_epoch() / 1s);
+  if (is_leader(report)) {
+    writer.add_metric("interlock_protected", "1 if this site would survive the loss of any region.",
+                      report.replica.status.is_protected ? 1 : 0);
+    writer.add_metric("interlock_survival_required", "1 unless the cluster's survival is none.",
+                      report.replica.topology->survival != kv::Survival::none ? 1 : 0);
+  }
   for (const ViewMetric& metric : view_metrics) {
     const auto table = views.get_view({report.address.site, metric.view});
     if (is_leader(report) && table.has_value()) add_view_metric(writer, metric, **table);

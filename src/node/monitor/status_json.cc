@@ -135,6 +135,8 @@ Json make_health(const NodeReport& report) {
     health["state"] = kv::get_state_name(topology.find_node(report.address)->state);
     health["epoch"] = topology.epoch;
   }
+  if (report.replica.topology->survival != kv::Survival::none || report.replica.status.is_protected)
+    health["is_protected"] = report.replica.status.is_protected;
   if (!report.replica.status.problem.empty()) health["problem"] = report.replica.status.problem;
   if (!report.replica.status.recovery.empty()) health["recovery"] = report.replica.status.recovery;
   return health;

@@ -77,6 +77,7 @@ Task<MemberStatus> read_member_status(SiteCaller call_site, SiteId site) {
 }
 
 std::string describe_topology_step(const kv::Topology& topology, SiteId site) {
+  if (site == 0) return fmt::format("topology epoch {}: no site is changing", topology.epoch);
   return fmt::format("topology epoch {}: site {} has {}", topology.epoch, site,
                      topology.get_site(site).describe_nodes());
 }

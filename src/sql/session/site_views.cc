@@ -6,6 +6,7 @@
 
 #include "base/future.h"
 #include "kv/site_calls.h"
+#include "kv/text_table.h"
 #include "sql/session/job_views.h"
 #include "sql/session/session.h"
 #include "sql/types/text_format.h"
@@ -13,10 +14,22 @@
 namespace interlock::sql {
 namespace {
 
+// Without these rows, a check of all rows would find a cluster protected whose site is down.
+void add_silent_sites(Session& session, std::vector<proto::TextTable>& tables) {
+  const SiteId site_count = session.get_engine().transactions.get_site_count();
+  auto table = tables.begin();
+  for (SiteId site = 1; site <= site_count; ++site, ++table) {
+    if (table != tables.end() && table->rows(0).values(0) == fmt::to_string(site)) continue;
+    table = tables.emplace(table);
+    kv::add_text_row(*table, site, "", "f", "", "", "it does not answer");
+  }
+}
+
 Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view) {
   proto::SiteCall call;
   call.set_name(view.name);
-  const std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
+  std::vector<proto::TextTable> tables = co_await call_all_sites(session, std::move(call));
+  if (view.name == kv::site_call::read_survival) add_silent_sites(session, tables);
   std::vector<Row> rows;
   for (const proto::TextTable& table : tables) {
     for (const proto::TextRow& text_row : table.rows()) {

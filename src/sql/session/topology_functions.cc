@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "kv/survival.h"
 #include "kv/topology_change.h"
 #include "sql/ddl/topology_job.h"
 #include "sql/ddl/topology_step.h"
@@ -107,7 +108,7 @@ class ChangeStart {
     if (latest.topology.epoch != current.topology.epoch)
       throw Error(error_code::stale_catalog, "the topology changed concurrently");
     SiteOperations operations = make_topology_step(context_, latest, next_);
-    operations.push_back(std::move(job_creation));
+    if (next_.find_changing_site() != 0) operations.push_back(std::move(job_creation));
     try {
       co_await context_.run_transaction(std::move(operations));
     } catch (const Error& error) {
@@ -145,6 +146,25 @@ Task<Value> start_node_change(Session& session, Row arguments) {
     removed_nodes.insert(get_id_argument(node, "node", kv::max_node_id));
   ChangeStart start(session, arguments[0], [&](const kv::Topology& topology) {
     return kv::change_nodes(topology, site, added_nodes, removed_nodes);
+  });
+  co_return co_await start.commit_with_retries();
+}
+
+Task<Value> set_survival(Session& session, Row arguments) {
+  co_await check_change_call(session, "interlock_set_survival", arguments);
+  const kv::Survival survival = kv::parse_survival(arguments[1].get_string());
+  ChangeStart start(session, arguments[0], [&](const kv::Topology& topology) {
+    return kv::change_survival(topology, survival);
+  });
+  co_return co_await start.commit_with_retries();
+}
+
+Task<Value> move_site_home(Session& session, Row arguments) {
+  co_await check_change_call(session, "interlock_move_site", arguments);
+  const SiteId site = get_id_argument(arguments[1], "site", max_site_count);
+  const kv::RegionId region = get_id_argument(arguments[2], "region", kv::max_region_id);
+  ChangeStart start(session, arguments[0], [&](const kv::Topology& topology) {
+    return kv::move_site(topology, site, region);
   });
   co_return co_await start.commit_with_retries();
 }
@@ -202,6 +222,8 @@ std::span<const SessionFunctionDefinition> get_topology_functions() {
       {{"interlock_cancel_topology_change", {bigint}, bigint}, cancel_topology_change},
       {{"interlock_change_nodes", {bigint, integer, text, integer_array}, bigint},
        start_node_change},
+      {{"interlock_move_site", {bigint, integer, integer}, bigint}, move_site_home},
+      {{"interlock_set_survival", {bigint, text}, bigint}, set_survival},
       {{"interlock_topology_progress", {}, text}, get_topology_progress},
       {{"interlock_topology_row", {}, text}, get_encoded_topology},
   };

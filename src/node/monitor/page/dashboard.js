@@ -24,6 +24,7 @@ function getSiteRows(status) {
     return {
       ...(isCurrent ? sample : {}),
       ...status.views.interlock_sites.find(row => row.site === site),
+      protection: status.views.interlock_survival.find(row => row.site === site),
       mode: status.views.interlock_timeouts.find(row => row.site === site)?.mode,
       site,
       error,

@@ -76,6 +76,17 @@ function trackDisconnections(sites, timeMs) {
   disconnectionTimes = new Map(keys.map(key => [key, disconnectionTimes.get(key) ?? timeMs]));
 }
 
+// Without survival, no site is expected to be protected.
+const isUnprotected = ({protection}) => protection?.is_protected === false && protection.survival !== "none";
+
+function describeSurvival(sites) {
+  const protections = sites.map(site => site.protection).filter(Boolean);
+  if (protections.length === 0 || protections.some(row => row.survival !== "none" && !row.is_protected)) return "";
+  const unprotectedCount = protections.filter(row => !row.is_protected).length;
+  if (unprotectedCount === 0) return "Every site is protected against the loss of a region.";
+  return `Survival is off: ${unprotectedCount} of ${sites.length} sites are unprotected against the loss of a region.`;
+}
+
 function listSiteProblems({site, error, ...row}, sites, timeMs) {
   const name = `Site ${site}`;
   if (error !== null) return [{text: `${name} does not answer`, isSevere: true, endText: `${name} is back`}];
@@ -86,6 +97,7 @@ function listSiteProblems({site, error, ...row}, sites, timeMs) {
     ...splitList(row.disconnected_nodes)
       .filter(node => timeMs - disconnectionTimes.get(`${site}:${node}`) >= minDisconnectionMs)
       .map(makeNodeProblem("cannot reach other sites")),
+    ...(isUnprotected(row) ? [{text: `${name} is unprotected: ${row.protection.problem}`}] : []),
     ...splitList(row.unreachable_sites).filter(other => sites[other - 1].error === null)
       .map(other => ({text: `${name} cannot reach site ${other}`, isSevere: true})),
   ];
@@ -135,6 +147,7 @@ function renderHealth(status, sites) {
   const {node, time_ms: timeMs} = status;
   const ownProblem = findOwnProblem(node, sites);
   setText(getElement("ended"), "");
+  setText(getElement("survival"), describeSurvival(sites));
   if (ownProblem) {
     recordOwnProblem();
     if (!node.is_isolated) endTimes.set(`Site ${node.site} is back`, null);
@@ -156,5 +169,6 @@ function renderSiteState(site, node, sites) {
   if (site.unavailable_nodes) return createBadge("warning", `node ${site.unavailable_nodes} down`);
   if (site.unreachable_sites) return createBadge("warning", `cannot reach ${site.unreachable_sites}`);
   if (site.disconnected_nodes) return createBadge("warning", `node ${site.disconnected_nodes} no WAN`);
+  if (isUnprotected(site)) return Object.assign(createBadge("warning", "unprotected"), {title: site.protection.problem});
   return createBadge("good", "serving");
 }

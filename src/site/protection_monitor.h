@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "kv/topology.h"
+#include "proto/operation.pb.h"
+#include "raft/status.h"
+#include "site/node_monitor.h"
+
+namespace interlock::site {
+
+// Tells whether a site would go on serving if any one of its regions were lost now. Only the
+// leader's answer is meaningful. Not thread-safe. Performs no I/O. See docs/survival.md.
+class ProtectionMonitor {
+ public:
+  // `node_monitor` must outlive it.
+  ProtectionMonitor(NodeAddress address, const NodeMonitor& node_monitor)
+      : address_(address), node_monitor_(node_monitor) {}
+
+  // Call it every 100 ms.
+  void record_sample(const raft::Status& status, TimePoint now);
+
+  // Returns why the site is not protected, or nothing.
+  std::string find_problem(const kv::Topology& topology, const raft::Status& status) const;
+  // Returns the row of the view interlock_survival.
+  proto::TextTable get_survival_rows(const kv::Topology& topology,
+                                     const raft::Status& status) const;
+
+ private:
+  // Returns why `node` could not take over or help another to, or nothing.
+  std::string find_node_problem(NodeId node, NodeSet voters) const;
+
+  const NodeAddress address_;
+  const NodeMonitor& node_monitor_;
+  TimePoint now_;
+  // This node's commit index at two recent times. A voter must have reached the older one.
+  LogIndex older_commit_index_ = 0;
+  LogIndex newer_commit_index_ = 0;
+  TimePoint next_commit_sample_time_;
+  // By NodeId: since when it has lacked a link to a site that this node reaches.
+  std::array<std::optional<TimePoint>, kv::max_node_id + 1> disconnection_times_;
+};
+
+}  // namespace interlock::site
