@@ -7,7 +7,9 @@ namespace interlock::simulation {
 namespace {
 
 // After a fault, a site has this long to elect a leader and to reach the others again.
-constexpr Duration recovery_allowance = 3s;
+Duration get_recovery_allowance(const Scenario& scenario) {
+  return 3s + (scenario.has_survival() ? 10 * scenario.max_round_trip : 0s);
+}
 
 }  // namespace
 
@@ -22,7 +24,10 @@ Cluster::Cluster(Context& context, const Scenario& scenario)
   for (const auto [site, node] : topology.list_nodes()) {
     topology.get_site(site).nodes[node - 1].endpoints = {
         fmt::format("site{}-node{}.invalid", site, node), 1, 2, 3};
+    if (scenario.has_survival())
+      topology.get_site(site).nodes[node - 1].region = scenario.node_regions[site - 1][node - 1];
   }
+  if (scenario.has_survival()) topology.survival = kv::Survival::voters;
   add_nodes();
 }
 
@@ -31,7 +36,7 @@ void Cluster::add_nodes() {
   for (const NodeAddress address :
        topology.list_nodes(kv::NodeState::joining, kv::NodeState::removed)) {
     if (nodes_.contains(address)) continue;
-    network_.add_node(address);
+    network_.add_node(address, topology.find_node(address)->region);
     Node& node = nodes_.emplace(address, Node{{address, Clock(context_)}}).first->second;
     node.machine.cluster_file = topology;
     if (topology.epoch > 0) continue;
@@ -122,7 +127,8 @@ void Cluster::record_fault(SiteId site, SiteId other_site, TimePoint end_time) {
   if (disturbances_.empty() || disturbances_.back().end_time < now)
     disturbances_.push_back({now, now});
   TimePoint& disturbance_end_time = disturbances_.back().end_time;
-  disturbance_end_time = std::max(disturbance_end_time, end_time + recovery_allowance);
+  disturbance_end_time =
+      std::max(disturbance_end_time, end_time + get_recovery_allowance(scenario_));
 }
 
 TimePoint Cluster::find_last_undisturbed_time(TimePoint time) const {
@@ -149,7 +155,8 @@ void Cluster::check_cluster_version(const Node& node) const {
 bool Cluster::is_undisturbed_since(SiteId site, SiteId other_site, TimePoint time) const {
   const auto is_undisturbed = [&](SiteId first, SiteId second) {
     const auto entry = fault_end_times_.find(std::minmax(first, second));
-    return entry == fault_end_times_.end() || entry->second + recovery_allowance < time;
+    return entry == fault_end_times_.end() ||
+           entry->second + get_recovery_allowance(scenario_) < time;
   };
   return is_undisturbed(site, site) && is_undisturbed(other_site, other_site) &&
          is_undisturbed(site, other_site);

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "kv/survival.h"
+
 namespace interlock::simulation {
 namespace {
 
@@ -228,8 +230,8 @@ void FaultInjector::record_node_fault(std::string_view name, const Node& node, D
   record_fault(name, node.machine.address.site, node.machine.address.site, duration);
 }
 
-// A leader that is leaving, or has lost a link to another site, may hand over, which aborts its
-// site's transactions. Unless it does, its site must stay available.
+// A leader that is leaving, is outside the home region, or has lost a link to another site, may
+// hand over, which aborts its site's transactions. Unless it does, its site must stay available.
 void FaultInjector::excuse_handover(const Node& new_leader) {
   const SiteId site = new_leader.machine.address.site;
   const NodeAddress previous{site,
@@ -237,7 +239,11 @@ void FaultInjector::excuse_handover(const Node& new_leader) {
   const auto cut = link_cut_end_times_.find(previous);
   const bool is_cut =
       cut != link_cut_end_times_.end() && context_.get_time() <= cut->second + max_handover_delay;
-  if (is_cut || cluster_.has_been_leaving(previous)) {
+  const kv::Topology& topology = cluster_.get_topology();
+  const kv::Topology::Node* previous_node = topology.find_node(previous);
+  const bool returns_home = previous_node != nullptr &&
+                            previous_node->region != kv::get_home_region(topology.get_site(site));
+  if (is_cut || returns_home || cluster_.has_been_leaving(previous)) {
     cluster_.record_fault(site, site, context_.get_time());
   }
 }

@@ -14,8 +14,10 @@ constexpr Duration min_retransmission_timeout = 200ms;
 
 Network::Network(Context& context, const Scenario& scenario, DeliverFunction deliver)
     : context_(context), deliver_(std::move(deliver)) {
-  for (SiteId first = 1; first <= scenario.get_site_count(); ++first) {
-    for (SiteId second = first; second <= scenario.get_site_count(); ++second) {
+  const auto region_count =
+      std::max<kv::RegionId>(scenario.get_site_count().get_value(), scenario.region_count);
+  for (kv::RegionId first = 1; first <= region_count; ++first) {
+    for (kv::RegionId second = first; second <= region_count; ++second) {
       latencies_[{first, second}] =
           first == second
               ? site_latency
@@ -24,10 +26,10 @@ Network::Network(Context& context, const Scenario& scenario, DeliverFunction del
   }
 }
 
-void Network::add_node(NodeAddress address) {
-  addresses_.push_back(address);
-  for (const NodeAddress other : addresses_) {
-    const Duration latency = latencies_.at(std::minmax(address.site, other.site));
+void Network::add_node(NodeAddress address, kv::RegionId region) {
+  regions_[address] = region;
+  for (const auto& [other, other_region] : regions_) {
+    const Duration latency = latencies_.at(std::minmax(region, other_region));
     links_[{address, other}].latency = links_[{other, address}].latency = latency;
   }
 }

@@ -36,7 +36,7 @@ class Network {
   Network(Context& context, const Scenario& scenario, DeliverFunction deliver);
 
   // Links `address` with every earlier node, and with itself.
-  void add_node(NodeAddress address);
+  void add_node(NodeAddress address, kv::RegionId region);
   void send_message(Link link, site::StreamKind stream_kind, const proto::PeerMessage& message);
 
   // Calls `observer` for each message, from within the sender's process.
@@ -63,8 +63,9 @@ class Network {
   Context& context_;
   DeliverFunction deliver_;
   std::function<void(Link, const proto::PeerMessage&)> send_observer_;
-  std::map<std::pair<SiteId, SiteId>, Duration> latencies_;  // The lower site is first.
-  std::vector<NodeAddress> addresses_;
+  // The lower region is first.
+  std::map<std::pair<kv::RegionId, kv::RegionId>, Duration> latencies_;
+  std::map<NodeAddress, kv::RegionId> regions_;
   std::map<Link, LinkState> links_;
   TimePoint quiet_time_;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error_codes.h"
+#include "kv/survival.h"
 #include "simulation/transaction_client.h"
 
 namespace interlock::simulation {
@@ -20,12 +21,15 @@ Id draw_member(Random& random, IdSet<Id> ids) {
 
 }  // namespace
 
-std::string format_node_list(std::uint64_t epoch, std::size_t node_count) {
+std::string format_node_list(std::uint64_t epoch, std::size_t node_count,
+                             std::span<const kv::RegionId> regions) {
   std::vector<std::string> nodes(node_count);
   for (int number = 1; std::string & node : nodes) {
+    const std::string region =
+        regions.empty() ? "" : fmt::format(R"(,"region":{})", regions[number - 1]);
     node =
-        fmt::format(R"({{"host":"epoch{}-{}.invalid","sql_port":1,"peer_port":2,"http_port":3}})",
-                    epoch, number++);
+        fmt::format(R"({{"host":"epoch{}-{}.invalid","sql_port":1,"peer_port":2,"http_port":3{}}})",
+                    epoch, number++, region);
   }
   return fmt::format("'[{}]'", fmt::join(nodes, ","));
 }
@@ -50,6 +54,8 @@ Task<> NodeOperator::change_topology(TimePoint end_time) {
   while (context_.get_time() < end_time) {
     if (cluster_.get_topology().find_changing_site() != 0) {
       co_await supervise_change(end_time);
+    } else if (scenario_.has_survival()) {
+      co_await change_regions();
     } else {
       co_await change_nodes();
     }
@@ -89,6 +95,50 @@ Task<> NodeOperator::change_nodes() {
   std::string arguments =
       fmt::format(", {}, {}, '{{{}}}'", site, format_node_list(topology.epoch, added_count),
                   fmt::join(removed_nodes, ","));
+  co_await call_function("interlock_change_nodes", std::move(arguments));
+}
+
+Task<> NodeOperator::change_regions() {
+  Random& random = context_.random;
+  const kv::Topology topology = cluster_.get_topology();
+  const SiteId id = draw_member(random, topology.get_sites());
+  const kv::Topology::Site& site = topology.get_site(id);
+  const auto is_spread = [&](SiteId other) {
+    const kv::Topology::Site& other_site = topology.get_site(other);
+    return kv::find_critical_region(other_site, other_site.get_target_voters()) == 0;
+  };
+  if (random.draw_chance(0.2) && std::ranges::all_of(topology.get_sites(), is_spread)) {
+    std::string mode = topology.survival == kv::Survival::none ? ", 'voters'" : ", 'none'";
+    co_await call_function("interlock_set_survival", std::move(mode));
+    co_return;
+  }
+  if (random.draw_chance(0.3)) {
+    std::string arguments = fmt::format(
+        ", {}, {}", id, draw_member(random, kv::get_regions(site, site.get_target_voters())));
+    const bool is_moved = co_await call_function("interlock_move_site", std::move(arguments));
+    if (is_moved) ++context_.statistics["sites moved"];
+    co_return;
+  }
+  std::vector<kv::RegionId> regions = draw_voter_regions(random, scenario_.region_count);
+  if (topology.survival == kv::Survival::none && is_spread(id))
+    regions.assign(3, kv::get_home_region(site));
+  NodeSet removed_nodes;
+  for (const NodeId node : site.get_connected_nodes()) {
+    const auto region = std::ranges::find(regions, site.nodes[node - 1].region);
+    if (region == regions.end() || random.draw_chance(0.2)) {
+      removed_nodes.insert(node);
+    } else {
+      regions.erase(region);
+    }
+  }
+  if ((regions.empty() && removed_nodes.empty()) ||
+      site.get_connected_nodes().size() + regions.size() > kv::max_nodes_per_site ||
+      site.nodes.size() + regions.size() > kv::max_node_id) {
+    co_return;
+  }
+  std::string arguments = fmt::format(", {}, {}, '{{{}}}'", id,
+                                      format_node_list(topology.epoch, regions.size(), regions),
+                                      fmt::join(removed_nodes, ","));
   co_await call_function("interlock_change_nodes", std::move(arguments));
 }
 

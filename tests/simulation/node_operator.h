@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,8 @@
 namespace interlock::simulation {
 
 // Returns the SQL literal for `node_count` new nodes of a change that starts at `epoch`.
-std::string format_node_list(std::uint64_t epoch, std::size_t node_count);
+std::string format_node_list(std::uint64_t epoch, std::size_t node_count,
+                             std::span<const kv::RegionId> regions = {});
 
 // Does an operator's work: it resizes and moves sites, cancels changes, and starts the added nodes.
 // It also restarts removed nodes by mistake, and checks that they exit. Throws Violation.
@@ -26,6 +28,8 @@ class NodeOperator {
  private:
   Task<> change_topology(TimePoint end_time);
   Task<> change_nodes();
+  // Also moves sites, and turns survival off and on.
+  Task<> change_regions();
   Task<> supervise_change(TimePoint end_time);
   // Calls `function` with the current epoch, and then `arguments`. Returns true if it succeeded.
   Task<bool> call_function(std::string_view function, std::string arguments);

@@ -88,6 +88,31 @@ Scenario draw_mirror_scenario(Random& random) {
   return scenario;
 }
 
+std::vector<kv::RegionId> draw_voter_regions(Random& random, kv::RegionId region_count) {
+  std::vector<kv::RegionId> regions;
+  while (regions.size() < 3) {
+    const kv::RegionId region = 1 + random.draw_below(region_count);
+    if (std::ranges::count(regions, region) == 0) regions.push_back(region);
+  }
+  if (random.draw_chance(0.25)) regions.insert(regions.end(), {regions[0], regions[1]});
+  return regions;
+}
+
+void add_survival(Random& random, Scenario& scenario) {
+  scenario.region_count = 3 + random.draw_below(3);
+  for (NodeId& count : scenario.node_counts) {
+    count = scenario.node_regions.emplace_back(draw_voter_regions(random, scenario.region_count))
+                .size();
+  }
+  // RegionFaultInjector replaces disks. Alone, it can also check the time of a takeover.
+  const bool has_other_faults = random.draw_chance(0.5);
+  std::erase_if(scenario.fault_kinds, [&](FaultKind kind) {
+    return !has_other_faults || kind == FaultKind::restore_old_disk ||
+           kind == FaultKind::erase_disk;
+  });
+  scenario.load_duration *= scenario.load_duration < 20s ? 2 : 1;
+}
+
 std::string format_scenario(const Scenario& scenario) {
   return fmt::format(
       "node_counts={} round_trip_ms={} disk_ms={} load_ms={} clients_per_site={} rows_per_site={} "

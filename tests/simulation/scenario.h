@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "kv/topology.h"
 #include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "raft/options.h"
@@ -48,6 +49,9 @@ inline constexpr std::size_t fault_kind_count = 23;
 // than mixing all of them in every run.
 struct Scenario {
   std::vector<NodeId> node_counts;  // For each site.
+  // For each site, the regions of its nodes. If it is empty, site N is in region N.
+  std::vector<std::vector<kv::RegionId>> node_regions;
+  kv::RegionId region_count = 0;  // With `node_regions`.
   Duration min_round_trip{};
   Duration max_round_trip{};
   Duration max_disk_latency{};
@@ -80,6 +84,7 @@ struct Scenario {
   bool has_job_runner = false;         // Each leader runs sql::SchemaMaintenance.
   sql::SchemaMaintenance::TypeFactory list_other_job_types;
   std::uint32_t recovery_step_row_count = sql::max_step_row_count;
+  bool has_node_changes = false;
   bool has_upgrade = false;  // The nodes start at the previous cluster version.
   // draw_mirror_scenario() sets these.
   bool has_mirrors = false;  // Tables are created with mirrored = true.
@@ -91,6 +96,7 @@ struct Scenario {
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
 
+  bool has_survival() const { return !node_regions.empty(); }
   SiteId get_site_count() const { return node_counts.size(); }
   const tuner::TunerOptions& get_tuner_options(SiteId site) const {
     return site_tuners.contains(site) ? site_tuners.at(site) : tuner;
@@ -99,6 +105,10 @@ struct Scenario {
 
 Scenario draw_scenario(Random& random);
 Scenario draw_mirror_scenario(Random& random);
+// Returns the regions of 3 or 5 voters that survive the loss of any one.
+std::vector<kv::RegionId> draw_voter_regions(Random& random, kv::RegionId region_count);
+// Spreads each site's voters over three regions.
+void add_survival(Random& random, Scenario& scenario);
 std::string format_scenario(const Scenario& scenario);
 
 }  // namespace interlock::simulation

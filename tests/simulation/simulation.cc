@@ -19,6 +19,7 @@
 #include "simulation/mirror_checker.h"
 #include "simulation/node_operator.h"
 #include "simulation/progress_clients.h"
+#include "simulation/region_fault_injector.h"
 #include "simulation/schema_client.h"
 #include "simulation/sequence_clients.h"
 #include "simulation/statement_clients.h"
@@ -33,6 +34,8 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
                        CountingJobs& counting_jobs) {
   Scenario scenario =
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
+  if (options.has_survival) add_survival(random, scenario);
+  scenario.has_node_changes = options.has_node_changes;
   scenario.has_upgrade = options.has_upgrade;
   scenario.has_job_runner = options.has_node_changes || options.has_integrity_clients;
   if (options.has_integrity_clients) {
@@ -68,6 +71,7 @@ class Simulation {
         generation_client_(context, scenario_, cluster_),
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
+    if (options.has_survival) region_faults_.emplace(context, scenario_, cluster_);
     if (options.has_node_changes) node_operator_.emplace(context, scenario_, cluster_);
     if (options.has_statement_clients) statement_clients_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
@@ -100,6 +104,7 @@ class Simulation {
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
     start_task(fault_injector_.inject_faults(end_time));
+    if (region_faults_) start_task(region_faults_->inject_faults(end_time));
     if (scenario_.has_upgrade) start_task(fault_injector_.upgrade_nodes());
     start_task(schema_client_.change_schema(end_time));
     start_task(mirror_checker_.switch_mirrors(end_time));
@@ -147,6 +152,11 @@ class Simulation {
                [this] { return cluster_.get_topology().find_changing_site() == 0; });
     stop_removed_nodes();
     wait_for_convergence();
+    if (region_faults_) {
+      wait_until("not returned: a site is unprotected, or its leader is not at home", 60s,
+                 [this] { return region_faults_->have_sites_returned(); });
+      wait_for_convergence();
+    }
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
     if (job_clients_) check_jobs();
@@ -312,6 +322,7 @@ class Simulation {
   std::optional<SequenceClients> sequence_clients_;
   std::optional<IntegrityClients> integrity_clients_;
   std::optional<NodeOperator> node_operator_;
+  std::optional<RegionFaultInjector> region_faults_;
   std::vector<Task<>> tasks_;
 };
 

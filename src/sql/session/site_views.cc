@@ -16,13 +16,11 @@ namespace {
 
 // Without these rows, a check of all rows would find a cluster protected whose site is down.
 void add_silent_sites(Session& session, std::vector<proto::TextTable>& tables) {
-  const SiteId site_count = session.get_engine().transactions.get_site_count();
-  auto table = tables.begin();
-  for (SiteId site = 1; site <= site_count; ++site, ++table) {
-    if (table != tables.end() && table->rows(0).values(0) == fmt::to_string(site)) continue;
-    table = tables.emplace(table);
-    kv::add_text_row(*table, site, "", "f", "", "", "it does not answer");
-  }
+  SiteSet silent_sites = session.get_engine().transactions.get_connected_sites();
+  for (const proto::TextTable& table : tables)
+    silent_sites.erase(std::stoul(table.rows(0).values(0)));
+  for (const SiteId site : silent_sites)
+    kv::add_text_row(tables.emplace_back(), site, "", "f", "", "", "it does not answer");
 }
 
 Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view) {
