@@ -55,6 +55,7 @@ class LocalCluster:
     rtt_ms: str = "80:120"
     settings: tuple[str, ...] = ()  # KEY=VALUE
     executable: Path = EXECUTABLE  # Also of the nodes that a command starts.
+    survival: str | None = None  # With "voters", `nodes_per_site` must be 3, or 5 or more.
 
     @property
     def sites(self) -> range:
@@ -76,6 +77,7 @@ class LocalCluster:
         """Starts every process that is not running, and waits until all sites commit."""
         self.run_command("up", "--sites", self.site_count, "--nodes-per-site", self.nodes_per_site,
                          "--rtt-ms", self.rtt_ms, "--base-port", self.base_port,
+                         *([f"--survival={self.survival}"] if self.survival else []),
                          *(f"--set={setting}" for setting in self.settings))
 
     def stop(self) -> None:
@@ -88,6 +90,13 @@ class LocalCluster:
     def get_nodes(self, site: int | None = None) -> list[dict[str, Any]]:
         """Returns the status of the nodes of `site`, or of all sites, with each leader first."""
         return [node for node in self.get_status()["nodes"] if site in (None, node["site"])]
+
+    def get_region_nodes(self, region: int) -> list[dict[str, Any]]:
+        return [node for node in self.get_nodes() if node["region"] == region]
+
+    def wait_until_protected(self) -> None:
+        wait_until(lambda: sum(node["is_protected"] for node in self.get_nodes()) ==
+                   self.site_count)
 
     def wait_for_leader(self, site: int) -> dict[str, Any]:
         return wait_until(lambda: next((node for node in self.get_nodes(site)
@@ -117,11 +126,12 @@ class LocalCluster:
 def run_local_cluster(directory: Path, site_count: int, nodes_per_site: int = 3,
                       rtt_ms: str = LocalCluster.rtt_ms,
                       settings: Iterable[str] = (),
-                      executable: Path = EXECUTABLE) -> Iterator[LocalCluster]:
+                      executable: Path = EXECUTABLE,
+                      survival: str | None = None) -> Iterator[LocalCluster]:
     """Yields a running cluster on free ports, and stops it afterwards."""
     with reserve_ports(compute_port_count(site_count, nodes_per_site)) as base_port:
         cluster = LocalCluster(directory, base_port, site_count, nodes_per_site, rtt_ms,
-                               tuple(settings), executable)
+                               tuple(settings), executable, survival)
         cluster.start()
         try:
             yield cluster

@@ -132,6 +132,13 @@ class LocalCommandBuilder {
   std::shared_ptr<LocalArguments> arguments_ = std::make_shared<LocalArguments>();
 };
 
+void add_new_ports_option(CLI::App& command, LocalAddition& addition) {
+  command
+      .add_option("--base-port", addition.base_port,
+                  "The first of 3 ports for each new node. Default: after the cluster's last")
+      ->check(CLI::Range(1, UINT16_MAX));
+}
+
 void add_node_change_commands(const LocalCommandBuilder& builder) {
   LocalArguments& values = builder.get_arguments();
   CLI::App* addition = builder.add_site_command(
@@ -141,10 +148,7 @@ void add_node_change_commands(const LocalCommandBuilder& builder) {
       });
   addition->add_option("--nodes", values.addition.node_count, "The number of new nodes. Default: 1")
       ->check(CLI::Range(std::size_t{1}, kv::max_nodes_per_site));
-  addition
-      ->add_option("--base-port", values.addition.base_port,
-                   "The first of 3 ports for each new node. Default: after the cluster's last")
-      ->check(CLI::Range(1, UINT16_MAX));
+  add_new_ports_option(*addition, values.addition);
   add_region_option(*addition, values.addition.region);
   add_node_set_option(*addition, "--replace", values.removed_nodes,
                       "The nodes to remove in the same change: NODE,...");
@@ -161,15 +165,16 @@ void add_survival_commands(const LocalCommandBuilder& builder) {
   CLI::App* survival = builder.add_cluster_command(
       "set-survival", "Spread each site's nodes over three regions, or gather them at home",
       [](auto& cluster, auto& arguments) {
-        set_local_survival(cluster, *arguments.options.survival);
+        set_local_survival(cluster, *arguments.options.survival, arguments.addition.base_port);
       });
   add_survival_option(*survival, "survival", values.options.survival, "none or voters")->required();
   CLI::App* move = builder.add_site_command(
       "move-site", "Give a site another home region, and wait until it serves there",
       [](auto& cluster, auto& arguments) {
-        move_local_site(cluster, arguments.site, *arguments.region);
+        move_local_site(cluster, arguments.site, *arguments.region, arguments.addition.base_port);
       });
   add_region_option(*move, values.region)->required()->description("Its new home region");
+  for (CLI::App* command : {survival, move}) add_new_ports_option(*command, values.addition);
 }
 
 }  // namespace

@@ -82,6 +82,15 @@ add_test(NAME simulation_with_node_changes
 add_test(NAME simulation_with_node_changes_and_mirrors
          COMMAND simulate --node-changes --mirrors --seeds 1:60 --require "node changes finished=30")
 add_test(NAME simulation_of_node_races COMMAND simulate --node-races --seeds 1:27)
+add_test(NAME simulation_with_survival
+         COMMAND simulate --survival --seeds 1:200 --require "fault: destroy region=20"
+                 --require "fault: roll back region=20" --require "one-way cuts of regions=25"
+                 --require "schema changes without a region=25")
+add_test(NAME simulation_with_survival_and_every_client
+         COMMAND simulate --survival --mirrors --limit-clients --statement-clients --column-clients
+                 --sequence-clients --catalog-clients --job-clients --seeds 1:20)
+add_test(NAME simulation_with_survival_and_node_changes
+         COMMAND simulate --survival --node-changes --seeds 1:60 --require "sites moved=10")
 add_test(NAME simulation_of_site_loss
          COMMAND simulate --site-loss --seeds 1:100 --require "commits adopted=200" --require "forced recoveries=8"
                  --require "half-applied transactions listed=400" --require "returns of fenced disks=8")

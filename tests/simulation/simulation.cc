@@ -99,7 +99,9 @@ class Simulation {
   void run_phases() {
     wait_for_convergence();
     start_task(create_schema());
-    wait_for_tasks("unavailable: the schema is not created", integrity_clients_ ? 60s : 20s);
+    // Through a node outside the home region, each step of a schema change crosses the WAN twice.
+    wait_for_tasks("unavailable: the schema is not created",
+                   (integrity_clients_ ? 60s : 20s) * (region_faults_ ? 10 : 1));
     context_.loop.run_for(1500ms);  // Until then a stale read may precede the first rows.
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;

@@ -9,7 +9,7 @@ from faults.connection import RETRYABLE_CODES
 from faults.history import (BookingRun, Fault, FinalState, Record, StatusAnswer, Transaction,
                             select_records)
 from faults.isolation import Anomaly, IsolationChecker
-from faults.progress import find_halted_sites, find_stalls
+from faults.progress import find_halted_sites, find_late_takeovers, find_stalls
 
 MAX_ANSWER_SECONDS = 30
 NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
@@ -32,6 +32,7 @@ class Checker:
                 *self._check_bookings(), *self._check_final_keys(),
                 *find_stalls(self._transactions, self._faults),
                 *find_halted_sites(self._transactions, self._faults),
+                *find_late_takeovers(self._transactions, self._faults),
                 *(("leftover", leftover) for leftover in self._final_state.leftovers)]
 
     def summarize_history(self) -> dict[str, Any]:

@@ -88,6 +88,38 @@ class Injector:
                 self.cluster.run_command("heal")
 
     @contextlib.contextmanager
+    def fail_region(self, region: int, command: str, repair: str) -> Iterator[None]:
+        """Requires survival: the other regions must go on writing to every site."""
+        self.cluster.wait_until_protected()
+        with self.record_fault(f"{command} region",
+                               *self.cluster.get_region_nodes(region)):
+            self.cluster.run_command(command, f"--region={region}")
+            try:
+                yield
+            finally:
+                scope = [] if repair == "heal" else [f"--region={region}"]
+                self.cluster.run_command(repair, *scope)
+
+    @contextlib.contextmanager
+    def destroy_region(self, region: int) -> Iterator[None]:
+        with self.fail_region(region, "kill", "restart"):
+            for node in self.cluster.get_region_nodes(region):
+                shutil.rmtree(node["data_dir"])
+            yield
+
+    @contextlib.contextmanager
+    def roll_back_region(self, region: int) -> Iterator[None]:
+        """`region` runs during the block, and then restarts with the disks from before it."""
+        directories = [node["data_dir"] for node in self.cluster.get_region_nodes(region)]
+        with self.fail_region(region, "kill", "restart"):
+            for directory in directories:
+                shutil.copytree(directory, directory + ".old")
+        yield
+        with self.destroy_region(region):
+            for directory in directories:
+                os.rename(directory + ".old", directory)
+
+    @contextlib.contextmanager
     def restart_node(self, node: Node) -> Iterator[None]:
         """Stops `node` gracefully and starts it, before the block."""
         with self.record_fault("graceful restart", node):
@@ -141,4 +173,12 @@ FAULTS: dict[str, Callable[[Injector, int], AbstractContextManager[None]]] = {
         injector.cluster.wait_for_leader(site)),
     "partition_leader_wan": lambda injector, site: injector.partition_node(
         injector.cluster.wait_for_leader(site), "--wan-only"),
+}
+
+# Their argument is the number of a site, and so that of its first home region.
+REGION_FAULTS: dict[str, Callable[[Injector, int], AbstractContextManager[None]]] = {
+    "destroy_region": Injector.destroy_region,
+    "partition_region": lambda injector, region: injector.fail_region(region, "partition", "heal"),
+    "pause_region": lambda injector, region: injector.fail_region(region, "pause", "resume"),
+    "roll_back_region": Injector.roll_back_region,
 }

@@ -10,6 +10,7 @@ from faults.isolation import Anomaly
 MAX_STALL_SECONDS = 10
 # The time within which the locks of an unreachable site's unprepared transactions must be free.
 MAX_COMMIT_GAP_SECONDS = 5
+MAX_TAKEOVER_SECONDS = 10
 
 
 def find_stalls(transactions: list[Transaction], faults: list[Fault]) -> Iterator[Anomaly]:
@@ -43,3 +44,19 @@ def find_halted_sites(transactions: list[Transaction], faults: list[Fault]) -> I
                         for other in faults for endpoint in endpoints):
                     yield "halted_site", (f"{site=} committed no write from {gap_start:.1f} "
                                           f"to {gap_end:.1f}, during {fault}")
+
+
+def find_late_takeovers(transactions: list[Transaction], faults: list[Fault]) -> Iterator[Anomaly]:
+    """While a region is lost, the clients of the other regions must write to every site."""
+    writes = [(operation.site, item) for item in transactions if item.outcome == "committed"
+              for operation in item.select_operations("append")]
+    for fault, site in itertools.product(faults, {item.home_site for item in transactions}):
+        if not fault.name.endswith(" region"):
+            continue
+        times = sorted(item.end_time for written_site, item in writes
+                       if written_site == site and item.endpoint not in fault.endpoints
+                       and fault.start_time < item.end_time < fault.end_time)
+        for gap_start, gap_end in itertools.pairwise([fault.start_time, *times, fault.end_time]):
+            if gap_end - gap_start > MAX_TAKEOVER_SECONDS:
+                yield "late_takeover", (f"{site=} was not written from {gap_start:.1f} to "
+                                        f"{gap_end:.1f}, during {fault}")

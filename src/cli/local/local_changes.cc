@@ -94,8 +94,9 @@ void finish_running_change(const LocalCluster& previous, TopologyClient& client)
 }
 
 // Gives `site` one node in each of `regions`. It keeps as many nodes as it can, the leader first.
+// Advances `base_port` past the new nodes' ports.
 void relocate_nodes(const LocalCluster& cluster, TopologyClient& client, SiteId site,
-                    std::vector<kv::RegionId> regions) {
+                    std::vector<kv::RegionId> regions, std::optional<std::uint16_t>& base_port) {
   const kv::Topology& topology = client.get_config().topology;
   NodeSet removed_nodes;
   for (const NodeHealth& node : LocalCluster(cluster.get_directory().get_path()).get_status()) {
@@ -110,14 +111,16 @@ void relocate_nodes(const LocalCluster& cluster, TopologyClient& client, SiteId 
   if (regions.empty() && removed_nodes.empty()) return;
   std::vector<kv::NewNode> nodes;
   for (const kv::NodeEndpoints& endpoints :
-       allocate_endpoints(topology, {.node_count = static_cast<unsigned>(regions.size())}))
+       allocate_endpoints(topology, {static_cast<unsigned>(regions.size()), base_port}))
     nodes.push_back({endpoints, regions[nodes.size()]});
+  if (base_port) *base_port += 3 * nodes.size();
   run_local_change(cluster, client, request_node_change(site, nodes, removed_nodes));
 }
 
 }  // namespace
 
-void set_local_survival(const LocalCluster& cluster, kv::Survival survival) {
+void set_local_survival(const LocalCluster& cluster, kv::Survival survival,
+                        std::optional<std::uint16_t> base_port) {
   TopologyClient client = create_topology_client(cluster);
   finish_running_change(cluster, client);
   // The requirement holds only while every site's layout meets it.
@@ -129,12 +132,14 @@ void set_local_survival(const LocalCluster& cluster, kv::Survival survival) {
     if (survival == kv::Survival::voters && kv::find_critical_region(site, voters) == 0) continue;
     relocate_nodes(cluster, client, id,
                    choose_node_regions(survival, kv::get_home_region(site), topology.sites.size(),
-                                       voters.size()));
+                                       voters.size()),
+                   base_port);
   }
   client.set_survival(survival);
 }
 
-void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId region) {
+void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId region,
+                     std::optional<std::uint16_t> base_port) {
   TopologyClient client = create_topology_client(cluster);
   finish_running_change(cluster, client);
   const kv::Topology::Site& moved = client.get_config().topology.get_site(site);
@@ -143,7 +148,7 @@ void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId regi
     regions.push_back(moved.nodes[node - 1].region);
   if (std::ranges::count(regions, region) == 0) {
     std::ranges::replace(regions, kv::get_home_region(moved), region);
-    relocate_nodes(cluster, client, site, std::move(regions));
+    relocate_nodes(cluster, client, site, std::move(regions), base_port);
   }
   client.move_site(site, region);
 }

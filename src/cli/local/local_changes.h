@@ -18,8 +18,10 @@ struct LocalAddition {
 void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,
                      NodeSet replaced_nodes);
 void remove_local_nodes(const LocalCluster& cluster, SiteId site, NodeSet nodes);
-// These first replace the nodes that are in the wrong regions.
-void set_local_survival(const LocalCluster& cluster, kv::Survival survival);
-void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId region);
+// These first replace the nodes that are in the wrong regions. `base_port` is as in LocalAddition.
+void set_local_survival(const LocalCluster& cluster, kv::Survival survival,
+                        std::optional<std::uint16_t> base_port);
+void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId region,
+                     std::optional<std::uint16_t> base_port);
 
 }  // namespace interlock::cli

@@ -164,15 +164,15 @@ class Cluster(Server):
 class LocalCluster(Cluster, local_cluster.LocalCluster):
     """A cluster of `interlock local`. Where `node` is omitted, it is the site's leader."""
 
-    def __init__(self, *arguments, rtt_ms="10:10", settings=(), **options):
+    def __init__(self, *arguments, rtt_ms="10:10", settings=(), survival=None, **options):
         super().__init__(*arguments, **options)
-        self.rtt_ms, self.settings = rtt_ms, tuple(settings)
+        self.rtt_ms, self.settings, self.survival = rtt_ms, tuple(settings), survival
         self.directory.mkdir()
         self.reservations = contextlib.ExitStack()  # Of the added nodes' ports.
 
     def run_command(self, command, *arguments, **selection):
         output = super().run_command(command, *arguments, **selection)
-        if command in ("up", "restart", "add-node"):
+        if command in ("up", "restart", "set-survival", "move-site", "add-node"):
             self.pids.update({(node["site"], node["node"]): node["pid"]
                               for node in self.get_nodes()})
         return output
