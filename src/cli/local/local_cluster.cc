@@ -68,15 +68,6 @@ kv::Topology make_local_topology(SiteId site_count, const LocalClusterOptions& o
   return topology;
 }
 
-// Throws if a site is unprotected.
-void check_protection(const std::string& connection_string) {
-  SqlConnection connection(connection_string);
-  for (const std::vector<std::string>& row :
-       connection.execute("SELECT site, problem FROM interlock_survival WHERE NOT is_protected")) {
-    throw_error(error_code::cannot_connect_now, "site {} is not protected: {}", row[0], row[1]);
-  }
-}
-
 // Throws unless the client can log in, and every site answers and can reach all the others.
 void check_links(const std::string& connection_string) {
   SqlConnection connection(connection_string);
@@ -194,6 +185,12 @@ void LocalCluster::start(bool is_restored) const {
       return node.is_serving || (node.is_reachable() && node.state != "active");
     });
     wait_for_links(is_restored);
+    // A change that was interrupted may leave a site unprotected until it is resumed.
+    if (config_.topology.survival != kv::Survival::none &&
+        config_.topology.find_changing_site() == 0) {
+      wait_for_nodes(config_.list_nodes(),
+                     [](const NodeHealth& node) { return !node.is_leader() || node.is_protected; });
+    }
   } catch (...) {
     Daemon::stop_all(started_daemons, SIGKILL, stop_timeout);
     throw;
@@ -419,10 +416,6 @@ void LocalCluster::wait_for_links(bool is_restored) const {
       try {
         const std::string connection_string = get_connection_string(select_nodes(index + 1));
         check_links(connection_string);
-        // A change that was interrupted may leave a site unprotected until it is resumed.
-        if (config_.topology.survival != kv::Survival::none &&
-            config_.topology.find_changing_site() == 0)
-          check_protection(connection_string);
         // It logs a commit, which a site refuses until its repair.
         if (is_restored) SqlConnection(connection_string).execute("SELECT pg_current_xact_id()");
         return;

@@ -92,7 +92,7 @@ class LocalCluster {
   // being removed, or after a timeout.
   void wait_for_nodes(const std::vector<NodeAddress>& addresses,
                       bool (*is_ready)(const NodeHealth&)) const;
-  // Polls until every site can reach every other and, with survival, is protected. Throws after a
+  // Polls until every site can reach every other. Throws after a
   // timeout.
   void wait_for_links(bool is_restored) const;
 

@@ -1,5 +1,4 @@
 """With voters in three regions, a cluster survives the loss of any one."""
-import json
 import shutil
 
 import pytest
@@ -75,7 +74,7 @@ def test_feed_and_archive_continue_while_a_region_is_destroyed(start_cluster, tm
         wait_for_takeover(cluster, 2, 2)
         insert_rows(3)
         for number in (1, 2, 3):
-            assert [change["key"]["id"] for change in feed.read_changes()] == [number] * 2
+            assert [int(change["key"]["id"]) for change in feed.read_changes()] == [number] * 2
         wait_for_archive(cluster)
     restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
     assert restored.execute("SELECT count(*) FROM items") == [(6,)]
@@ -131,8 +130,7 @@ def test_five_voters_stay_protected_only_while_any_region_could_fail(start_clust
     cluster.run_command("kill", site=1, node=5)
     wait_until(lambda: read_survival(cluster, "is_protected, problem") == [
         ["f", "node 5 in region 3 does not answer"]])
-    status = json.loads(cluster.run_command("status", "--json"))
-    assert not any(node["is_protected"] for node in status["nodes"])
+    wait_until(lambda: "loss of a region: site 1. See" in cluster.run_command("status"))
     cluster.run_command("restart", site=1, node=5)
     wait_for_protection(cluster, [1])
     destroy_region(cluster, 1)
