@@ -28,7 +28,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Site {{ $labels.site }} would not survive the loss of a region. See the view interlock_survival."
+          summary: "Site {{ $labels.site }} would not survive the loss of a region. The web page says why."
 
       - alert: InterlockOldInDoubtTransaction
         expr: max by (site) (interlock_oldest_in_doubt_seconds) > 30
