@@ -1,11 +1,13 @@
 #include "net/listener.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <cerrno>
+#include <optional>
 #include <set>
 
 #include "base/error.h"
@@ -18,6 +20,7 @@ namespace {
 
 // After an error such as a full descriptor table, an immediate retry would spin.
 constexpr Duration accept_retry_delay = 50ms;
+constexpr int max_accepts_per_turn = 256;
 
 bool is_loopback(const asio::ip::address& address) {
   if (address.is_v6() && address.to_v6().is_v4_mapped()) {
@@ -46,37 +49,46 @@ std::set<asio::ip::address> list_listen_addresses(asio::io_context& context,
 
 void close_socket(const AcceptedSocket& socket) { ::close(socket.descriptor); }
 
-class Listener::State : public std::enable_shared_from_this<State> {
+class Listener::State {
  public:
-  State(asio::io_context& context, const tcp::endpoint& endpoint,
+  State(EventLoop& loop, tcp::acceptor acceptor,
         std::function<void(const AcceptedSocket&)> on_accepted)
-      : acceptor_(context, endpoint), retry_timer_(context), on_accepted_(std::move(on_accepted)) {}
-
-  void accept_connection() {
-    if (!acceptor_.is_open()) return;
-    acceptor_.async_accept(remote_, [self = shared_from_this()](const auto& error, auto socket) {
-      if (!self->acceptor_.is_open()) return;
-      if (error) return self->retry_later();
-      const asio::ip::address address = self->remote_.address();
-      self->on_accepted_({socket.release(), address.is_v6(), is_loopback(address),
-                          address.to_string(), self->remote_.port()});
-      self->accept_connection();
-    });
+      : loop_(loop),
+        port_(acceptor.local_endpoint().port()),
+        descriptor_(acceptor.release()),
+        watcher_(loop, descriptor_.get(), [this](bool, bool) { accept_connections(); }),
+        on_accepted_(std::move(on_accepted)) {
+    watcher_.set_interest(true, false);
   }
 
-  void close() { const tcp::acceptor closed = std::move(acceptor_); }
-  std::uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
+  std::uint16_t get_port() const { return port_; }
 
  private:
-  void retry_later() {
-    retry_timer_.expires_after(accept_retry_delay);
-    retry_timer_.async_wait(
-        [self = shared_from_this()](const auto&) { self->accept_connection(); });
+  void accept_connections() {
+    for (int count = 0; count < max_accepts_per_turn; ++count) {
+      tcp::endpoint remote;
+      auto size = static_cast<socklen_t>(remote.capacity());
+      const int descriptor =
+          ::accept4(descriptor_.get(), remote.data(), &size, SOCK_CLOEXEC | SOCK_NONBLOCK);
+      if (descriptor < 0) {
+        if (errno != EAGAIN && errno != ECONNABORTED) retry_later();
+        return;
+      }
+      const asio::ip::address address = remote.address();
+      on_accepted_({descriptor, is_loopback(address), address.to_string(), remote.port()});
+    }
   }
 
-  tcp::acceptor acceptor_;
-  tcp::endpoint remote_;
-  asio::steady_timer retry_timer_;
+  void retry_later() {
+    watcher_.set_interest(false, false);
+    retry_timer_.emplace(loop_, accept_retry_delay, [this] { watcher_.set_interest(true, false); });
+  }
+
+  EventLoop& loop_;
+  const std::uint16_t port_;
+  const Descriptor descriptor_;
+  EventLoop::Watcher watcher_;
+  std::optional<EventLoop::Timer> retry_timer_;
   std::function<void(const AcceptedSocket&)> on_accepted_;
 };
 
@@ -87,12 +99,14 @@ bool is_abandoned(const AcceptedSocket& socket) {
 
 Listener::Listener(EventLoop& loop, const Endpoint& endpoint,
                    const std::function<void(const AcceptedSocket&)>& on_accepted) try {
-  asio::io_context& context = loop.get_context();
+  asio::io_context context;  // Only to resolve and bind.
   boost::system::error_code last_error;
   for (const asio::ip::address& address : list_listen_addresses(context, endpoint.host)) {
     try {
       const tcp::endpoint local(address, states_.empty() ? endpoint.port : get_port());
-      states_.push_back(std::make_shared<State>(context, local, on_accepted));
+      tcp::acceptor acceptor(context, local);
+      acceptor.non_blocking(true);
+      states_.push_back(std::make_unique<State>(loop, std::move(acceptor), on_accepted));
     } catch (const boost::system::system_error& error) {
       // A name can also have addresses that are not this machine's, as behind NAT.
       last_error = error.code();
@@ -103,15 +117,12 @@ Listener::Listener(EventLoop& loop, const Endpoint& endpoint,
     }
   }
   if (states_.empty()) throw boost::system::system_error(last_error);
-  for (const auto& state : states_) state->accept_connection();
 } catch (const boost::system::system_error& error) {
   throw_error(error_code::io_error, "cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
               error.code().message());
 }
 
-Listener::~Listener() {
-  for (const auto& state : states_) state->close();
-}
+Listener::~Listener() = default;
 
 std::uint16_t Listener::get_port() const { return states_.front()->get_port(); }
 

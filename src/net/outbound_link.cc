@@ -69,6 +69,8 @@ class OutboundLink::Connection final : public StreamHandler {
       return handle_closed(fmt::format("its certificate names {}", identity));
     }
     has_new_acknowledgement_ = true;
+    // Only run_timers() needs these acknowledgements.
+    if (!link_.options_.is_paced) stream_.set_read_urgency(Urgency::next_turn);
     link_.adopt_connection(*this);
   }
 

@@ -44,7 +44,7 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
     if (now < next_acknowledgement_time_) return;
     if (acknowledged_byte_count_ == received_byte_count_) return;
     if (stream_.get_unsent_byte_count() > 0) return;
-    next_acknowledgement_time_ = now + acknowledgement_interval;
+    next_acknowledgement_time_ = find_next_multiple(now, acknowledgement_interval);
     acknowledge_bytes();
   }
 
@@ -68,6 +68,8 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
         format_node_identity(network_.options_.cluster_id, preamble_.source);
     if (identity == expected) {
       if (is_paced()) acknowledge_bytes();  // A count of 0 lets the sender start to pace.
+      if (preamble_.source.site != preamble_.destination.site && preamble_.stream_index == 0)
+        stream_.set_read_urgency(Urgency::next_tick);
       return network_.admit_connection(*this);
     }
     network_.reject_connection(
@@ -195,7 +197,7 @@ LinkCounters PeerNetwork::read_link_counters(NodeAddress destination, std::uint8
 
 TimePoint PeerNetwork::run_timers(TimePoint now) {
   if (now < next_timer_time_) return next_timer_time_;
-  next_timer_time_ = now + timer_interval;
+  next_timer_time_ = find_next_multiple(now, timer_interval);
   for (const auto& [key, link] : links_) link->run_timers(now);
   for (InboundConnection& connection : authenticated_) connection.send_acknowledgement(now);
   while (!unauthenticated_.empty() &&

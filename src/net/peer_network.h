@@ -55,7 +55,7 @@ struct PeerCounters {
 
 // Carries messages between nodes over mutually authenticated TLS. Each connection carries one
 // stream in one direction. Messages may be lost, and after a reconnection reordered. Belongs to
-// the thread of its loop.
+// the thread of its loop. Stream 0 from another site is read with Urgency::next_tick.
 class PeerNetwork {
  public:
   // `source` is authenticated. `payload` is valid during the call.

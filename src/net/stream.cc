@@ -2,13 +2,13 @@
 
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <cerrno>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <tuple>
 
 #include "base/error.h"
@@ -18,12 +18,14 @@
 namespace interlock::net {
 namespace asio = boost::asio;
 using asio::ip::tcp;
-using SystemError = boost::system::error_code;
 
 namespace {
 
 // The most bytes that one stream encrypts in one turn, so that a large message delays no other.
 constexpr std::size_t max_encrypted_bytes_per_turn = std::size_t{256} << 10;
+constexpr int max_reads_per_turn = 16;
+
+std::string describe_system_error(int number) { return std::system_category().message(number); }
 
 void set_socket_option(int descriptor, int level, int option, int value) {
   ::setsockopt(descriptor, level, option, &value, sizeof(value));
@@ -56,36 +58,30 @@ void set_congestion_control(int descriptor, const std::string& algorithm) {
 
 }  // namespace
 
-// Pending operations share this state, so it can outlive its Stream.
+// Pending callbacks share this state, so it can outlive its Stream.
 class Stream::State : public std::enable_shared_from_this<State> {
  public:
   State(EventLoop& loop, const StreamOptions& options, StreamHandler& handler)
-      : loop_(loop),
-        options_(options),
-        handler_(&handler),
-        socket_(loop.get_context()),
-        read_buffer_(new char[options.read_buffer_size]) {}
+      : loop_(loop), options_(options), handler_(&handler) {}
 
   void adopt_socket(const AcceptedSocket& accepted) {
-    socket_.assign(accepted.is_ipv6 ? tcp::v6() : tcp::v4(), accepted.descriptor);
+    watch_socket(Descriptor(accepted.descriptor));
     handle_connected();
   }
 
   void connect_to_any(const std::vector<Endpoint>& addresses) {
-    std::vector<tcp::endpoint> endpoints;
-    endpoints.reserve(addresses.size());
     for (const auto& [host, port] : addresses) {
-      endpoints.emplace_back(asio::ip::make_address(host), port);
+      endpoints_.emplace_back(asio::ip::make_address(host), port);
     }
-    connect(endpoints);
+    connect_to_next(EDESTADDRREQ);
   }
 
   void close() {
     handler_ = nullptr;
     is_connected_ = false;
     close_timer_.reset();
-    SystemError ignored;
-    std::ignore = socket_.close(ignored);
+    watcher_.reset();
+    socket_ = Descriptor();
   }
 
   std::string& get_output_buffer() {
@@ -98,7 +94,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
   }
 
   LinkCounters get_link_counters() {
-    return is_connected_ ? read_link_counters(socket_.native_handle()) : LinkCounters();
+    return is_connected_ ? read_link_counters(socket_.get()) : LinkCounters();
   }
 
   void request_drain_notification() {
@@ -108,7 +104,12 @@ class Stream::State : public std::enable_shared_from_this<State> {
 
   void set_reading_paused(bool is_paused) {
     is_reading_paused_ = is_paused;
-    start_reading();
+    update_interest();
+  }
+
+  void set_read_urgency(Urgency urgency) {
+    read_urgency_ = urgency;
+    update_interest();
   }
 
   void start_tls(const TlsContext& context, TlsRole role, std::string_view received_bytes) {
@@ -121,6 +122,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
   }
 
   int release_descriptor() {
+    watcher_.reset();
     const int descriptor = socket_.release();
     close();
     return descriptor;
@@ -139,32 +141,70 @@ class Stream::State : public std::enable_shared_from_this<State> {
 
  private:
   void restart_close_timer() {
-    close_timer_.emplace(loop_.get_context(),
-                         get_unsent_byte_count() > 0 ? write_timeout_ : close_timeout);
-    close_timer_->async_wait([self = shared_from_this()](const SystemError& error) {
-      if (!error) self->fail("the other side did not close the connection");
+    close_timer_.emplace(
+        loop_, get_unsent_byte_count() > 0 ? write_timeout_ : close_timeout,
+        [this] { shared_from_this()->fail("the other side did not close the connection"); });
+  }
+
+  void watch_socket(Descriptor socket) {
+    watcher_.reset();
+    socket_ = std::move(socket);
+    watcher_.emplace(loop_, socket_.get(), [this](bool is_readable, bool is_writable) {
+      shared_from_this()->handle_readiness(is_readable, is_writable);
     });
   }
 
-  void connect(const std::vector<tcp::endpoint>& endpoints) {
-    asio::async_connect(
-        socket_, endpoints,
-        [self = shared_from_this()](const SystemError& error, const tcp::endpoint& remote) {
-          if (error || self->handler_ == nullptr) return self->fail(error.message());
-          const std::string& algorithm = self->options_.congestion_control;
-          if (!algorithm.empty() && !remote.address().is_loopback()) {
-            set_congestion_control(self->socket_.native_handle(), algorithm);
-          }
-          self->handle_connected();
-        });
+  void update_interest() {
+    if (!is_connected_) return;
+    watcher_->set_interest(!is_reading_paused_, is_waiting_for_space_,
+                           is_waiting_for_space_ ? Urgency::immediate : read_urgency_);
+  }
+
+  // `error_number` is that of the previous attempt.
+  void connect_to_next(int error_number) {
+    while (next_endpoint_index_ < endpoints_.size()) {
+      const tcp::endpoint& endpoint = endpoints_[next_endpoint_index_++];
+      Descriptor socket(
+          ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+      if (socket.is_open() && (::connect(socket.get(), endpoint.data(), endpoint.size()) == 0 ||
+                               errno == EINPROGRESS)) {
+        watch_socket(std::move(socket));
+        return watcher_->set_interest(false, true);
+      }
+      error_number = errno;
+    }
+    post_failure(describe_system_error(error_number));
+  }
+
+  void finish_connecting() {
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    if (error_number != 0) return connect_to_next(error_number);
+    if (!options_.congestion_control.empty() &&
+        !endpoints_[next_endpoint_index_ - 1].address().is_loopback()) {
+      set_congestion_control(socket_.get(), options_.congestion_control);
+    }
+    handle_connected();
   }
 
   void handle_connected() {
     is_connected_ = true;
-    socket_.non_blocking(true);
-    configure_socket(socket_.native_handle());
-    start_reading();
+    configure_socket(socket_.get());
+    update_interest();
     schedule_flush();
+  }
+
+  void handle_readiness(bool is_readable, bool is_writable) {
+    if (!is_connected_) return finish_connecting();
+    if (is_writable && std::exchange(is_waiting_for_space_, false)) schedule_flush();
+    if (is_readable) read_from_socket();
+  }
+
+  void post_failure(std::string reason) {
+    is_connected_ = false;
+    watcher_.reset();
+    loop_.post([self = shared_from_this(), reason = std::move(reason)] { self->fail(reason); });
   }
 
   void fail(std::string_view reason) {
@@ -175,17 +215,18 @@ class Stream::State : public std::enable_shared_from_this<State> {
 
   bool is_delivering_events() const { return handler_ != nullptr && !is_closing_; }
 
-  void start_reading() {
-    if (is_reading_ || is_reading_paused_ || !is_connected_) return;
-    is_reading_ = true;
-    socket_.async_read_some(
-        asio::buffer(read_buffer_.get(), options_.read_buffer_size),
-        [self = shared_from_this()](const SystemError& error, std::size_t size) {
-          if (error) return self->fail(error.message());
-          self->deliver_bytes({self->read_buffer_.get(), size});
-          self->is_reading_ = false;
-          self->start_reading();
-        });
+  void read_from_socket() {
+    thread_local std::vector<char> buffer;
+    const std::size_t max_size = options_.read_buffer_size;
+    buffer.resize(std::max(buffer.size(), max_size));
+    for (int count = 0; count < max_reads_per_turn && is_connected_ && !is_reading_paused_;
+         ++count) {
+      const ssize_t size = ::recv(socket_.get(), buffer.data(), max_size, 0);
+      if (size < 0 && errno == EAGAIN) return;
+      if (size <= 0) return fail(size == 0 ? "End of file" : describe_system_error(errno));
+      deliver_bytes({buffer.data(), static_cast<std::size_t>(size)});
+      if (std::cmp_less(size, max_size)) return;  // The socket is empty.
+    }
   }
 
   void deliver_early_ciphertext() {
@@ -222,7 +263,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
   }
 
   void schedule_flush() {
-    if (is_flush_scheduled_ || !is_connected_) return;
+    if (is_flush_scheduled_ || is_waiting_for_space_ || !is_connected_) return;
     is_flush_scheduled_ = true;
     loop_.defer([self = shared_from_this()] { self->flush_output(); });
   }
@@ -233,14 +274,13 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (!is_connected_) return;
     try {
       if (tls_) encrypt_output();
-      if (const SystemError error = write_to_socket(); error && error != asio::error::would_block) {
-        throw Error(error_code::connection_failure, error.message());
-      }
     } catch (const Error& error) {
-      is_connected_ = false;
-      return loop_.post([self = shared_from_this(), error] { self->fail(error.message); });
+      return post_failure(error.message);
     }
-    if (unwritten_.get_size() > 0 || can_encrypt()) return wait_until_writable();
+    if (const int error_number = write_to_socket())
+      return post_failure(describe_system_error(error_number));
+    is_waiting_for_space_ = unwritten_.get_size() > 0 || can_encrypt();
+    update_interest();
     if (get_unsent_byte_count() == 0) handle_output_written();
   }
 
@@ -257,27 +297,21 @@ class Stream::State : public std::enable_shared_from_this<State> {
     tls_->take_output(unwritten_.get_tail());
   }
 
-  SystemError write_to_socket() {
-    SystemError error;
-    if (unwritten_.get_size() > 0) {
-      unwritten_.consume_bytes(socket_.write_some(asio::buffer(unwritten_.get_head()), error));
-      if (is_closing_ && !error) restart_close_timer();
-    }
-    return error;
-  }
-
-  void wait_until_writable() {
-    is_flush_scheduled_ = true;
-    socket_.async_wait(tcp::socket::wait_write, [self = shared_from_this()](const SystemError&) {
-      self->is_flush_scheduled_ = false;
-      self->schedule_flush();
-    });
+  // Returns an error number, or 0.
+  int write_to_socket() {
+    if (unwritten_.get_size() == 0) return 0;
+    const std::string_view bytes = unwritten_.get_head();
+    const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size < 0) return errno == EAGAIN ? 0 : errno;
+    unwritten_.consume_bytes(size);
+    if (is_closing_) restart_close_timer();
+    return 0;
   }
 
   void handle_output_written() {
     if (is_closing_) {
       // Closing with unread input would reset the connection, and could discard the output.
-      ::shutdown(socket_.native_handle(), SHUT_WR);
+      ::shutdown(socket_.get(), SHUT_WR);
     } else if (std::exchange(is_drain_notification_requested_, false)) {
       loop_.post([self = shared_from_this()] {
         if (!self->is_delivering_events()) return;
@@ -289,17 +323,20 @@ class Stream::State : public std::enable_shared_from_this<State> {
 
   EventLoop& loop_;
   const StreamOptions options_;
-  StreamHandler* handler_;  // Null once closed.
-  tcp::socket socket_;
-  std::optional<asio::steady_timer> close_timer_;
+  StreamHandler* handler_;                // Null once closed.
+  std::vector<tcp::endpoint> endpoints_;  // To connect to.
+  std::size_t next_endpoint_index_ = 0;
+  Descriptor socket_;
+  std::optional<EventLoop::Watcher> watcher_;
+  Urgency read_urgency_ = Urgency::immediate;
+  std::optional<EventLoop::Timer> close_timer_;
   Duration write_timeout_{};  // Applies while is_closing_.
   std::optional<TlsSession> tls_;
-  std::unique_ptr<char[]> read_buffer_;
   std::string early_ciphertext_;
   ByteQueue unencrypted_;
   ByteQueue unwritten_;
   bool is_connected_ = false;
-  bool is_reading_ = false;
+  bool is_waiting_for_space_ = false;
   bool is_reading_paused_ = false;
   bool is_flush_scheduled_ = false;
   bool is_drain_notification_requested_ = false;
@@ -325,6 +362,7 @@ std::size_t Stream::get_unsent_byte_count() const { return state_->get_unsent_by
 LinkCounters Stream::get_link_counters() const { return state_->get_link_counters(); }
 void Stream::request_drain_notification() { state_->request_drain_notification(); }
 void Stream::set_reading_paused(bool is_paused) { state_->set_reading_paused(is_paused); }
+void Stream::set_read_urgency(Urgency urgency) { state_->set_read_urgency(urgency); }
 std::string Stream::get_peer_identity() const { return state_->get_peer_identity(); }
 int Stream::release_descriptor() { return state_->release_descriptor(); }
 void Stream::close_after_sending(Duration write_timeout) {

@@ -60,8 +60,8 @@ class Stream {
   // Asks for one StreamHandler::handle_output_drained(), once all output is written.
   void request_drain_notification();
 
-  // A read that has already started is still delivered.
   void set_reading_paused(bool is_paused);
+  void set_read_urgency(Urgency urgency);
 
   // Encrypts all bytes after those sent so far. Call it from receive_bytes(), with the part of its
   // bytes that belongs to the handshake as `received_bytes`, or likewise before the first event.

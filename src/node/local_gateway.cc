@@ -30,7 +30,8 @@ TimePoint LocalGateway::flush_requests() {
 
 void LocalGateway::send_request(proto::GatewayRequest request) {
   request.set_is_maintenance(is_maintenance_);
-  requests_.push_message(std::move(request));
+  const net::Urgency urgency = replica_.get_urgency(request);
+  requests_.push_message(std::move(request), urgency);
 }
 
 void LocalGateway::run_in_background(std::function<void()> work, std::function<void()> on_done) {

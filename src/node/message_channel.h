@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -17,19 +18,24 @@ class MessageChannel {
   MessageChannel(net::EventLoop& destination, std::function<void(Message)> receive)
       : destination_(destination), receive_(std::move(receive)) {}
 
-  void push_message(Message message) { pending_.push_back(std::move(message)); }
+  void push_message(Message message, net::Urgency urgency = net::Urgency::immediate) {
+    pending_.push_back(std::move(message));
+    urgency_ = std::min(urgency_, urgency);
+  }
 
   void flush_messages() {
     if (pending_.empty()) return;
-    destination_.post([this, messages = std::exchange(pending_, {})]() mutable {
-      for (Message& message : messages) receive_(std::move(message));
-    });
+    destination_.post_with(std::exchange(urgency_, net::Urgency::next_turn),
+                           [this, messages = std::exchange(pending_, {})]() mutable {
+                             for (Message& message : messages) receive_(std::move(message));
+                           });
   }
 
  private:
   net::EventLoop& destination_;
   const std::function<void(Message)> receive_;
   std::vector<Message> pending_;
+  net::Urgency urgency_ = net::Urgency::next_turn;  // Of the most urgent pending message.
 };
 
 }  // namespace interlock::node

@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "net/signal_listener.h"
 #include "node/logging.h"
 #include "node/maintenance_service.h"
 #include "node/monitor/monitor.h"
@@ -71,8 +72,8 @@ class Node {
         maintenance_(loop_, replica_, options) {}
 
   void run() {
-    loop_.handle_signals({SIGTERM, SIGINT}, [this] { start_draining(); });
-    loop_.handle_signals({SIGHUP}, [this] { reload_certificates(); });
+    stop_signals_.emplace(loop_, std::vector{SIGTERM, SIGINT}, [this] { start_draining(); });
+    reload_signal_.emplace(loop_, std::vector{SIGHUP}, [this] { reload_certificates(); });
     install_thread_monitor();
     replica_.start();
     sql_server_.start();
@@ -145,6 +146,8 @@ class Node {
   net::TlsContext tls_;
   const WallTime start_time_ = net::read_wall_clock();
   net::EventLoop loop_;
+  std::optional<net::SignalListener> stop_signals_;
+  std::optional<net::SignalListener> reload_signal_;
   ReplicaThread replica_;
   SqlServer sql_server_;
   Monitor monitor_;

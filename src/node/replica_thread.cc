@@ -57,6 +57,7 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
   site::ReplicaOptions result{.address = options.address,
                               .topology = options.config.topology,
                               .raft = settings.raft,
+                              .max_tick_interval = settings.max_tick_interval,
                               .tuner = settings.tuner,
                               .contention = settings.contention,
                               .views = &views,
@@ -82,7 +83,6 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       settings_(settings),
       is_link_cut_(options.is_link_cut),
       topology_(std::make_shared<const kv::Topology>(options.config.topology)),
-      pacer_(settings.turn_interval),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
       log_store_(directory_.open_log(options.is_recovery_forced, make_post_function(loop_))),
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
@@ -135,9 +135,16 @@ std::uint32_t ReplicaThread::add_gateway(net::EventLoop& loop,
 
 MessageChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
   return {loop_, [this](proto::GatewayRequest request) {
-            pacer_.record_event(false);
             replica_->receive_gateway_request(std::move(request));
           }};
+}
+
+// A leader sends the parts of a round to other sites only after its next tick.
+net::Urgency ReplicaThread::get_urgency(const proto::GatewayRequest& request) const {
+  const bool has_remote_part = std::ranges::any_of(
+      request.round().parts(), [this](const auto& part) { return part.site() != address_.site; });
+  return has_remote_part && is_leader_.load(std::memory_order_relaxed) ? net::Urgency::next_tick
+                                                                       : net::Urgency::immediate;
 }
 
 void ReplicaThread::post_message(NodeAddress destination, site::StreamKind stream_kind,
@@ -286,7 +293,6 @@ void ReplicaThread::receive_message(WanThread::Envelope envelope) {
   if (is_link_cut_ && !is_remote(source) && is_link_cut_(source)) return;
   if (message.has_session() && topology_->is_connected(source))
     return session_handler_(source, std::move(*message.mutable_session()));
-  if (!message.has_node_report() && !message.has_stream()) pacer_.record_event(is_remote(source));
   replica_->receive_message(source, std::move(message));
 }
 
@@ -300,14 +306,13 @@ TimePoint ReplicaThread::finish_turn() {
   const TimePoint now = get_time();
   directory_.get_copy_mark().refresh(now);
   const TimePoint network_deadline = network_.run_timers(now);
-  const Duration turn_interval = pacer_.update_interval(now);
-  loop_.set_turn_interval(turn_interval);
-  if (wan_thread_) wan_thread_->finish_turn(turn_interval);
-  replica_->set_log_flush_interval(turn_interval > 0us ? settings_.loaded_log_flush_interval
-                                                       : settings_.raft.flush_interval);
+  loop_.set_tick_interval(replica_->get_tick_interval());
+  if (wan_thread_) wan_thread_->finish_turn(replica_->get_tick_interval());
   {
     const std::lock_guard lock(report_mutex_);
     report_ = {replica_->get_status(), network_.get_counters()};
+    is_leader_.store(report_.status.is_serving && report_.status.raft.role == raft::Role::leader,
+                     std::memory_order_relaxed);
     if (report_.status.raft.is_recovering) {
       recovered_index_.reset();
     } else if (!recovered_index_) {

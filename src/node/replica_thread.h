@@ -15,7 +15,6 @@
 #include "node/query_resources.h"
 #include "node/reply_budget.h"
 #include "node/threads.h"
-#include "node/turn_pacer.h"
 #include "node/wan_thread.h"
 #include "node/worker_pool.h"
 #include "site/replica.h"
@@ -44,6 +43,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
                             std::function<void(proto::GatewayReply)> receive_reply);
   // Returns a channel on which one gateway sends its requests.
   MessageChannel<proto::GatewayRequest> create_request_channel();
+  // Thread-safe. Returns the urgency with which to send `request` on such a channel.
+  net::Urgency get_urgency(const proto::GatewayRequest& request) const;
   // `handler` runs on the replica thread. Only before start().
   void set_session_handler(SessionHandler handler) { session_handler_ = std::move(handler); }
   // Thread-safe.
@@ -109,7 +110,6 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   std::shared_ptr<const kv::Topology> topology_;
   SessionHandler session_handler_;
   net::EventLoop loop_;
-  TurnPacer pacer_;
   storage::DataDirectory directory_;
   const std::unique_ptr<raft::LogStore> log_store_;
   const std::unique_ptr<kv::RowStore> row_store_;
@@ -131,6 +131,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   WorkerPool serialization_workers_;
   // The end of the log when the node had caught up. The rows are old until it has applied that.
   std::optional<LogIndex> recovered_index_;
+  std::atomic<bool> is_leader_ = false;
   std::jthread thread_;
 
   mutable std::mutex report_mutex_;

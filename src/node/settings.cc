@@ -67,6 +67,10 @@ struct Definition {
   void (*apply)(Settings& settings, Value value);
 };
 
+void set_max_tick_interval(Settings& settings, Value value) {
+  settings.max_tick_interval = Duration(value.parse_integer(0, 20'000));
+}
+
 constexpr auto definitions = std::to_array<Definition>({
     {"tuner.mode",
      [](Settings& settings, Value value) {
@@ -102,10 +106,7 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.raft.flush_interval = Duration(value.parse_integer(0, 20'000));
      }},
-    {"raft.loaded_batch_interval_us",
-     [](Settings& settings, Value value) {
-       settings.loaded_log_flush_interval = Duration(value.parse_integer(0, 20'000));
-     }},
+    {"raft.loaded_batch_interval_us", set_max_tick_interval},
     {"raft.checkpoint_entries",
      [](Settings& settings, Value value) {
        settings.raft.checkpoint_entry_count = value.parse_integer(100, 100'000'000);
@@ -151,10 +152,7 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.worker_thread_count = value.parse_integer(1, 64);
      }},
-    {"node.batch_interval_us",
-     [](Settings& settings, Value value) {
-       settings.turn_interval = Duration(value.parse_integer(0, 10'000));
-     }},
+    {"node.batch_interval_us", set_max_tick_interval},
     {"sql.max_connections",
      [](Settings& settings, Value value) {
        settings.max_connection_count = value.parse_integer(1, 1'000'000);

@@ -32,9 +32,7 @@ struct Settings {
   std::size_t query_memory_bytes = std::size_t{512} << 20;
   std::size_t max_connection_count = 5000;
   std::optional<Duration> slow_statement_duration = 5s;
-  // These two apply under cross-site load (node/turn_pacer.h).
-  Duration turn_interval = 500us;
-  Duration loaded_log_flush_interval = 3ms;
+  Duration max_tick_interval = 4ms;  // See site::TickSchedule.
   std::string wan_congestion_control = "bbr";
   bool rebalances_clients = true;
   bool is_tls_required_on_loopback = false;

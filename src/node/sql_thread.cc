@@ -11,8 +11,6 @@
 namespace interlock::node {
 namespace {
 
-// A client whose requests are this far apart does not notice a paced loop.
-constexpr Duration min_delay_tolerant_gap = 20ms;
 // Of each gateway thread. Long statements take turns on them.
 constexpr std::size_t query_worker_count = 2;
 
@@ -56,11 +54,7 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
     return is_admitted_;
   }
 
-  void receive_bytes(std::string_view bytes) override {
-    const TimePoint now = net::read_clock();
-    owner_.pacer_.record_event(now - std::exchange(last_read_time_, now) >= min_delay_tolerant_gap);
-    connection_->receive_bytes(bytes);
-  }
+  void receive_bytes(std::string_view bytes) override { connection_->receive_bytes(bytes); }
 
   void handle_output_drained() override { connection_->notify_output_drained(); }
   void handle_closed(std::string_view) override { owner_.clients_.erase(std::uint64_t{id_}); }
@@ -93,7 +87,6 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
   const TimePoint accept_time_ = net::read_clock();
   bool is_admitted_ = false;
   bool is_administrator_ = false;
-  TimePoint last_read_time_;
   net::Stream stream_;
   std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
 };
@@ -103,7 +96,6 @@ SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const S
     : tls_(std::move(tls)),
       services_(std::move(services)),
       query_resources_(replica.get_query_resources()),
-      pacer_(settings.turn_interval),
       gateway_(loop_, replica, options),
       workers_(query_worker_count) {
   CHECK(gateway_.get_index() < services_.thread_count);
@@ -225,7 +217,6 @@ TimePoint SqlThread::finish_turn() {
   const TimePoint now = get_time();
   gateway_.run_timers(now);
   if (now >= server_->get_next_deadline()) server_->run_timers();
-  loop_.set_turn_interval(pacer_.update_interval(now));
   return std::min(gateway_.flush_requests(), server_->get_next_deadline());
 }
 

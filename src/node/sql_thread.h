@@ -15,7 +15,6 @@
 #include "node/connection_limiter.h"
 #include "node/local_gateway.h"
 #include "node/threads.h"
-#include "node/turn_pacer.h"
 #include "node/worker_pool.h"
 #include "pgwire/connection.h"
 
@@ -91,7 +90,6 @@ class SqlThread final : private pgwire::ServerEnvironment {
   const net::TlsContext tls_;
   const NodeServices services_;
   kv::QueryResources& query_resources_;
-  TurnPacer pacer_;
   std::atomic<std::size_t> socket_count_ = 0;
   LocalGateway gateway_;
   std::unique_ptr<pgwire::Server> server_;

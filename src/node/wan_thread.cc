@@ -15,7 +15,7 @@ WanThread::WanThread(const net::TlsContext& tls, net::PeerNetworkOptions options
       thread_(tls, std::move(options),
               [this](NodeAddress source, std::string_view payload) {
                 if (auto message = parse_peer_message(source, payload)) {
-                  inbound_.push_message({source, std::move(*message)});
+                  inbound_.push_message({source, std::move(*message)}, net::Urgency::next_tick);
                 }
               }),
       outbound_(thread_.get_loop(),
@@ -29,18 +29,21 @@ void WanThread::start() {
   thread_.start("wan", [this](TimePoint) { inbound_.flush_messages(); });
 }
 
-void WanThread::finish_turn(Duration turn_interval) {
+void WanThread::finish_turn(Duration tick_interval) {
   outbound_.flush_messages();
-  if (std::exchange(turn_interval_, turn_interval) == turn_interval) return;
+  if (std::exchange(tick_interval_, tick_interval) == tick_interval) return;
+  // A message that this thread reads at the replica thread's tick misses that tick.
   thread_.get_loop().post(
-      [this, turn_interval] { thread_.get_loop().set_turn_interval(turn_interval); });
+      [this, tick_interval] { thread_.get_loop().set_tick_interval(tick_interval / 4); });
 }
 
 LinkCounters WanThread::read_link_counters(NodeAddress destination) {
-  thread_.get_loop().post([this, destination] {
+  thread_.get_loop().post_with(net::Urgency::next_turn, [this, destination] {
     const LinkCounters counters =
         thread_.get_network().read_link_counters(destination, wan_control_stream);
-    replica_loop_.post([this, destination, counters] { link_counters_[destination] = counters; });
+    replica_loop_.post_with(net::Urgency::next_turn, [this, destination, counters] {
+      link_counters_[destination] = counters;
+    });
   });
   return link_counters_[destination];
 }

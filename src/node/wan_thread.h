@@ -29,7 +29,7 @@ class WanThread {
     outbound_.push_message({destination, std::move(message)});
   }
   // Call it at the end of each turn, with the replica thread's own interval.
-  void finish_turn(Duration turn_interval);
+  void finish_turn(Duration tick_interval);
   // Returns the counters as of the previous call.
   LinkCounters read_link_counters(NodeAddress destination);
 
@@ -38,7 +38,7 @@ class WanThread {
   NetworkThread thread_;
   MessageChannel<Envelope> outbound_;
   MessageChannel<Envelope> inbound_;  // Belongs to thread_.
-  Duration turn_interval_{};
+  Duration tick_interval_{};
   absl::btree_map<NodeAddress, LinkCounters> link_counters_;
 };
 

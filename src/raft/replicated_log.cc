@@ -81,7 +81,6 @@ class Driver final : public ReplicatedLog {
   }
 
   void set_has_readers(bool has_readers) override { node_.has_readers = has_readers; }
-  void set_flush_interval(Duration interval) override { node_.options.flush_interval = interval; }
 
   void set_target(MembershipTarget target) override {
     CHECK((target.voters & target.learners).empty());

@@ -80,9 +80,6 @@ class ReplicatedLog {
   // success. Returns false, and does nothing, if the node does not count or has heard no other.
   virtual bool record_stop() = 0;
 
-  // Replaces Options::flush_interval, from the next flush.
-  virtual void set_flush_interval(Duration interval) = 0;
-
   // A follower with readers gets every entry, and every advance of the commit index, at once.
   virtual void set_has_readers(bool has_readers) = 0;
 

@@ -34,11 +34,6 @@ constexpr std::size_t max_running_copy_count = 2;
 constexpr std::uint64_t min_busy_entries_per_second = 100;
 constexpr std::int64_t busy_copy_bytes_per_second = 48 << 20;
 
-// Streams with one interval are due together, and then share the encoding of their batches.
-TimePoint find_next_multiple(TimePoint now, Duration interval) {
-  return now - now.time_since_epoch() % interval + interval;
-}
-
 Duration scale_interval(Duration interval, SiteSet sites) {
   const int site_count = static_cast<int>(sites.size());
   return std::clamp(interval * site_count / unscaled_site_count, interval, standby_interval);

@@ -28,7 +28,7 @@ constexpr std::size_t max_bulk_backlog_bytes = std::size_t{128} << 20;
 Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
     : resources_(resources),
       log_(resources.raft_log, resources.state, resources.row_store, resources.environment,
-           resources.lineage_guard),
+           resources.lineage_guard, ticks_),
       context_{
           .site = resources.options.address.site,
           .term = term,
@@ -160,7 +160,11 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
     resources_.failure_detector.set_round_trip_time(source,
                                                     context_.round_trip_times.get_estimate(source),
                                                     context_.round_trip_times.is_too_slow(source));
-    if (const auto mean = context_.round_trip_times.get_mean()) tuner_.set_round_trip_time(*mean);
+    const std::optional<Duration> mean = context_.round_trip_times.get_mean();
+    if (mean) tuner_.set_round_trip_time(*mean);
+    context_.tick_interval =
+        TickSchedule::choose_interval(resources_.options.max_tick_interval, mean);
+    ticks_.set_interval(context_.tick_interval);
   }
   if (is_new_leader) {
     send_heartbeat(source);
@@ -361,7 +365,7 @@ void Leader::run_pending_work() {
   update_site_health();
   if (context_.now >= next_sweep_time_) sweep_timeouts();
   if (context_.now >= next_heartbeat_time_) {
-    next_heartbeat_time_ = context_.now + txn::heartbeat_interval;
+    next_heartbeat_time_ = find_next_multiple(context_.now, txn::heartbeat_interval);
     for (const SiteId site : context_.get_sites()) {
       if (site != context_.site) send_heartbeat(site);
     }
@@ -382,8 +386,7 @@ void Leader::run_pending_work() {
 }
 
 void Leader::propose_records() {
-  if (!log_.has_unproposed_records()) return;
-  log_.propose_records(close_timestamp());
+  if (context_.now >= log_.get_proposal_time()) log_.propose_records(close_timestamp());
 }
 
 // Later terms start above the logged bound, and this one takes timestamps only from its clock.
@@ -394,7 +397,7 @@ LogicalTime Leader::close_timestamp() {
 }
 
 void Leader::sweep_timeouts() {
-  next_sweep_time_ = context_.now + txn::sweep_interval;
+  next_sweep_time_ = find_next_multiple(context_.now, txn::sweep_interval);
   log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
   for (const SiteId site : context_.get_sites()) {
     // Even an empty message keeps `site` from suspecting this one.
@@ -498,15 +501,17 @@ void Leader::send_heartbeat(SiteId site) {
 }
 
 void Leader::send_messages() {
+  if (context_.now < ticks_.get_send_time()) return;
   publisher_.publish_changes();
-  context_.outbox.take_messages(~txn::get_site_bit(context_.site), context_.now,
-                                [this](SiteId site, auto message, bool is_bulk) {
-                                  const NodeId leader = context_.failure_detector.get_leader(site);
-                                  if (leader == 0) return;
-                                  send_to_node({site, leader},
-                                               is_bulk ? StreamKind::bulk : StreamKind::control,
-                                               std::move(message));
-                                });
+  const bool has_sent = context_.outbox.take_messages(
+      ~txn::get_site_bit(context_.site), context_.now,
+      [this](SiteId site, auto message, bool is_bulk) {
+        const NodeId leader = context_.failure_detector.get_leader(site);
+        if (leader == 0) return;
+        send_to_node({site, leader}, is_bulk ? StreamKind::bulk : StreamKind::control,
+                     std::move(message));
+      });
+  ticks_.record_send_opportunity(context_.now, has_sent);
 }
 
 void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
@@ -541,13 +546,16 @@ void Leader::check_invariants() const {
 }
 
 TimePoint Leader::get_next_deadline() const {
-  if (log_.has_unproposed_records()) return context_.now;
-  return std::max(
-      context_.now,
-      std::min({next_sweep_time_, next_heartbeat_time_,
-                context_.failure_detector.get_next_deadline(), coordinator_.get_next_deadline(),
-                participant_.get_next_deadline(), tuner_.get_next_deadline(),
-                publisher_.get_next_deadline(), context_.outbox.get_next_deadline()}));
+  const TimePoint send_time =
+      std::max(ticks_.get_send_time(),
+               std::min(publisher_.get_next_deadline(),
+                        context_.outbox.get_next_deadline(~txn::get_site_bit(context_.site))));
+  return std::max(context_.now,
+                  std::min({next_sweep_time_, next_heartbeat_time_,
+                            context_.failure_detector.get_next_deadline(),
+                            coordinator_.get_next_deadline(), participant_.get_next_deadline(),
+                            tuner_.get_next_deadline(), log_.get_proposal_time(), send_time,
+                            context_.outbox.get_next_deadline(txn::get_site_bit(context_.site))}));
 }
 
 }  // namespace interlock::site

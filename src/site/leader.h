@@ -64,6 +64,7 @@ class Leader {
   void run_pending_work();
   void send_messages();
   TimePoint get_next_deadline() const;
+  Duration get_tick_interval() const { return ticks_.get_interval(); }
   void record_sync_duration(Duration duration) {
     tuner_.record_sync_duration(context_.now, duration);
   }
@@ -108,6 +109,7 @@ class Leader {
   const LeaderResources resources_;
   // Expires with this object, to drop the callbacks of background work.
   const Lifetime lifetime_;
+  TickSchedule ticks_;
   LeaderLog log_;
   txn::LeaderContext context_;
   tuner::Tuner tuner_;

@@ -15,12 +15,18 @@ std::size_t estimate_size(const proto::Record& record) {
          txn::estimate_size(record.commit().results());
 }
 
+bool is_cross_site(const proto::Record& record) {
+  return record.has_prepare() || record.has_decision() || record.commit().prepared_sites() != 0;
+}
+
 }  // namespace
 
 void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
   const std::size_t byte_count = estimate_size(record);
-  if (entry_bytes_ + byte_count > max_entry_bytes) propose_records();
-  entry_bytes_ += byte_count;
+  if (entry_summary_.byte_count + byte_count > max_entry_bytes) propose_records();
+  entry_summary_.byte_count += byte_count;
+  (is_cross_site(record) ? entry_summary_.has_cross_site_record
+                         : entry_summary_.has_urgent_record) = true;
   unapplied_bytes_ += byte_count;
   if (!record.commit().writes().empty()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
@@ -47,21 +53,28 @@ void LeaderLog::activate_cluster_version(ClusterVersion version) {
   append_barrier(nullptr);
 }
 
+TimePoint LeaderLog::get_proposal_time() const {
+  if (entry_summary_.has_urgent_record) return TimePoint::min();
+  return entry_summary_.has_cross_site_record ? ticks_.get_proposal_time() : TimePoint::max();
+}
+
 void LeaderLog::propose_records(LogicalTime closed_timestamp) {
-  if (!has_unproposed_records()) return;
+  if (get_proposal_time() == TimePoint::max()) return;
   entry_.set_closed_timestamp(closed_timestamp);
   entry_.set_format_version(to_integer(cluster_version_));
   entry_.set_proposal_time_us(environment_.get_wall_time().time_since_epoch().count());
   lineage_guard_.add_heard_positions(entry_);
   raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
-  unapplied_entry_bytes_.push_back(std::exchange(entry_bytes_, 0));
+  if (entry_summary_.has_cross_site_record) ticks_.record_proposal(environment_.get_time());
+  unapplied_entries_.push_back(std::exchange(entry_summary_, {}));
 }
 
 void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
   applied_index_ = index;
-  unapplied_bytes_ -= unapplied_entry_bytes_.front();
-  unapplied_entry_bytes_.pop_front();
+  unapplied_bytes_ -= unapplied_entries_.front().byte_count;
+  if (unapplied_entries_.front().has_cross_site_record) ticks_.record_applied_entry();
+  unapplied_entries_.pop_front();
   CHECK(record_count <= apply_callbacks_.size());
   while (!unapplied_commits_.empty() &&
          unapplied_commits_.front().first <= applied_count_ + record_count) {

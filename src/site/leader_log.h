@@ -10,21 +10,24 @@
 #include "site/lineage_guard.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
+#include "site/tick_schedule.h"
 #include "txn/site_log.h"
 
 namespace interlock::site {
 
-// Implements txn::SiteLog for one term. The records of one event-loop turn form one Raft entry.
+// Implements txn::SiteLog for one term. The records of one event-loop turn form one Raft entry,
+// unless all belong to cross-site transactions: those wait for the TickSchedule.
 class LeaderLog final : public txn::SiteLog {
  public:
   LeaderLog(raft::ReplicatedLog& raft_log, const ReplicatedState& state,
             const kv::RowStore& row_store, const ReplicaEnvironment& environment,
-            LineageGuard& lineage_guard)
+            LineageGuard& lineage_guard, TickSchedule& ticks)
       : raft_log_(raft_log),
         state_(state),
         row_store_(row_store),
         environment_(environment),
         lineage_guard_(lineage_guard),
+        ticks_(ticks),
         cluster_version_(state.get_cluster_version()) {}
 
   void append_record(proto::Record record, std::function<void()> on_applied) override;
@@ -60,7 +63,8 @@ class LeaderLog final : public txn::SiteLog {
   // Does nothing unless `version` is newer than the current one. Every node must support it.
   void activate_cluster_version(ClusterVersion version);
 
-  bool has_unproposed_records() const { return !entry_.records().empty(); }
+  // Returns when to call propose_records(), or TimePoint::max() without unproposed records.
+  TimePoint get_proposal_time() const;
   bool has_unapplied_records() const { return !apply_callbacks_.empty(); }
   // No record that is appended after this call may have a vote or a commit up to
   // `closed_timestamp`.
@@ -73,17 +77,24 @@ class LeaderLog final : public txn::SiteLog {
   void complete_confirmations(std::uint64_t sequence);
 
  private:
+  struct EntrySummary {
+    std::size_t byte_count = 0;
+    bool has_cross_site_record = false;
+    bool has_urgent_record = false;
+  };
+
   raft::ReplicatedLog& raft_log_;
   const ReplicatedState& state_;
   const kv::RowStore& row_store_;
   const ReplicaEnvironment& environment_;
   LineageGuard& lineage_guard_;
+  TickSchedule& ticks_;
   ClusterVersion cluster_version_;
   Term recovery_term_;
   bool is_recovery_resolved_ = true;
   proto::EntryPayload entry_;
-  std::size_t entry_bytes_ = 0;
-  std::deque<std::size_t> unapplied_entry_bytes_;  // Of each proposed entry.
+  EntrySummary entry_summary_;
+  std::deque<EntrySummary> unapplied_entries_;  // Those that are proposed.
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;

@@ -35,6 +35,8 @@ constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the re
 constexpr Duration handover_timeout = 3s;
 constexpr Duration garbage_collection_interval = 500ms;
 constexpr Duration stop_record_timeout = 750ms;  // From the end of the other steps.
+// From other sites a follower gets only heartbeats and rare requests.
+constexpr Duration follower_tick_interval = 50ms;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
 StreamKind choose_stream_kind(std::size_t byte_count) {
@@ -186,8 +188,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                      leader_ ? leader_->get_next_deadline() : TimePoint::max()});
   }
 
-  void set_log_flush_interval(Duration interval) override {
-    raft_log_->set_flush_interval(interval);
+  Duration get_tick_interval() const override {
+    return leader_ ? leader_->get_tick_interval() : follower_tick_interval;
   }
 
   void set_has_clients(bool has_clients) override { has_clients_ = has_clients; }

@@ -39,6 +39,7 @@ struct ReplicaOptions {
   NodeAddress address;
   kv::Topology topology;  // That of the cluster file, which may be outdated. It has this node.
   raft::Options raft;
+  Duration max_tick_interval = 4ms;  // See TickSchedule.
   tuner::TunerOptions tuner;
   txn::ContentionOptions contention;
   // A site that has yet to hear of a long read keeps its versions as long as one that holds them.
@@ -127,8 +128,8 @@ class Replica {
   virtual void process_pending_work() = 0;
   virtual TimePoint get_next_deadline() const = 0;
 
-  // Replaces raft::Options::flush_interval.
-  virtual void set_log_flush_interval(Duration interval) = 0;
+  // The messages of other sites may wait for the next multiple of this interval.
+  virtual Duration get_tick_interval() const = 0;
 
   // While ReplicaStatus::is_replaced, this lets the site remove the node without further delay.
   virtual void set_has_clients(bool has_clients) = 0;

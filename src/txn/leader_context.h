@@ -46,7 +46,8 @@ struct LeaderContext {
   Random random;
   Outbox outbox;
   RoundTripTimes round_trip_times;
-  TimePoint now;  // The start of the current event.
+  TimePoint now;             // The start of the current event.
+  Duration tick_interval{};  // The thread wakes at its multiples while cross-site work is frequent.
   LogicalClock clock;
   std::vector<LogicalTime> vote_times;  // As in proto::ReadPosition.
   SiteCatalogVersion catalog;

@@ -27,4 +27,15 @@ bool Outbox::take_messages(
   return has_taken;
 }
 
+TimePoint Outbox::get_next_deadline(SiteMask sites) const {
+  TimePoint deadline = TimePoint::max();
+  for (const CompleteMessage& complete : complete_messages_) {
+    if ((sites & get_site_bit(complete.site)) != 0) return TimePoint::min();
+  }
+  for (SiteId site = 1; site < messages_.size(); ++site) {
+    if ((sites & get_site_bit(site)) != 0) deadline = std::min(deadline, send_times_[site]);
+  }
+  return deadline;
+}
+
 }  // namespace interlock::txn

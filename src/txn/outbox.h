@@ -45,9 +45,7 @@ class Outbox {
   bool take_messages(SiteMask sites, TimePoint now,
                      absl::FunctionRef<void(SiteId, proto::SiteMessage, bool is_bulk)> consume);
 
-  TimePoint get_next_deadline() const {
-    return complete_messages_.empty() ? std::ranges::min(send_times_) : TimePoint::min();
-  }
+  TimePoint get_next_deadline(SiteMask sites) const;
 
  private:
   // Thousands of bodies in one turn could otherwise exceed what the network accepts.

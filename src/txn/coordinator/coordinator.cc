@@ -18,11 +18,8 @@ using tuner::AttemptOutcome;
 
 // A lease with less than this left is renewed in the background, so that no round waits for it.
 constexpr Duration lease_renewal_margin = 1s;
-// Deferred home parts start together at multiples of this, to save wake-ups of the thread.
-constexpr Duration home_part_granularity = 2ms;
-// A round waits for its farthest site, so a request to a nearer one can wait this long to share a
-// message. Under load each site gets one with every Raft batch.
-constexpr Duration max_request_delay = 4ms;
+// Below it, delaying the home part is not worth a wake-up of the thread.
+constexpr Duration min_home_part_round_trip = 2ms;
 constexpr Duration max_serial_backoff = 2s;
 
 auto get_gateway_key(const proto::GatewayAddress& gateway) {
@@ -407,10 +404,7 @@ void Coordinator::send_requests(Transaction& transaction) {
     longest_round_trip =
         std::max(longest_round_trip, context_.round_trip_times.get_estimate(site.site));
   }
-  for (SiteState* site : remote_sites) {
-    const Duration slack = longest_round_trip - context_.round_trip_times.get_estimate(site->site);
-    send_execute(transaction, *site, std::min(slack / 2, max_request_delay));
-  }
+  for (SiteState* site : remote_sites) send_execute(transaction, *site);
   if (!remote_sites.empty()) ++transaction.remote_round_count;
   send_rank_notices(transaction);
   schedule_home_part(transaction, longest_round_trip);
@@ -436,11 +430,11 @@ void Coordinator::send_rank_notices(Transaction& transaction) {
 void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_round_trip) {
   SiteState* home = transaction.find_site(context_.site);
   if (home == nullptr || !needs_request(transaction, *home)) return;
-  TimePoint start_time = context_.now + longest_round_trip / 2;
-  start_time -= start_time.time_since_epoch() % home_part_granularity;
-  if (start_time <= context_.now || !context_.contention.delays_home_part) {
+  if (longest_round_trip < min_home_part_round_trip || !context_.contention.delays_home_part)
     return send_execute(transaction, *home);
-  }
+  // The other sites read the requests at a tick too.
+  const TimePoint start_time =
+      find_next_multiple(context_.now + longest_round_trip / 2, context_.tick_interval);
   home->is_reply_pending = true;
   deferred_home_parts_.emplace(start_time, transaction.id);
 }
@@ -485,7 +479,7 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
   return std::nullopt;
 }
 
-void Coordinator::send_execute(Transaction& transaction, SiteState& site, Duration max_delay) {
+void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   proto::RoundRequest& round = transaction.request;
   proto::EncodedPart no_part;
   proto::EncodedPart& part = site.part_index >= 0 ? *round.mutable_parts(site.part_index) : no_part;
@@ -500,8 +494,7 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site, Durati
   site.next_probe_time = context_.now + probe_delay;
   site.progress_deadline = site.request_arrival_time + progress_timeout;
 
-  proto::Execute& execute =
-      *context_.outbox.get_message(site.site, byte_count, context_.now + max_delay).add_executes();
+  proto::Execute& execute = *context_.outbox.get_message(site.site, byte_count).add_executes();
   execute.set_transaction_id(to_integer(transaction.id));
   execute.set_serial(transaction.serial);
   execute.set_is_maintenance(transaction.is_maintenance);

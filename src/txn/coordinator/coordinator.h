@@ -179,8 +179,7 @@ class Coordinator {
   void send_requests(Transaction& transaction);
   void send_rank_notices(Transaction& transaction);
   void schedule_home_part(Transaction& transaction, Duration longest_round_trip);
-  // The request may wait for `max_delay` to share a message with others.
-  void send_execute(Transaction& transaction, SiteState& site, Duration max_delay = {});
+  void send_execute(Transaction& transaction, SiteState& site);
   void interrupt_round(Transaction& transaction);
   proto::LeaseRequest& add_lease_request(const Transaction& transaction, const SiteState& site);
   void send_lease_request(const Transaction& transaction, SiteState& site);

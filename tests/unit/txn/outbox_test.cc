@@ -34,10 +34,10 @@ TEST(Outbox, ManyBodiesAreSplitIntoBoundedMessages) {
 TEST(Outbox, BodyWaitsUntilItsSendTime) {
   Outbox outbox(3);
   outbox.get_message(2, 0, outbox_start_time + 4ms).add_executes();
-  EXPECT_EQ(outbox.get_next_deadline(), outbox_start_time + 4ms);
+  EXPECT_EQ(outbox.get_next_deadline(~SiteMask{0}), outbox_start_time + 4ms);
   EXPECT_THAT(take_due_messages(outbox, outbox_start_time + 3ms), IsEmpty());
   EXPECT_THAT(take_due_messages(outbox, outbox_start_time + 4ms), ElementsAre(Pair(2, 1)));
-  EXPECT_EQ(outbox.get_next_deadline(), TimePoint::max());
+  EXPECT_EQ(outbox.get_next_deadline(~SiteMask{0}), TimePoint::max());
 }
 
 TEST(Outbox, BodyLeavesWithAnEarlierOneForTheSameSite) {
