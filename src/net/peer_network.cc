@@ -68,7 +68,8 @@ class PeerNetwork::InboundConnection final : public StreamHandler {
         format_node_identity(network_.options_.cluster_id, preamble_.source);
     if (identity == expected) {
       if (is_paced()) acknowledge_bytes();  // A count of 0 lets the sender start to pace.
-      if (preamble_.source.site != preamble_.destination.site && preamble_.stream_index == 0)
+      if (preamble_.source.site != preamble_.destination.site &&
+          network_.options_.batched_streams[preamble_.stream_index])
         stream_.set_read_urgency(Urgency::next_tick);
       return network_.admit_connection(*this);
     }

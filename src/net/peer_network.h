@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <google/protobuf/message_lite.h>
 
+#include <bitset>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -37,6 +38,8 @@ struct PeerNetworkOptions {
   std::string wan_congestion_control;  // For connections to remote peers.
   // Streams from this index on yield to other traffic; see SendWindow. Use send_message() for them.
   std::uint8_t first_paced_stream_index = UINT8_MAX;
+  // By stream index: those that are read with Urgency::next_tick if they come from another site.
+  std::bitset<UINT8_MAX + 1> batched_streams;
   // If set, it may return a network on another loop, which then takes that inbound connection.
   std::function<PeerNetwork*(const Preamble&)> find_receiver;
 };
@@ -55,7 +58,7 @@ struct PeerCounters {
 
 // Carries messages between nodes over mutually authenticated TLS. Each connection carries one
 // stream in one direction. Messages may be lost, and after a reconnection reordered. Belongs to
-// the thread of its loop. Stream 0 from another site is read with Urgency::next_tick.
+// the thread of its loop.
 class PeerNetwork {
  public:
   // `source` is authenticated. `payload` is valid during the call.

@@ -38,7 +38,9 @@ MirrorThread::MirrorThread(const Resources& resources, const Settings& settings)
               std::bind_front(&net::EventLoop::post, &thread_.get_loop())),
       service_(mirror::create_mirror_service(
           make_mirror_options(resources.network.address.site, resources.site_count),
-          resources.views, *this)) {}
+          resources.views, *this)) {
+  thread_.get_loop().set_tick_interval(settings.max_tick_interval);
+}
 
 void MirrorThread::start() {
   thread_.start("mirror", std::bind_front(&MirrorStores::maintain_stores, &stores_));

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t prefetch_thread_count = 8;
 constexpr std::size_t serialization_thread_count = 4;
 constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::control);
+constexpr auto changes_stream = static_cast<std::uint8_t>(site::StreamKind::changes);
 constexpr auto bulk_stream = static_cast<std::uint8_t>(site::StreamKind::bulk);
 
 // A removed node is a peer too: it must be told of its removal.
@@ -34,7 +35,8 @@ net::PeerNetworkOptions make_network_options(const NodeOptions& options, const S
           .address = options.address,
           .peers = list_peers(options.config.topology, options.address),
           .wan_congestion_control = settings.wan_congestion_control,
-          .first_paced_stream_index = static_cast<std::uint8_t>(site::StreamKind::changes)};
+          .first_paced_stream_index = changes_stream,
+          .batched_streams = 1U << control_stream | 1U << changes_stream};
 }
 
 net::PeerNetworkOptions make_listening_options(

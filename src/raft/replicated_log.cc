@@ -156,6 +156,7 @@ class Driver final : public ReplicatedLog {
   void advance_clock(TimePoint now) {
     node_.now +=
         std::clamp(now - last_call_time_.value_or(now), Duration::zero(), get_max_call_interval());
+    node_.clock_offset = now - node_.now;
     last_call_time_ = now;
   }
 

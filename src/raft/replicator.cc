@@ -178,13 +178,18 @@ void Replicator::send_messages(std::uint64_t required_sequence, bool is_needed) 
     }
   }
 
-  if (node_.now >= heartbeat_deadline_ ||
-      (has_readers_ && sent_commit_index_ < node_.commit_index) ||
+  const bool is_idle = node_.now >= heartbeat_deadline_;
+  if (is_idle || (has_readers_ && sent_commit_index_ < node_.commit_index) ||
       sent_sequence_ < std::max(is_deferred ? 0 : required_sequence, counters_.stall_sequence) ||
       sent_admission_index_ < get_confirmed_admission_index()) {
     proto::RaftMessage message;
     message.mutable_heartbeat();
     send_message(std::move(message), false);
+  }
+  if (is_idle) {
+    heartbeat_deadline_ =
+        find_next_multiple(node_.now + node_.clock_offset, node_.options.heartbeat_interval) -
+        node_.clock_offset;
   }
 }
 

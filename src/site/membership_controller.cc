@@ -24,7 +24,7 @@ const kv::Topology::Site* MembershipController::find_own_site() const {
 }
 
 void MembershipController::update_target(TimePoint now) {
-  next_update_time_ = now + target_update_interval;
+  next_update_time_ = find_next_multiple(now, target_update_interval);
   const raft::Status status = raft_log_.get_status();
   protection_.record_sample(status, now);
   topology_.read_row();

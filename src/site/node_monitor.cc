@@ -194,7 +194,7 @@ void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
   if (status.role != raft::Role::leader) selector_.reset();
   const bool is_sample_due = now_ >= next_sample_time_;
   if (is_sample_due) {
-    next_sample_time_ = now_ + sample_interval;
+    next_sample_time_ = find_next_time(sample_interval);
     update_leader_contact(status);
     update_report(status);
     update_site_loss(status.leader);
@@ -204,10 +204,14 @@ void NodeMonitor::advance_time(TimePoint now, const raft::Status& status) {
   if (is_sample_due || now_ >= next_report_time_) {
     const proto::NodeReport* leader = status.leader == 0 ? nullptr : find_report(status.leader);
     const bool is_probing_fast = !selector_ && leader != nullptr && leader->requests_probes();
-    next_report_time_ = now_ + (is_probing_fast ? fast_probe_interval : sample_interval);
+    next_report_time_ = find_next_time(is_probing_fast ? fast_probe_interval : sample_interval);
     round_trips_.stamp_report(now, report_);
     send_reports(!selector_ && (is_probing_fast || now_ >= next_probe_time_));
   }
+}
+
+TimePoint NodeMonitor::find_next_time(Duration interval) const {
+  return now_ + (find_next_multiple(*last_call_time_, interval) - *last_call_time_);
 }
 
 TimePoint NodeMonitor::get_next_deadline() const {
@@ -354,7 +358,7 @@ void NodeMonitor::send_reports(bool includes_probes) {
     if (node != address_.node) callbacks_.send_report({address_.site, node}, report_);
   }
   if (!includes_probes) return;
-  next_probe_time_ = now_ + 2 * sample_interval;
+  next_probe_time_ = find_next_time(2 * sample_interval);
   for (SiteId site = 1; site <= remote_sites_.size(); ++site) {
     if (site == address_.site) continue;
     proto::NodeReport probe;

@@ -106,6 +106,8 @@ class NodeMonitor {
   Duration get_peer_timeout() const {
     return get_timeout_factor() * base_peer_timeout_ + 2 * get_round_trip_time();
   }
+  // Returns the value of now_ at the next multiple of `interval` on the caller's clock.
+  TimePoint find_next_time(Duration interval) const;
   bool is_recent(TimePoint time) const;
   NodeSet get_own_nodes() const { return site_nodes_[address_.site - 1]; }
   bool is_majority(NodeMask nodes) const;
