@@ -1,1 +1,2 @@
-interlock_add_library(kv interlock_base interlock_proto)
+find_library(LZ4_LIBRARY lz4 REQUIRED)
+interlock_add_library(kv interlock_base interlock_proto ${LZ4_LIBRARY})

@@ -100,12 +100,12 @@ class SnapshotWriter {
   virtual void install(std::function<void()> on_installed) = 0;
 };
 
-// A site's rows. The methods declared here, and their callbacks, run on the replica thread and do
-// not block on I/O; no callback runs inside the call that registered it.
+// The methods declared here, and their callbacks, run on the owner's thread and do not block on
+// I/O; no callback runs inside the call that registered it.
 //
 // After a crash the store holds its last durable checkpoint, and possibly later writes. That is
 // safe because writes are absolute, so replaying the log from the checkpoint is idempotent.
-class RowStore : public RowReader {
+class WritableRows : public RowReader {
  public:
   // Applies a write batch (kv/write_batch.h). It is not durable until the next checkpoint.
   virtual void apply_writes(std::string batch) = 0;
@@ -115,14 +115,6 @@ class RowStore : public RowReader {
   }
   // True while unflushed writes exceed the memory budget. The caller then delays bulk writes.
   virtual bool is_overloaded() const = 0;
-  // True while the caller must delay every write, until a flush that is already due has ended.
-  virtual bool is_saturated() const { return false; }
-
-  // Returns the number of rows in `range`, to within a small factor, or 0 if it is not known.
-  // Unlike the other methods it is thread-safe, and may block on I/O.
-  virtual std::size_t estimate_row_count(const KeyRange& /*range*/) const { return 0; }
-  // As estimate_row_count(), for the bytes that the rows take on disk or wait to be written.
-  virtual std::size_t estimate_byte_count(const KeyRange& /*range*/) const { return 0; }
 
   // Returns the rows after exactly the writes applied before this call. It copies no row. The
   // result may be destroyed after the store, but not read.
@@ -132,6 +124,19 @@ class RowStore : public RowReader {
   virtual Checkpoint get_checkpoint() const = 0;
   // Makes `checkpoint` and all earlier writes durable.
   virtual void save_checkpoint(Checkpoint checkpoint, std::function<void()> on_durable) = 0;
+};
+
+// A site's rows. Their owner is the replica thread.
+class RowStore : public WritableRows {
+ public:
+  // True while the caller must delay every write, until a flush that is already due has ended.
+  virtual bool is_saturated() const { return false; }
+
+  // Returns the number of rows in `range`, to within a small factor, or 0 if it is not known.
+  // Unlike the other methods it is thread-safe, and may block on I/O.
+  virtual std::size_t estimate_row_count(const KeyRange& /*range*/) const { return 0; }
+  // As estimate_row_count(), for the bytes that the rows take on disk or wait to be written.
+  virtual std::size_t estimate_byte_count(const KeyRange& /*range*/) const { return 0; }
 
   // Returns a copy with exactly the writes applied before this call, and `checkpoint`.
   virtual std::unique_ptr<SnapshotReader> create_snapshot(Checkpoint checkpoint) = 0;

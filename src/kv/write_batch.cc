@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "kv/varint.h"
+#include "kv/write_reader.h"
 
 namespace interlock::kv {
 
@@ -55,14 +56,7 @@ std::string get_previous_row(const Write& write) {
 }
 
 void visit_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
-  while (!batch.empty()) {
-    const std::uint64_t kind = consume_varint(batch);
-    if (kind < 1 || kind > static_cast<std::uint64_t>(WriteKind::updated_row)) {
-      throw Error(error_code::data_corrupted, "write batch has kind=" + std::to_string(kind));
-    }
-    const std::string_view key = consume_field(batch);
-    visitor({static_cast<WriteKind>(kind), key, consume_field(batch)});
-  }
+  while (!batch.empty()) visitor(consume_write(batch));
 }
 
 std::string_view get_leading_updates(std::string_view batch) {
@@ -87,13 +81,9 @@ std::optional<std::string_view> find_put_row(std::string_view batch, std::string
 }
 
 void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
-  visit_writes(batch, [&](const Write& write) {
-    if (write.kind == WriteKind::updated_row) {
-      visitor({WriteKind::put, write.key, get_updated_row(write)});
-    } else if (write.kind != WriteKind::update) {
-      visitor(write);
-    }
-  });
+  while (!batch.empty()) {
+    if (const std::optional<Write> write = get_stored_write(consume_write(batch))) visitor(*write);
+  }
 }
 
 }  // namespace interlock::kv

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "kv/row_store.h"
+#include "kv/mirror_store.h"
 #include "mirror/mirror_set.h"
 #include "mvcc/version_store.h"
 #include "proto/changes.pb.h"
@@ -38,7 +38,7 @@ class MirrorEnvironment {
   virtual void send_stream_message(NodeAddress destination, proto::StreamMessage message) = 0;
   // Returns the store for the rows of `source`. Returns null if there is none, unless `may_create`,
   // and while the disk has no room for it.
-  virtual std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) = 0;
+  virtual std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create) = 0;
   // These two are hints for sharing the disk. The first means that fewer tables are mirrored now.
   virtual void forget_required_space() {}
   virtual void set_standby(bool /*is_standby*/) {}

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration request_timeout = 3s;
 constexpr std::size_t first_page_divisor = 32;
+constexpr std::uint64_t max_loading_page_count = 2;
 constexpr std::size_t max_requested_key_space_count = 1024;
 
 void append_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces, std::string& batch) {
@@ -21,9 +22,11 @@ void append_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces, s
 
 }  // namespace
 
-RowCopier::RowCopier(kv::RowStore& rows, std::size_t max_page_bytes)
+RowCopier::RowCopier(kv::MirrorStore& rows, std::size_t max_page_bytes,
+                     std::function<void()> on_page_loaded)
     : rows_(rows),
       max_page_bytes_(max_page_bytes),
+      on_page_loaded_(std::move(on_page_loaded)),
       page_bytes_(max_page_bytes / first_page_divisor + 1) {}
 
 bool RowCopier::retain_key_spaces(const kv::KeySpaceSet& key_spaces) {
@@ -70,6 +73,7 @@ void RowCopier::erase_uncopied_rows() {
 
 std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_index, TimePoint now,
                                                            Random& random) {
+  if (received_page_count_ - loaded_page_count_ >= max_loading_page_count) return std::nullopt;
   if (request_) {
     if (now - request_->start_time < request_timeout) return std::nullopt;
     page_bytes_ = page_bytes_ / 4 + 1;
@@ -112,11 +116,16 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
   covered.erase(std::next(covered.begin(), reply.later_begin_count() + 1), covered.end());
   std::string corrections;
   append_writes(request.concurrent_writes, covered, corrections);
-  if (!reply.rows().empty()) rows_.apply_writes(std::move(*reply.mutable_rows()));
+  ++received_page_count_;
+  rows_.load_rows(std::move(*reply.mutable_rows()), lifetime_.bind_callback([this] {
+    ++loaded_page_count_;
+    on_page_loaded_();
+  }));
   for (const std::uint64_t key_space : covered) {
     Copy& copy = copies_.at(key_space);
     copy.next_key = key_space == *covered.rbegin() ? reply.next_key() : "";
     copy.max_index = std::max<LogIndex>(copy.max_index, reply.max_index());
+    copy.last_page_number = received_page_count_;
   }
   if (!corrections.empty()) rows_.apply_writes(std::move(corrections));
 }
@@ -124,7 +133,9 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
 kv::KeySpaceSet RowCopier::list_complete_key_spaces(LogIndex applied_index) const {
   kv::KeySpaceSet key_spaces;
   for (const auto& [key_space, copy] : copies_) {
-    if (copy.next_key.empty() && copy.max_index <= applied_index) key_spaces.insert(key_space);
+    if (copy.next_key.empty() && copy.max_index <= applied_index &&
+        copy.last_page_number <= loaded_page_count_)
+      key_spaces.insert(key_space);
   }
   return key_spaces;
 }

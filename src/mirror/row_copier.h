@@ -3,15 +3,17 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/lifetime.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "kv/key_space_set.h"
-#include "kv/row_store.h"
+#include "kv/mirror_store.h"
 #include "proto/changes.pb.h"
 
 namespace interlock::mirror {
@@ -25,7 +27,9 @@ namespace interlock::mirror {
 // the store to get every write and every page, in the order of their arrival.
 class RowCopier {
  public:
-  RowCopier(kv::RowStore& rows, std::size_t max_page_bytes);
+  // `on_page_loaded` runs when a request or a key space may have become due or complete.
+  RowCopier(kv::MirrorStore& rows, std::size_t max_page_bytes,
+            std::function<void()> on_page_loaded);
 
   // These return true if they changed the set of key spaces.
   bool retain_key_spaces(const kv::KeySpaceSet& key_spaces);
@@ -53,6 +57,7 @@ class RowCopier {
   struct Copy {
     std::string next_key;    // Empty after the last page.
     LogIndex max_index = 0;  // Of its pages.
+    std::uint64_t last_page_number = 0;
   };
 
   struct Request {
@@ -64,12 +69,16 @@ class RowCopier {
 
   std::optional<std::string> find_first_key(const kv::KeyRange& range) const;
 
-  kv::RowStore& rows_;
+  kv::MirrorStore& rows_;
   const std::size_t max_page_bytes_;
+  const std::function<void()> on_page_loaded_;
   std::size_t page_bytes_;                       // It adapts to the link's bandwidth.
   absl::btree_map<std::uint64_t, Copy> copies_;  // By key space.
   std::optional<Request> request_;
   std::uint64_t copied_bytes_ = 0;
+  std::uint64_t received_page_count_ = 0;
+  std::uint64_t loaded_page_count_ = 0;
+  const Lifetime lifetime_;
 };
 
 }  // namespace interlock::mirror

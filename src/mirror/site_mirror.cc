@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "base/serialization.h"
-#include "mirror/compression.h"
+#include "kv/compression.h"
 
 namespace interlock::mirror {
 namespace {
@@ -72,7 +72,7 @@ bool SiteMirror::restore_checkpoint() {
     return false;
   }
   versions_.emplace(*rows_, options_.versions, rows_);
-  copier_.emplace(*rows_, options_.max_copy_bytes);
+  copier_.emplace(*rows_, options_.max_copy_bytes, [this] { follow_progress(); });
   if (has_state) {
     position_.set_term(checkpoint.term);
     position_.set_index(checkpoint.index);
@@ -104,15 +104,19 @@ void SiteMirror::send_subscription() {
 void SiteMirror::receive_message(proto::StreamMessage& message) {
   if (!reader_) return;
   if (message.has_batch()) {
-    decompress_bytes(*message.mutable_batch()->mutable_entry(),
-                     message.batch().uncompressed_bytes());
+    kv::decompress_bytes(*message.mutable_batch()->mutable_entry(),
+                         message.batch().uncompressed_bytes());
     receive_batch(message.batch());
   } else {
-    decompress_bytes(*message.mutable_copy_reply()->mutable_rows(),
-                     message.copy_reply().uncompressed_bytes());
+    kv::decompress_bytes(*message.mutable_copy_reply()->mutable_rows(),
+                         message.copy_reply().uncompressed_bytes());
     unsaved_bytes_ += message.copy_reply().rows().size() / copied_bytes_divisor;
     copier_->receive_reply(*message.mutable_copy_reply(), environment_.get_time());
   }
+  follow_progress();
+}
+
+void SiteMirror::follow_progress() {
   if (!is_complete()) {
     update_ready_key_spaces();
     continue_copy();

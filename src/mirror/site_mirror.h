@@ -37,6 +37,8 @@ class SiteMirror {
   bool restore_checkpoint();
   void start_subscription();
   void send_subscription();
+  // Call it after each batch and each page.
+  void follow_progress();
   void receive_batch(const proto::ChangeBatch& batch);
   void apply_changes(const proto::ChangeBatch& batch, proto::EntryPayload& entry);
   void apply_record(proto::Record& record, LogicalTime max_timestamp);
@@ -62,7 +64,7 @@ class SiteMirror {
   std::optional<StreamReader> reader_;
   std::vector<proto::PrepareRecord> listed_prepares_;  // Of the subscription's start point.
 
-  std::shared_ptr<kv::RowStore> rows_;  // Null until a table is mirrored.
+  std::shared_ptr<kv::MirrorStore> rows_;  // Null until a table is mirrored.
   std::optional<RowCopier> copier_;
   proto::StreamPosition position_;
   // After a crash the rows may be ahead of the position, but not of a later start point.

@@ -42,7 +42,7 @@ class VersionStore {
   using PrepareMap = absl::flat_hash_map<TransactionId, std::shared_ptr<const WriteSet>>;
 
   // Every view and snapshot shares `store_owner`.
-  explicit VersionStore(kv::RowStore& rows, const VersionStoreOptions& options = {},
+  explicit VersionStore(kv::WritableRows& rows, const VersionStoreOptions& options = {},
                         std::shared_ptr<const void> store_owner = nullptr)
       : rows_(rows), options_(options), store_owner_(std::move(store_owner)) {}
 
@@ -134,7 +134,7 @@ class VersionStore {
   void discard_epoch(std::shared_ptr<const Epoch> epoch);
   void publish_view();
 
-  kv::RowStore& rows_;
+  kv::WritableRows& rows_;
   const VersionStoreOptions options_;
   const std::shared_ptr<const void> store_owner_;
   PrepareMap prepares_;

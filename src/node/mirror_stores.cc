@@ -7,6 +7,9 @@
 #include <functional>
 #include <utility>
 
+#include "storage/rows/rocksdb_mirror_store.h"
+#include "storage/rows/rocksdb_row_store.h"
+
 namespace interlock::node {
 namespace {
 
@@ -45,7 +48,7 @@ std::uintmax_t measure_directory(const fs::path& directory) {
 
 }  // namespace
 
-MirrorStores::MirrorStores(fs::path directory, storage::RowStoreOptions options,
+MirrorStores::MirrorStores(fs::path directory, storage::RunStoreOptions options,
                            storage::PostFunction post)
     : directory_(std::move(directory)),
       options_(std::move(options)),
@@ -56,8 +59,8 @@ fs::path MirrorStores::get_path(SiteId source) const {
   return directory_ / fmt::format("site-{}", source);
 }
 
-std::shared_ptr<kv::RowStore> MirrorStores::open_store(SiteId source, bool may_create,
-                                                       TimePoint now) try {
+std::shared_ptr<kv::MirrorStore> MirrorStores::open_store(SiteId source, bool may_create,
+                                                          TimePoint now) try {
   Slot& slot = slots_[source];
   if (slot.is_discarded || now < slot.retry_time) return nullptr;
   if (!fs::exists(get_path(source))) {
@@ -75,12 +78,19 @@ std::shared_ptr<kv::RowStore> MirrorStores::open_store(SiteId source, bool may_c
       return nullptr;
     }
   }
-  storage::RowStoreOptions options = options_;
-  options.on_derived_failure = std::bind_front(&MirrorStores::record_failure, this, source);
-  slot.store = storage::open_row_store(get_path(source), options, post_);
+  storage::RunStoreOptions options = options_;
+  options.on_failure = std::bind_front(&MirrorStores::record_failure, this, source);
+  slot.store = !uses_rocksdb
+                   ? storage::open_run_store(get_path(source), options, post_)
+                   : std::make_unique<storage::RocksdbMirrorStore>(
+                         storage::open_row_store(get_path(source),
+                                                 {.memory_bytes = options.memory_bytes,
+                                                  .on_derived_failure = options.on_failure},
+                                                 post_),
+                         post_);
   is_lack_of_space_logged_ = false;
   // The last user may be on any thread, and only this one may destroy the store.
-  std::shared_ptr<kv::RowStore> shared_store(slot.store.get(), [](kv::RowStore*) {});
+  std::shared_ptr<kv::MirrorStore> shared_store(slot.store.get(), [](kv::MirrorStore*) {});
   slot.users = shared_store;
   return shared_store;
 } catch (const std::exception& failure) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "storage/rows/rocksdb_row_store.h"
+#include "storage/runs/run_store.h"
 
 namespace interlock::node {
 
@@ -16,11 +16,12 @@ namespace interlock::node {
 // the mirrors' thread.
 class MirrorStores {
  public:
-  MirrorStores(std::filesystem::path directory, storage::RowStoreOptions options,
+  MirrorStores(std::filesystem::path directory, storage::RunStoreOptions options,
                storage::PostFunction post);
 
   // As in mirror::MirrorEnvironment.
-  std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create, TimePoint now);
+  std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create, TimePoint now);
+  bool uses_rocksdb = false;  // For the comparison in journal/mirror_layouts.md.
   void forget_required_space() {
     for (Slot& slot : slots_) slot.required_bytes = 0;
   }
@@ -38,8 +39,8 @@ class MirrorStores {
     Duration retry_delay{};  // Grows with each failure that closely follows another.
     TimePoint retry_time;
     std::uintmax_t required_bytes = 0;  // Its size when it was discarded for lack of space.
-    std::weak_ptr<kv::RowStore> users;
-    std::unique_ptr<kv::RowStore> store;
+    std::weak_ptr<kv::MirrorStore> users;
+    std::unique_ptr<kv::MirrorStore> store;
   };
 
   std::filesystem::path get_path(SiteId source) const;
@@ -49,7 +50,7 @@ class MirrorStores {
   void delete_store(SiteId source, TimePoint now);
 
   const std::filesystem::path directory_;
-  const storage::RowStoreOptions options_;
+  const storage::RunStoreOptions options_;
   const storage::PostFunction post_;
   std::vector<Slot> slots_;  // By SiteId.
   TimePoint next_disk_check_time_;

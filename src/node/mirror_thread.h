@@ -38,7 +38,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override {
     send_message_(destination, std::move(message));
   }
-  std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) override {
+  std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create) override {
     return stores_.open_store(source, may_create, get_time());
   }
   void forget_required_space() override { stores_.forget_required_space(); }

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/serialization.h"
-#include "mirror/compression.h"
+#include "kv/compression.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
@@ -17,7 +17,7 @@ constexpr Duration cache_duration = 10s;
 
 EncodedEntry encode_entry(const proto::EntryPayload& entry, bool may_compress) {
   EncodedEntry encoded{serialize_message(entry), 0, entry.closed_timestamp()};
-  if (may_compress) encoded.uncompressed_bytes = mirror::compress_bytes(encoded.bytes);
+  if (may_compress) encoded.uncompressed_bytes = kv::compress_bytes(encoded.bytes);
   return encoded;
 }
 

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "mirror/compression.h"
+#include "kv/compression.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
@@ -356,7 +356,7 @@ void ChangePublisher::start_copies() {
         [&rows = resources_.rows, request = std::move(copy_requests_.front().second), reply] {
           copy_rows(rows, request, *reply);
           if (request.accepts_compression()) {
-            reply->set_uncompressed_bytes(mirror::compress_bytes(*reply->mutable_rows()));
+            reply->set_uncompressed_bytes(kv::compress_bytes(*reply->mutable_rows()));
           }
         },
         [this, reader = copy_requests_.front().first, reply, start_time = context_.now] {

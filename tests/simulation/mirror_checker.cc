@@ -39,7 +39,7 @@ std::optional<support::RowMap> read_key_space(const mvcc::VersionView& versions,
 void check_durable_copy(const Node& node, SiteId source) {
   const auto disk = node.machine.disk.mirrors.find(source);
   if (!node.process || disk == node.machine.disk.mirrors.end()) return;
-  const support::MemoryRowStore* store = node.process->find_mirror_store(source);
+  const support::MemoryMirrorStore* store = node.process->find_mirror_store(source);
   const kv::KeyRange catalog = sql::get_catalog_range();
   const auto has_catalog = [&](const support::RowMap& rows) {
     return rows.lower_bound(catalog.begin) != rows.lower_bound(catalog.end);

@@ -196,13 +196,13 @@ void Process::run_on_publisher(std::function<void(site::MessageSender)> work) {
   });
 }
 
-std::shared_ptr<kv::RowStore> Process::open_store(SiteId source, bool may_create) {
+std::shared_ptr<kv::MirrorStore> Process::open_store(SiteId source, bool may_create) {
   if (is_store_discarded(source) || (!may_create && !machine_.disk.mirrors.contains(source))) {
     return nullptr;
   }
   const auto entry =
       mirror_stores_.try_emplace(source, machine_.disk.mirrors[source], disk_environment_).first;
-  std::shared_ptr<kv::RowStore> store(&entry->second, [](kv::RowStore*) {});
+  std::shared_ptr<kv::MirrorStore> store(&entry->second, [](kv::MirrorStore*) {});
   mirror_store_users_[source] = store;
   return store;
 }
@@ -224,13 +224,13 @@ void Process::delete_discarded_store(SiteId source) {
   });
 }
 
-const support::MemoryRowStore* Process::find_mirror_store(SiteId source) const {
+const support::MemoryMirrorStore* Process::find_mirror_store(SiteId source) const {
   const auto store = mirror_stores_.find(source);
   return store == mirror_stores_.end() ? nullptr : &store->second;
 }
 
 support::RowMap Process::get_mirror_rows(SiteId source) const {
-  const support::MemoryRowStore* store = find_mirror_store(source);
+  const support::MemoryMirrorStore* store = find_mirror_store(source);
   return store == nullptr ? support::RowMap() : store->get_rows();
 }
 

@@ -12,6 +12,7 @@
 #include "simulation/machine.h"
 #include "simulation/network.h"
 #include "site/replica.h"
+#include "support/memory_mirror_store.h"
 #include "txn/gateway/gateway.h"
 
 namespace interlock::simulation {
@@ -60,7 +61,7 @@ class Process final : site::ReplicaEnvironment,
   const kv::RowReader& get_row_store() const { return row_store_; }
   const mvcc::VersionStore& get_versions() const { return replica_->get_versions(); }
   const mirror::MirrorSet& get_mirrors() const { return views_; }
-  const support::MemoryRowStore* find_mirror_store(SiteId source) const;
+  const support::MemoryMirrorStore* find_mirror_store(SiteId source) const;
   support::RowMap get_mirror_rows(SiteId source) const;
 
  private:
@@ -100,7 +101,7 @@ class Process final : site::ReplicaEnvironment,
                   [this, task = std::move(task)] { context_.gateway_meter->measure_work(task); });
   }
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override;
-  std::shared_ptr<kv::RowStore> open_store(SiteId source, bool may_create) override;
+  std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create) override;
   void discard_store(SiteId source) override;
   bool is_store_discarded(SiteId source) const override {
     return discarded_sources_.contains(source);
@@ -142,8 +143,8 @@ class Process final : site::ReplicaEnvironment,
   support::MemoryLogStore log_store_;
   support::MemoryRowStore row_store_;
   std::unique_ptr<kv::OperationExecutor> executor_;
-  std::map<SiteId, support::MemoryRowStore> mirror_stores_;
-  std::map<SiteId, std::weak_ptr<kv::RowStore>> mirror_store_users_;
+  std::map<SiteId, support::MemoryMirrorStore> mirror_stores_;
+  std::map<SiteId, std::weak_ptr<kv::MirrorStore>> mirror_store_users_;
   std::set<SiteId> discarded_sources_;
   TimePoint publisher_idle_time_;
   mirror::MirrorSet views_;

@@ -20,7 +20,7 @@ std::atomic<std::size_t> parallel_scan_count = 0;
 
 }  // namespace
 
-void scan_in_parallel(const kv::RowReader& rows, const Database& database,
+void scan_in_parallel(const kv::RowReader& rows, RangeSplitter split_range,
                       const kv::KeyRange& range, ParallelScanLimits limits,
                       kv::PartitionVisitor visitor) {
   std::size_t row_count = 0;
@@ -37,8 +37,7 @@ void scan_in_parallel(const kv::RowReader& rows, const Database& database,
   if (++parallel_scan_count > max_parallel_scan_count) limits.thread_count = 1;
   const absl::Cleanup end_scan = [] { --parallel_scan_count; };
 
-  const std::vector<kv::KeyRange> partitions =
-      database.split_range(*remainder, limits.partition_count);
+  const std::vector<kv::KeyRange> partitions = split_range(*remainder, limits.partition_count);
   std::atomic<std::size_t> next_partition = 0;
   std::atomic<bool> has_failed = false;
   const auto scan_remaining_partitions = [&] {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
+#include <vector>
 
 #include "kv/row_store.h"
-#include "storage/rows/database.h"
 
 namespace interlock::storage {
 
@@ -12,9 +14,12 @@ struct ParallelScanLimits {
   std::size_t thread_count;
 };
 
-// Implements RowReader::scan_partitions() with rows.scan_rows(). `database` only chooses the
-// bounds.
-void scan_in_parallel(const kv::RowReader& rows, const Database& database,
+// Returns at most `part_count` adjacent ranges of similar sizes that cover `range`.
+using RangeSplitter =
+    absl::FunctionRef<std::vector<kv::KeyRange>(const kv::KeyRange& range, std::size_t part_count)>;
+
+// Implements RowReader::scan_partitions() with rows.scan_rows().
+void scan_in_parallel(const kv::RowReader& rows, RangeSplitter split_range,
                       const kv::KeyRange& range, ParallelScanLimits limits,
                       kv::PartitionVisitor visitor);
 

@@ -78,7 +78,8 @@ class PinnedLayers final : public kv::PinnedRows {
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) const override {
-    scan_in_parallel(*this, *database_, range, {partition_count, scan_thread_count_}, visitor);
+    scan_in_parallel(*this, std::bind_front(&Database::split_range, database_), range,
+                     {partition_count, scan_thread_count_}, visitor);
   }
 
   void visit_memory_blocks(

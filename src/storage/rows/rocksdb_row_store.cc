@@ -119,8 +119,9 @@ class RocksdbRowStore final : public kv::RowStore {
 
   void scan_partitions(const kv::KeyRange& range, std::size_t partition_count,
                        kv::PartitionVisitor visitor) const override {
-    scan_in_parallel(*this, *layers_.get_version()->database, range,
-                     {partition_count, options_.scan_thread_count}, visitor);
+    scan_in_parallel(*this,
+                     std::bind_front(&Database::split_range, layers_.get_version()->database),
+                     range, {partition_count, options_.scan_thread_count}, visitor);
   }
 
   std::size_t estimate_row_count(const kv::KeyRange& range) const override {

@@ -8,11 +8,13 @@
 #include <functional>
 
 namespace interlock::storage {
-namespace {
 
-// Returns the last write of each key, in key order. It compares copies of the first 24 bytes, which
-// decide most comparisons without a cache miss on the key.
-std::vector<kv::Write> sort_last_writes(const std::vector<kv::Write>& writes) {
+// It compares copies of the first 24 bytes, which decide most comparisons without a cache miss on
+// the key.
+std::vector<kv::Write> sort_last_writes(std::vector<kv::Write> writes) {
+  if (std::ranges::adjacent_find(writes, std::greater_equal(), &kv::Write::key) == writes.end()) {
+    return writes;  // Bulk loads arrive sorted.
+  }
   struct SortKey {
     std::array<std::uint64_t, 3> prefix;
     std::uint32_t key_size;
@@ -49,8 +51,6 @@ std::vector<kv::Write> sort_last_writes(const std::vector<kv::Write>& writes) {
   return sorted;
 }
 
-}  // namespace
-
 bool SortedRun::is_in_erased_range(std::string_view key) const {
   return std::ranges::any_of(erased_ranges,
                              [&](const kv::KeyRange& range) { return range.contains(key); });
@@ -73,10 +73,7 @@ std::shared_ptr<const SortedRun> sort_batch(std::string_view batch) {
       std::erase_if(writes, [&](const kv::Write& earlier) { return range.contains(earlier.key); });
     }
   });
-  if (std::ranges::adjacent_find(writes, std::greater_equal(), &kv::Write::key) == writes.end()) {
-    return run;  // Bulk loads arrive sorted.
-  }
-  writes = sort_last_writes(writes);
+  writes = sort_last_writes(std::move(writes));
   return run;
 }
 

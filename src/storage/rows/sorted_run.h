@@ -24,6 +24,8 @@ struct SortedRun {
 // Runs in order of precedence: newest first.
 using RunList = std::vector<std::shared_ptr<const SortedRun>>;
 
+// Returns the last of `writes` for each key, in key order.
+std::vector<kv::Write> sort_last_writes(std::vector<kv::Write> writes);
 std::shared_ptr<const SortedRun> sort_batch(std::string_view batch);
 
 // Yields the newest write of each key in a list of runs, in key order. A write that a newer run's

@@ -2,14 +2,13 @@
 
 #include <absl/container/inlined_vector.h>
 #include <absl/hash/hash.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
-#include <new>
 #include <utility>
 
 #include "base/check.h"
+#include "storage/io/mapped_memory.h"
 
 namespace interlock::storage {
 namespace {
@@ -29,19 +28,6 @@ std::shared_ptr<const SortedRun> merge_sorted_runs(
   return merged;
 }
 
-// A buffer that a range erasure seals is nearly empty. With malloc() it would take a huge page at
-// each end, and keep them for seconds after it is freed.
-std::shared_ptr<char> map_arena(std::size_t byte_count) {
-  constexpr std::size_t huge_page_bytes = std::size_t{2} << 20;
-  void* address =
-      mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) throw std::bad_alloc();
-  char* arena = static_cast<char*>(address);
-  if (byte_count > 2 * huge_page_bytes)
-    madvise(arena + huge_page_bytes, byte_count - 2 * huge_page_bytes, MADV_HUGEPAGE);
-  return {arena, [byte_count](char* mapping) { munmap(mapping, byte_count); }};
-}
-
 }  // namespace
 
 HashedKey::HashedKey(std::string_view bytes)
@@ -49,7 +35,7 @@ HashedKey::HashedKey(std::string_view bytes)
 
 WriteBuffer::WriteBuffer(std::size_t capacity)
     : capacity_(capacity),
-      arena_(map_arena(capacity + gap_bytes)),
+      arena_(map_memory(capacity + gap_bytes)),
       cache_offset_(capacity + gap_bytes) {
   CHECK(cache_offset_ < absent_row_size);
   shards_.fill(Shard(0, SlotHash(), SlotEqual{arena_.get()}));

@@ -10,7 +10,7 @@
 
 #include "base/serialization.h"
 #include "mirror/mirror_service.h"
-#include "storage/rows/rocksdb_row_store.h"
+#include "storage/runs/run_store.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace interlock::mirror {
@@ -26,8 +26,8 @@ class MalformedStreamTest : public storage::StorageFixture, public MirrorEnviron
   void discard_store(SiteId) override { is_discarded_ = true; }
   bool is_store_discarded(SiteId) const override { return is_discarded_; }
 
-  std::shared_ptr<kv::RowStore> open_store(SiteId, bool) override {
-    return storage::open_row_store(directory / "mirror", {.memory_bytes = 32 << 20},
+  std::shared_ptr<kv::MirrorStore> open_store(SiteId, bool) override {
+    return storage::open_run_store(directory / "mirror", {.memory_bytes = 32 << 20},
                                    get_post_function());
   }
 

@@ -16,7 +16,7 @@
 #include "base/serialization.h"
 #include "kv/write_batch.h"
 #include "site/change_filter.h"
-#include "storage/rows/rocksdb_row_store.h"
+#include "storage/runs/run_store.h"
 #include "support/memory_row_store.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -52,9 +52,9 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
   void discard_store(SiteId) override { is_discarded_ = true; }
   bool is_store_discarded(SiteId) const override { return is_discarded_; }
 
-  std::shared_ptr<kv::RowStore> open_store(SiteId, bool) override {
+  std::shared_ptr<kv::MirrorStore> open_store(SiteId, bool) override {
     if (!store_) {
-      store_ = storage::open_row_store(directory / "mirror", {.memory_bytes = 32 << 20},
+      store_ = storage::open_run_store(directory / "mirror", {.memory_bytes = 32 << 20},
                                        get_post_function());
     }
     return store_;
@@ -175,7 +175,7 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
       .own_site = 1, .checkpoint_log_bytes = 4 << 20, .max_copy_bytes = 1 << 20};
   MirrorSet views_{1, {1, 2}};
   Random id_random_{1};
-  std::shared_ptr<kv::RowStore> store_;
+  std::shared_ptr<kv::MirrorStore> store_;
   bool is_discarded_ = false;
   std::optional<SiteMirror> mirror_;
 

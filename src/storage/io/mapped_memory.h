@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+namespace interlock::storage {
+
+// Returns `byte_count` zero bytes, whose pages take memory only once they are written. With
+// malloc(), a nearly empty block would take a huge page at each end, and keep them for seconds
+// after it is freed.
+std::shared_ptr<char> map_memory(std::size_t byte_count);
+
+}  // namespace interlock::storage
