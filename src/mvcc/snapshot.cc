@@ -51,8 +51,9 @@ Snapshot::SpanChanges Snapshot::collect_changes(
 
 std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
   VersionList::Matches versions;
-  sources_.prepares->find_versions(span, versions);
-  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(span, versions);
+  const HashedSpan hashed(span);
+  sources_.prepares->find_versions(hashed, versions);
+  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(hashed, versions);
   auto [changes, erased_ranges] =
       collect_changes(span, versions, std::bind_front(&Snapshot::is_conflict, this));
   changes.insert(changes.end(), erased_ranges.begin(), erased_ranges.end());
@@ -62,7 +63,8 @@ std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
 Snapshot::SpanChanges Snapshot::find_visible_changes(KeySpan span) const {
   if (is_live()) return {};
   VersionList::Matches versions;
-  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(span, versions);
+  const HashedSpan hashed(span);
+  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(hashed, versions);
   return collect_changes(span, versions, [this](const Version& version) {
     return version.timestamp <= point_.timestamp && version.entry <= sources_.entry_count;
   });

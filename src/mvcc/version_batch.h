@@ -1,12 +1,12 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,6 +19,21 @@
 
 namespace interlock::mvcc {
 
+// A version of more bytes sorts its own keys once, instead of entering the index of each list.
+inline constexpr std::size_t max_small_version_bytes = std::size_t{128} << 10;
+
+std::uint32_t hash_changed_key(std::string_view key);
+
+// The keys that a version changes, as an index needs them. The writer computes this while the keys
+// are in its CPU caches, and once for a prepare and its commit.
+struct KeyHashes {
+  // The arguments are as in kv::SealedWrites.
+  KeyHashes(std::string_view writes, std::string_view locks);
+
+  absl::InlinedVector<std::uint32_t, 6> hashes;
+  bool is_wide = false;  // It is large or erases a range, so any search must return it.
+};
+
 // One transaction's writes at one site, as they were logged.
 struct WriteSet {
   TransactionId id;
@@ -27,6 +42,7 @@ struct WriteSet {
   // The log entries of its prepare and its decision, as the VersionStore counts them.
   std::uint64_t prepare_entry = 0;
   mutable std::atomic<std::uint64_t> decision_entry = UINT64_MAX;
+  KeyHashes keys{sealed.writes, sealed.locks};
 };
 
 // The keys in [begin, end), or the single key `begin` if `end` is empty.
@@ -61,16 +77,17 @@ struct Version {
     DecodingState() = default;
     DecodingState(const DecodingState& /*other*/) noexcept {}
     DecodingState& operator=(const DecodingState&) = delete;
+    ~DecodingState() { delete contents.load(std::memory_order_relaxed); }
 
-    std::once_flag flag;
-    std::atomic<bool> is_finished = false;
-    std::unique_ptr<VersionContents> contents;
+    std::atomic<const VersionContents*> contents = nullptr;
   };
 
   const VersionContents& get_contents() const;
-  // Visits the changed keys without decoding the version. Returns false if it erases a range too.
-  bool visit_keys(absl::FunctionRef<void(std::string_view key)> visitor) const;
+  bool is_decoded() const { return decoding.contents != nullptr; }
+  // Visits the changed keys without decoding the version.
+  void visit_keys(absl::FunctionRef<void(std::string_view key)> visitor) const;
   std::size_t get_byte_count() const { return writes.size() + locks.size(); }
+  bool is_large() const { return get_byte_count() > max_small_version_bytes; }
 
   TransactionId id;
   LogicalTime vote;
@@ -87,27 +104,40 @@ struct Version {
 // The commits, or the prepares, of one log entry. Immutable and thread-safe once it is sealed.
 class VersionBatch {
  public:
+  struct KeyReference {
+    std::uint32_t hash;
+    std::uint32_t version_index;
+  };
+
   void add_shared(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
   // Copying small versions lets the caller free them while they are still in the CPU caches.
-  void add_copy(const Version& version);
-  // Call it after the last version is added.
-  void seal(std::uint64_t entry = 0);
+  void add_copy(const Version& version, const KeyHashes& keys);
   // Moves the versions to a batch without spare capacity. This one keeps its buffers for the next.
   std::shared_ptr<const VersionBatch> take_sealed_batch(std::uint64_t entry);
+  void clear();
 
   const std::vector<Version>& get_versions() const { return versions_; }
-  LogicalTime get_min_vote() const { return min_vote_; }
-  LogicalTime get_max_timestamp() const { return max_timestamp_; }
-  std::size_t get_byte_count() const { return byte_count_; }
+  // These two cover all versions between them.
+  const std::vector<KeyReference>& get_keys() const { return keys_; }
+  const std::vector<std::uint32_t>& get_wide_indexes() const { return wide_indexes_; }
+  LogicalTime get_min_vote() const { return totals_.min_vote; }
+  LogicalTime get_max_timestamp() const { return totals_.max_timestamp; }
+  std::size_t get_byte_count() const { return totals_.byte_count; }
 
  private:
-  void add_version(Version version);
+  struct Totals {
+    LogicalTime min_vote = UINT64_MAX;
+    LogicalTime max_timestamp = 0;
+    std::size_t byte_count = 0;
+  };
+
+  void add_version(Version version, const KeyHashes& keys);
 
   std::vector<Version> versions_;
+  std::vector<KeyReference> keys_;
+  std::vector<std::uint32_t> wide_indexes_;
   std::string copies_;
-  LogicalTime min_vote_ = UINT64_MAX;
-  LogicalTime max_timestamp_ = 0;
-  std::size_t byte_count_ = 0;
+  Totals totals_;
 };
 
 }  // namespace interlock::mvcc

@@ -1,34 +1,37 @@
 #include "mvcc/version_list.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
-#include "base/hash.h"
 #include "kv/key_space_set.h"
 #include "kv/query_meter.h"
 
 namespace interlock::mvcc {
 namespace {
 
-bool is_large(const Version& version) { return version.get_byte_count() > std::size_t{128} << 10; }
+constexpr std::size_t min_bucket_count = 256;
 
-std::uint32_t hash_key(std::string_view key) { return static_cast<std::uint32_t>(hash_bytes(key)); }
+std::size_t count_small_bytes(const VersionBatch& batch) {
+  std::size_t byte_count = batch.get_byte_count();
+  for (const std::uint32_t index : batch.get_wide_indexes()) {
+    const Version& version = batch.get_versions()[index];
+    if (version.is_large()) byte_count -= version.get_byte_count();
+  }
+  return byte_count;
+}
 
 }  // namespace
 
 void VersionList::add_batch(std::shared_ptr<const VersionBatch> batch) {
   CHECK(!is_closed_);
   const std::lock_guard lock(batches_mutex_);
-  std::size_t byte_count = 0;
-  for (const Version& version : batch->get_versions()) {
-    if (is_large(version)) {
-      large_versions_.push_back(&version);
-      has_large_versions_ = true;
-    } else {
-      byte_count += version.get_byte_count();
-    }
+  for (const std::uint32_t index : batch->get_wide_indexes()) {
+    if (!batch->get_versions()[index].is_large()) continue;
+    large_versions_.push_back(&batch->get_versions()[index]);
+    has_large_versions_ = true;
   }
-  unindexed_bytes_ += byte_count;
+  unindexed_bytes_ += count_small_bytes(*batch);
   batches_.push_back(std::move(batch));
   batch_count_ = batches_.size();
 }
@@ -44,58 +47,63 @@ std::size_t VersionList::get_unindexed_bytes(
   if (!has_large_versions_) return byte_count;
   const std::lock_guard lock(batches_mutex_);
   for (const Version* version : large_versions_) {
-    if (!version->decoding.is_finished && is_read(*version))
-      byte_count += version->get_byte_count();
+    if (!version->is_decoded() && is_read(*version)) byte_count += version->get_byte_count();
   }
   return byte_count;
 }
 
-void VersionList::find_versions(KeySpan span, Matches& matches) const {
+void VersionList::find_versions(const HashedSpan& span, Matches& matches) const {
   const bool is_closed = is_closed_;  // If so, the index is final after its update.
   if (batch_count_ == 0) return;
   update_index();
   if (!span.end.empty()) return find_range(span, matches);
-  if (is_closed) return find_key(span.begin, matches);
+  if (is_closed) return find_key(span.hash, matches);
   const std::shared_lock lock(index_mutex_);
-  find_key(span.begin, matches);
+  find_key(span.hash, matches);
 }
 
 void VersionList::update_index() const {
   if (indexed_batch_count_ == batch_count_) return;
   const kv::QueryMeter::Scope unmetered(nullptr);  // The index outlives the statement.
   const std::lock_guard lock(index_mutex_);
-  const Batches batches = list_batches(indexed_batch_count_);
+  std::size_t batch_count = indexed_batch_count_;
+  absl::InlinedVector<const VersionBatch*, 32> batches;
+  for (const std::lock_guard batches_lock(batches_mutex_); batch_count < batches_.size();)
+    batches.push_back(batches_[batch_count++].get());
   std::size_t byte_count = 0;
-  for (const auto& batch : batches) {
-    for (const Version& version : batch->get_versions()) {
-      index_version(version);
-      if (!is_large(version)) byte_count += version.get_byte_count();
-    }
+  for (const VersionBatch* batch : batches) {
+    index_batch(*batch);
+    byte_count += count_small_bytes(*batch);
   }
   unindexed_bytes_ -= byte_count;
-  indexed_batch_count_ += batches.size();
+  indexed_batch_count_ = batch_count;
 }
 
-void VersionList::index_version(const Version& version) const {
-  const auto ordinal = static_cast<std::uint32_t>(index_.versions.size());
-  index_.versions.push_back(&version);
-  const auto add_key = [&](std::string_view key) {
-    std::uint32_t& last_posting = index_.last_postings[hash_key(key)];
-    index_.postings.push_back({ordinal, last_posting});
-    last_posting = index_.postings.size() - 1;
-    index_.key_spaces[kv::get_key_space(key)].unsorted_keys.emplace_back(key, ordinal);
-  };
-  if (is_large(version) || !version.visit_keys(add_key)) index_.wide_versions.push_back(ordinal);
+// It reads neither a version nor its writes, which are in another processor's caches.
+void VersionList::index_batch(const VersionBatch& batch) const {
+  const auto first_ordinal = static_cast<std::uint32_t>(index_.versions.size());
+  for (const Version& version : batch.get_versions()) index_.versions.push_back(&version);
+  for (const std::uint32_t index : batch.get_wide_indexes())
+    index_.wide_versions.push_back(first_ordinal + index);
+  std::size_t posting = index_.postings.size();
+  for (const auto& [hash, index] : batch.get_keys())
+    index_.postings.push_back({hash, first_ordinal + index});
+  std::vector<std::uint32_t>& buckets = index_.last_postings;
+  if (buckets.size() < index_.postings.size()) {
+    buckets.assign(std::max(4 * std::bit_ceil(index_.postings.size()), min_bucket_count), 0);
+    posting = 1;
+  }
+  for (; posting < index_.postings.size(); ++posting) {
+    Posting& added = index_.postings[posting];
+    added.previous_posting = std::exchange(buckets[added.hash & (buckets.size() - 1)], posting);
+  }
 }
 
-void VersionList::find_key(std::string_view key, Matches& matches) const {
+void VersionList::find_key(std::uint32_t hash, Matches& matches) const {
   Ordinals ordinals;
-  if (const auto last = index_.last_postings.find(hash_key(key));
-      last != index_.last_postings.end()) {
-    for (std::uint32_t posting = last->second; posting != 0;
-         posting = index_.postings[posting].previous_posting) {
-      ordinals.push_back(index_.postings[posting].ordinal);
-    }
+  for (std::uint32_t posting = index_.last_postings[hash & (index_.last_postings.size() - 1)];
+       posting != 0; posting = index_.postings[posting].previous_posting) {
+    if (index_.postings[posting].hash == hash) ordinals.push_back(index_.postings[posting].ordinal);
   }
   append_matches(ordinals, matches);
 }
@@ -104,6 +112,14 @@ void VersionList::find_range(KeySpan span, Matches& matches) const {
   Ordinals ordinals;
   const std::uint64_t last_key_space = kv::get_key_space(span.end);
   const std::lock_guard lock(index_mutex_);
+  while (index_.listed_version_count < index_.versions.size()) {
+    const std::uint32_t ordinal = index_.listed_version_count++;
+    if (index_.versions[ordinal]->is_large()) continue;
+    const kv::QueryMeter::Scope unmetered(nullptr);
+    index_.versions[ordinal]->visit_keys([&](std::string_view key) {
+      index_.key_spaces[kv::get_key_space(key)].unsorted_keys.emplace_back(key, ordinal);
+    });
+  }
   for (auto entry = index_.key_spaces.lower_bound(kv::get_key_space(span.begin));
        entry != index_.key_spaces.end() && entry->first <= last_key_space; ++entry) {
     auto& [unsorted_keys, sorted_keys] = entry->second;

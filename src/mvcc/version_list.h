@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
@@ -18,8 +17,15 @@
 
 namespace interlock::mvcc {
 
+// A span, and hash_changed_key() of its first key, which one search computes once for all lists.
+struct HashedSpan : KeySpan {
+  explicit HashedSpan(KeySpan span) : KeySpan(span), hash(hash_changed_key(begin)) {}
+
+  std::uint32_t hash;
+};
+
 // An append-only list of batches with an index by key. The writer only appends a pointer. Readers
-// extend the index, and share it, so a list that nobody reads is never decoded. Thread-safe, with
+// extend the index from the batches' hashes, and share it. Thread-safe, with
 // one writer. Appending never waits for a reader's indexing.
 class VersionList {
  public:
@@ -34,17 +40,18 @@ class VersionList {
   Batches list_batches(std::size_t first_index = 0) const;
   // Appends, in log order, the versions that change `span`, and possibly others. They are valid as
   // long as this object.
-  void find_versions(KeySpan span, Matches& matches) const;
-  // Returns the size of the versions that the next search must index, and of the large ones
-  // that are not decoded although `is_read` accepts them.
+  void find_versions(const HashedSpan& span, Matches& matches) const;
+  // Returns the size of the versions that the next search must index, and of the large ones that
+  // are not decoded although `is_read` accepts them.
   std::size_t get_unindexed_bytes(absl::FunctionRef<bool(const Version&)> is_read) const;
 
  private:
   using Ordinals = absl::InlinedVector<std::uint32_t, 8>;  // Indexes into Index::versions.
 
   struct Posting {
+    std::uint32_t hash;
     std::uint32_t ordinal;
-    std::uint32_t previous_posting;  // With the same hash; 0 ends the chain.
+    std::uint32_t previous_posting;  // In the same bucket; 0 ends the chain.
   };
   // Most key spaces are never scanned, so their keys stay unsorted.
   struct KeySpaceIndex {
@@ -53,17 +60,17 @@ class VersionList {
   };
   struct Index {
     std::vector<const Version*> versions;
-    absl::flat_hash_map<std::uint32_t, std::uint32_t> last_postings;  // By the hash of a key.
+    std::vector<std::uint32_t> last_postings;  // By bucket: the low bits of a hash.
     std::vector<Posting> postings{1};
+    Ordinals wide_versions;  // Every search returns these; see KeyHashes.
+    // Only a search for a range extends this, which then has the first `listed_version_count`.
     absl::btree_map<std::uint64_t, KeySpaceIndex> key_spaces;
-    // Every search returns these: large versions, which sort their own keys once for all lists, and
-    // those that erase a range.
-    Ordinals wide_versions;
+    std::size_t listed_version_count = 0;
   };
 
   void update_index() const;
-  void index_version(const Version& version) const;
-  void find_key(std::string_view key, Matches& matches) const;
+  void index_batch(const VersionBatch& batch) const;
+  void find_key(std::uint32_t hash, Matches& matches) const;
   void find_range(KeySpan span, Matches& matches) const;
   void append_matches(Ordinals& ordinals, Matches& matches) const;
 

@@ -24,9 +24,8 @@ void VersionStore::add_prepare(TransactionId id, LogicalTime vote, kv::SealedWri
   std::shared_ptr<const WriteSet>& writes = prepares_[id];
   CHECK(writes == nullptr);
   writes = std::make_shared<WriteSet>(id, vote, std::move(sealed), entry_count_ + 1);
-  PrepareBatch& prepared = prepare_batches_[entry_count_ + 1];
-  prepared.batch->add_shared(writes, 0);
-  ++prepared.undecided_count;
+  entry_prepares_.add_shared(writes, 0);
+  ++prepare_batches_[entry_count_ + 1].undecided_count;
   undecided_votes_.insert(undecided_votes_.end(), vote);
 }
 
@@ -50,12 +49,13 @@ void VersionStore::commit_prepared(TransactionId id, LogicalTime timestamp,
   if (sealed.writes.size() >= large_batch_bytes)
     return add_large_commit(std::move(writes), timestamp);
   add_small_commit({id, writes->vote, timestamp, sealed.writes,
-                    counter_writes.empty() ? std::string_view() : sealed.locks});
+                    counter_writes.empty() ? std::string_view() : sealed.locks},
+                   writes->keys);
 }
 
 void VersionStore::commit_writes(TransactionId id, LogicalTime timestamp, std::string writes) {
   if (writes.size() < large_batch_bytes)
-    return add_small_commit({id, timestamp, timestamp, writes});
+    return add_small_commit({id, timestamp, timestamp, writes}, {writes, {}});
   add_large_commit(std::make_shared<WriteSet>(id, timestamp, kv::SealedWrites{std::move(writes)}),
                    timestamp);
 }
@@ -73,10 +73,10 @@ void VersionStore::apply_entry_writes() {
   entry_writes_.reserve(expected_bytes);
 }
 
-void VersionStore::add_small_commit(const Version& version) {
+void VersionStore::add_small_commit(const Version& version, const KeyHashes& keys) {
   entry_writes_ += version.writes;
   if (entry_writes_.size() >= max_merged_bytes) apply_entry_writes();
-  entry_commits_.add_copy(version);
+  entry_commits_.add_copy(version, keys);
 }
 
 void VersionStore::add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp) {
@@ -114,8 +114,8 @@ void VersionStore::finish_entry(LogicalTime closed_timestamp,
 
 void VersionStore::seal_entry() {
   const auto prepared = prepare_batches_.find(++entry_count_);
-  if (prepared == prepare_batches_.end()) return;
-  prepared->second.batch->seal(entry_count_);
+  if (prepared == prepare_batches_.end()) return entry_prepares_.clear();
+  prepared->second.batch = entry_prepares_.take_sealed_batch(entry_count_);
   if (!epochs_.empty()) prepare_list_->add_batch(prepared->second.batch);
 }
 
@@ -196,6 +196,7 @@ void VersionStore::reset(LogicalTime timestamp) {
   has_started_ = false;
   prepares_.clear();
   prepare_batches_.clear();
+  entry_prepares_.clear();
   undecided_votes_.clear();
   clock_sample_ = {};
   closed_timestamp_ = max_timestamp_ = 0;

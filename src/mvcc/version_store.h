@@ -116,14 +116,14 @@ class VersionStore {
   };
 
   struct PrepareBatch {
-    std::shared_ptr<VersionBatch> batch = std::make_shared<VersionBatch>();
+    std::shared_ptr<const VersionBatch> batch;  // Null until its entry ends.
     std::size_t undecided_count = 0;
   };
 
   // Counts a prepare as decided by the current entry.
   std::shared_ptr<const WriteSet> take_prepare(TransactionId id);
   void apply_entry_writes();
-  void add_small_commit(const Version& version);
+  void add_small_commit(const Version& version, const KeyHashes& keys);
   void add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
   void add_batch(const std::shared_ptr<const VersionBatch>& batch);
   void seal_entry();
@@ -148,6 +148,7 @@ class VersionStore {
 
   // Of the current entry.
   std::string entry_writes_;
+  VersionBatch entry_prepares_;
   VersionBatch entry_commits_;
 
   bool has_started_ = false;
