@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "kv/compression.h"
+#include "proto/records.pb.h"
 
 namespace interlock::mirror {
 namespace {
@@ -80,7 +81,8 @@ bool SiteMirror::restore_checkpoint() {
     for (const std::string& encoded : state.prepares()) {
       proto::PrepareRecord prepare;
       decode_message(encoded, prepare);
-      add_prepare(prepare);
+      add_prepare({RecordView::Kind::prepare, TransactionId{prepare.transaction_id()},
+                   prepare.vote_time(), prepare.writes(), prepare.locks()});
     }
     versions_->finish_entry(0, {}, environment_.get_time());
   }
@@ -130,82 +132,70 @@ void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
   if (verdict == StreamReader::Verdict::broken) start_subscription();
   if (verdict != StreamReader::Verdict::accepted) return;
 
-  google::protobuf::Arena arena;
-  auto& entry = *google::protobuf::Arena::CreateMessage<proto::EntryPayload>(&arena);
-  decode_message(batch.entry(), entry);
   if (batch.kind() != proto::ChangeBatch::CHANGES) {
-    for (const proto::Record& record : entry.records())
-      listed_prepares_.push_back(record.prepare());
+    listed_prepares_ += batch.entry();
     if (batch.kind() == proto::ChangeBatch::LAST_PREPARES) apply_start_point(batch);
   } else if (batch.has_position()) {
-    apply_changes(batch, entry);
+    apply_changes(batch);
   }
   if (reader_->needs_acknowledgement()) send_subscription();
 }
 
-void SiteMirror::apply_changes(const proto::ChangeBatch& batch, proto::EntryPayload& entry) {
+void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {
+  if (batch.lacks_versions()) versions_->discard_history(batch.max_timestamp());
+  EntryTimestamps timestamps;
+  visit_records(batch.entry(), timestamps, [&](const RecordView& record) {
+    if (batch.lacks_versions() && record.kind == RecordView::Kind::commit) {
+      copier_->record_writes(record.writes);
+      versions_->apply_unversioned_writes(std::string(record.writes));
+    } else {
+      apply_record(record, batch.max_timestamp());
+    }
+  });
   const TimePoint now = environment_.get_time();
-  if (entry.closed_timestamp() > versions_->get_closed_timestamp()) {
+  if (timestamps.closed_timestamp > versions_->get_closed_timestamp()) {
     // The source may overstate the age, but it closed the previous timestamp earlier.
     const TimePoint closed_time = std::min(now, reader_->get_closed_time(batch));
     status_.closed_time = versions_->get_closed_timestamp() == 0
                               ? closed_time
                               : std::max(status_.closed_time, closed_time);
     status_.one_way_delay = reader_->get_one_way_delay();
-    versions_->set_clock_sample({entry.closed_timestamp(), status_.closed_time});
+    versions_->set_clock_sample({timestamps.closed_timestamp, status_.closed_time});
   }
   versions_->set_log_index(batch.position().index());
-  if (batch.lacks_versions()) versions_->discard_history(batch.max_timestamp());
-  for (proto::Record& record : *entry.mutable_records()) {
-    if (batch.lacks_versions() && record.has_commit()) {
-      copier_->record_writes(record.commit().writes());
-      versions_->apply_unversioned_writes(std::move(*record.mutable_commit()->mutable_writes()));
-    } else {
-      apply_record(record, batch.max_timestamp());
-    }
-  }
-  const auto& held = entry.held_timestamps();
-  versions_->finish_entry(entry.closed_timestamp(),
-                          {held.data(), static_cast<std::size_t>(held.size())}, now);
+  versions_->finish_entry(timestamps.closed_timestamp, timestamps.held_timestamps, now);
   versions_->take_garbage();
   position_ = batch.position();
   unsaved_bytes_ += batch.log_bytes();
 }
 
-void SiteMirror::apply_record(proto::Record& record, LogicalTime max_timestamp) {
+void SiteMirror::apply_record(const RecordView& record, LogicalTime max_timestamp) {
   // A commit of cluster version 1 logged no timestamp.
-  const auto resolve_timestamp = [&](LogicalTime timestamp) {
-    if (timestamp != 0) return timestamp;
+  const auto resolve_timestamp = [&] {
+    if (record.time != 0) return record.time;
     versions_->discard_history(max_timestamp);
     return max_timestamp;
   };
-  if (record.has_prepare()) return add_prepare(*record.mutable_prepare());
-  if (record.has_commit()) {
-    proto::CommitRecord& commit = *record.mutable_commit();
-    copier_->record_writes(commit.writes());
-    return versions_->commit_writes(TransactionId{commit.transaction_id()},
-                                    resolve_timestamp(commit.timestamp()),
-                                    std::move(*commit.mutable_writes()));
+  if (record.kind == RecordView::Kind::prepare) return add_prepare(record);
+  if (record.kind == RecordView::Kind::commit) {
+    copier_->record_writes(record.writes);
+    return versions_->commit_writes(record.id, resolve_timestamp(), std::string(record.writes));
   }
-  const proto::DecisionRecord& decision = record.decision();
-  const TransactionId id{decision.transaction_id()};
-  const auto prepare = versions_->get_prepares().find(id);
+  const auto prepare = versions_->get_prepares().find(record.id);
   if (prepare == versions_->get_prepares().end()) return;  // It writes no mirrored row.
-  if (!decision.is_committed()) return versions_->abort_prepared(id);
-  copier_->record_writes(decision.counter_writes());
+  if (!record.is_committed) return versions_->abort_prepared(record.id);
+  copier_->record_writes(record.writes);
   copier_->record_writes(prepare->second->sealed.writes);
-  versions_->commit_prepared(id, resolve_timestamp(decision.timestamp()),
-                             decision.counter_writes());
+  versions_->commit_prepared(record.id, resolve_timestamp(), record.writes);
 }
 
-void SiteMirror::add_prepare(proto::PrepareRecord& prepare) {
-  if (versions_->get_prepares().contains(TransactionId{prepare.transaction_id()})) {
+void SiteMirror::add_prepare(const RecordView& prepare) {
+  if (versions_->get_prepares().contains(prepare.id)) {
     throw_error(error_code::data_corrupted, "transaction_id={} is prepared twice",
-                prepare.transaction_id());
+                to_integer(prepare.id));
   }
-  versions_->add_prepare(
-      TransactionId{prepare.transaction_id()}, prepare.vote_time(),
-      {std::move(*prepare.mutable_writes()), std::move(*prepare.mutable_locks())});
+  versions_->add_prepare(prepare.id, prepare.time,
+                         {std::string(prepare.writes), std::string(prepare.locks)});
 }
 
 // The prepares of earlier subscriptions lack the writes to key spaces that were added since.
@@ -221,7 +211,9 @@ void SiteMirror::apply_start_point(const proto::ChangeBatch& batch) {
   while (!versions_->get_prepares().empty()) {
     versions_->abort_prepared(versions_->get_prepares().begin()->first);
   }
-  for (proto::PrepareRecord& prepare : std::exchange(listed_prepares_, {})) add_prepare(prepare);
+  EntryTimestamps timestamps;
+  visit_records(std::exchange(listed_prepares_, {}), timestamps,
+                [this](const RecordView& prepare) { add_prepare(prepare); });
   versions_->set_log_index(batch.position().index());
   versions_->finish_entry(0, {}, environment_.get_time());
   position_ = batch.position();

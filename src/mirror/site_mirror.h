@@ -3,14 +3,14 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <vector>
+#include <string>
 
 #include "base/lifetime.h"
 #include "base/random.h"
+#include "mirror/entry_format.h"
 #include "mirror/mirror_service.h"
 #include "mirror/row_copier.h"
 #include "mirror/stream_reader.h"
-#include "proto/records.pb.h"
 
 namespace interlock::mirror {
 
@@ -40,10 +40,10 @@ class SiteMirror {
   // Call it after each batch and each page.
   void follow_progress();
   void receive_batch(const proto::ChangeBatch& batch);
-  void apply_changes(const proto::ChangeBatch& batch, proto::EntryPayload& entry);
-  void apply_record(proto::Record& record, LogicalTime max_timestamp);
+  void apply_changes(const proto::ChangeBatch& batch);
+  void apply_record(const RecordView& record, LogicalTime max_timestamp);
   void apply_start_point(const proto::ChangeBatch& batch);
-  void add_prepare(proto::PrepareRecord& prepare);
+  void add_prepare(const RecordView& prepare);
   // Stops copying until a checkpoint has the current copies, and all other rows are erased.
   void schedule_erasure();
   void continue_copy();
@@ -62,7 +62,7 @@ class SiteMirror {
   NodeId source_node_ = 0;
   proto::Subscription::Urgency urgency_ = proto::Subscription::ACTIVE;
   std::optional<StreamReader> reader_;
-  std::vector<proto::PrepareRecord> listed_prepares_;  // Of the subscription's start point.
+  std::string listed_prepares_;  // An entry with those of the subscription's start point.
 
   std::shared_ptr<kv::MirrorStore> rows_;  // Null until a table is mirrored.
   std::optional<RowCopier> copier_;

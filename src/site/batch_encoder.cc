@@ -1,8 +1,7 @@
 #include "site/batch_encoder.h"
 
-#include <algorithm>
+#include <utility>
 
-#include "base/serialization.h"
 #include "kv/compression.h"
 #include "site/change_filter.h"
 
@@ -15,8 +14,8 @@ constexpr Duration cache_duration = 10s;
 
 }  // namespace
 
-EncodedEntry encode_entry(const proto::EntryPayload& entry, bool may_compress) {
-  EncodedEntry encoded{serialize_message(entry), 0, entry.closed_timestamp()};
+EncodedEntry encode_entry(std::string entry, bool may_compress) {
+  EncodedEntry encoded{std::move(entry)};
   if (may_compress) encoded.uncompressed_bytes = kv::compress_bytes(encoded.bytes);
   return encoded;
 }
@@ -31,11 +30,12 @@ EncodedEntry BatchEncoder::encode_entries(
   for (const CachedBatch& cached : cache_) {
     if (cached.request == request && cached.key_spaces == key_spaces) return cached.entry;
   }
-  proto::EntryPayload entry = filter_entries(payloads, key_spaces);
-  if (request.lacks_versions) merge_transactions(entry);
-  entry.set_closed_timestamp(
-      std::max<LogicalTime>(entry.closed_timestamp(), request.closed_timestamp));
-  EncodedEntry encoded = encode_entry(entry, request.may_compress);
+  mirror::EntryTimestamps timestamps{request.closed_timestamp};
+  std::string entry = filter_entries(payloads, key_spaces, timestamps);
+  if (request.lacks_versions) entry = merge_transactions(entry);
+  mirror::append_timestamps(entry, timestamps);
+  EncodedEntry encoded = encode_entry(std::move(entry), request.may_compress);
+  encoded.closed_timestamp = timestamps.closed_timestamp;
   if (encoded.bytes.size() >= min_cached_batch_bytes && request.closed_timestamp == 0) {
     cached_bytes_ += encoded.bytes.size();
     cache_.push_back({request, key_spaces, now + cache_duration, encoded});

@@ -10,7 +10,6 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "kv/key_space_set.h"
-#include "proto/records.pb.h"
 
 namespace interlock::site {
 
@@ -21,7 +20,7 @@ struct EncodedEntry {
   LogicalTime closed_timestamp = 0;
 };
 
-EncodedEntry encode_entry(const proto::EntryPayload& entry, bool may_compress);
+EncodedEntry encode_entry(std::string entry, bool may_compress);
 
 // Turns log entries into batches of the change stream. During a bulk load the readers are at
 // different positions, so it keeps the large batches for those that come later. Not thread-safe.

@@ -5,136 +5,135 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
-#include "base/serialization.h"
-#include "kv/write_batch.h"
-#include "site/replicated_state.h"
+#include "kv/wire_format.h"
+#include "kv/write_reader.h"
+#include "proto/records.pb.h"
 
 namespace interlock::site {
 namespace {
 
 constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
-// Merged records stay small enough for the row cache, and a bulk load keeps its sorted one.
+// A reader copies a record once before it applies it, so merged ones should fit its CPU caches.
 constexpr std::size_t max_merged_record_bytes = std::size_t{128} << 10;
 
-std::string filter_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces) {
-  bool covers_all = true;
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    covers_all = covers_all && kv::covers_keys(key_spaces, write.key);
-  });
-  if (covers_all) return std::string(writes);
-  std::string result;
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (!kv::covers_keys(key_spaces, write.key)) return;
-    if (result.empty()) result.reserve(writes.size());
-    kv::append_write(result, write);
-  });
-  return result;
-}
+using RecordKind = mirror::RecordView::Kind;
 
-std::string filter_reservations(std::string_view encoded_locks, const kv::KeySpaceSet& key_spaces) {
-  proto::LoggedLocks locks;
-  CHECK(parse_message(encoded_locks, locks));
-  proto::LoggedLocks result;
-  for (proto::Reservation& reservation : *locks.mutable_reservations()) {
-    if (kv::covers_keys(key_spaces, reservation.key())) {
-      *result.add_reservations() = std::move(reservation);
+class RecordFilter {
+ public:
+  explicit RecordFilter(const kv::KeySpaceSet& key_spaces)
+      : key_spaces_(key_spaces.begin(), key_spaces.end()) {}
+
+  // Appends nothing for a prepare or commit that does not concern the key spaces.
+  void append_record(mirror::RecordView record, std::string& entry) {
+    record.writes = filter_writes(record.writes);
+    record.locks = filter_reservations(record.locks);
+    if (record.kind == RecordKind::decision || !record.writes.empty() || !record.locks.empty())
+      mirror::append_record(entry, record);
+  }
+
+ private:
+  bool covers_key(std::string_view key) const {
+    return std::ranges::binary_search(key_spaces_, kv::get_key_space(key));
+  }
+
+  // The results of these two are valid until the next record.
+  std::string_view filter_writes(std::string_view writes) {
+    writes_.clear();
+    const char* kept_begin = writes.begin();  // Of the writes since the last omitted one.
+    for (std::string_view rest = writes; !rest.empty();) {
+      const char* write_begin = rest.begin();
+      if (covers_key(kv::consume_write(rest).key)) continue;
+      writes_.append(std::exchange(kept_begin, rest.begin()), write_begin);
     }
+    return kept_begin == writes.begin() ? writes : writes_.append(kept_begin, writes.end());
   }
-  return serialize_message(result);
-}
 
-void add_prepare(std::uint64_t id, LogicalTime vote, std::string_view writes,
-                 std::string_view locks, const kv::KeySpaceSet& key_spaces,
-                 proto::EntryPayload& output) {
-  proto::PrepareRecord prepare;
-  prepare.set_transaction_id(id);
-  prepare.set_vote_time(vote);
-  prepare.set_writes(filter_writes(writes, key_spaces));
-  prepare.set_locks(filter_reservations(locks, key_spaces));
-  if (prepare.writes().empty() && prepare.locks().empty()) return;
-  *output.add_records()->mutable_prepare() = std::move(prepare);
-}
-
-void add_record(const proto::Record& record, const kv::KeySpaceSet& key_spaces,
-                proto::EntryPayload& output) {
-  if (record.has_prepare()) {
-    const proto::PrepareRecord& prepare = record.prepare();
-    add_prepare(prepare.transaction_id(), prepare.vote_time(), prepare.writes(), prepare.locks(),
-                key_spaces, output);
-  } else if (record.has_decision()) {
-    proto::DecisionRecord& decision = *output.add_records()->mutable_decision();
-    decision = record.decision();
-    decision.set_counter_writes(filter_writes(decision.counter_writes(), key_spaces));
-  } else if (record.has_commit()) {
-    std::string writes = filter_writes(record.commit().writes(), key_spaces);
-    if (writes.empty()) return;
-    proto::CommitRecord& commit = *output.add_records()->mutable_commit();
-    commit.set_transaction_id(record.commit().transaction_id());
-    commit.set_timestamp(record.commit().timestamp());
-    commit.set_writes(std::move(writes));
+  std::string_view filter_reservations(std::string_view locks) {
+    constexpr int field_number = proto::LoggedLocks::kReservationsFieldNumber;
+    static_assert(proto::Reservation::kKeyFieldNumber == 1);
+    locks_.clear();
+    while (!locks.empty()) {
+      const kv::WireField field = kv::consume_wire_field(locks);
+      std::string_view reservation = field.bytes;
+      if (field.tag == kv::make_bytes_tag(field_number) &&
+          covers_key(kv::consume_wire_field(reservation).bytes)) {
+        kv::append_bytes_field(locks_, field_number, field.bytes);
+      }
+    }
+    return locks_;
   }
-}
+
+  const std::vector<std::uint64_t> key_spaces_;
+  std::string writes_;
+  std::string locks_;
+};
 
 }  // namespace
 
-proto::EntryPayload filter_entries(std::span<const std::shared_ptr<const std::string>> payloads,
-                                   const kv::KeySpaceSet& key_spaces) {
-  proto::EntryPayload output;
+std::string filter_entries(std::span<const std::shared_ptr<const std::string>> payloads,
+                           const kv::KeySpaceSet& key_spaces, mirror::EntryTimestamps& timestamps) {
+  std::size_t byte_count = 0;
+  for (const auto& payload : payloads) byte_count += payload->size();
+  std::string entry;
+  entry.reserve(byte_count);
+  RecordFilter filter(key_spaces);
   for (const auto& payload : payloads) {
-    google::protobuf::Arena arena;
-    const proto::EntryPayload& entry = *ReplicatedState::parse_entry(*payload, arena);
-    for (const proto::Record& record : entry.records()) add_record(record, key_spaces, output);
-    output.set_closed_timestamp(std::max(output.closed_timestamp(), entry.closed_timestamp()));
-    output.mutable_held_timestamps()->MergeFrom(entry.held_timestamps());
+    mirror::visit_records(*payload, timestamps, [&](const mirror::RecordView& record) {
+      filter.append_record(record, entry);
+    });
   }
-  return output;
+  return entry;
 }
 
-void merge_transactions(proto::EntryPayload& entry) {
-  google::protobuf::RepeatedPtrField<proto::Record> records;
-  records.Swap(entry.mutable_records());
-  std::string* merged = nullptr;
-  const auto append_writes = [&](const std::string& writes) {
-    if (writes.empty()) return;
-    if (merged == nullptr || merged->size() + writes.size() > max_merged_record_bytes) {
-      merged = entry.add_records()->mutable_commit()->mutable_writes();
-    }
-    kv::visit_stored_writes(writes,
-                            [&](const kv::Write& write) { kv::append_write(*merged, write); });
+std::string merge_transactions(std::string_view entry) {
+  std::string output;
+  output.reserve(entry.size());
+  std::string merged;
+  const auto finish_record = [&] {
+    if (!merged.empty()) mirror::append_record(output, {.writes = merged});
+    merged.clear();
   };
-  absl::flat_hash_map<std::uint64_t, const proto::PrepareRecord*> undecided_prepares;
-  for (proto::Record& record : records) {
-    if (record.has_prepare()) {
-      undecided_prepares[record.prepare().transaction_id()] = &record.prepare();
-    } else if (record.has_commit()) {
-      append_writes(record.commit().writes());
-    } else if (const auto prepare =
-                   undecided_prepares.extract(record.decision().transaction_id())) {
-      if (!record.decision().is_committed()) continue;
-      append_writes(record.decision().counter_writes());
-      append_writes(prepare.mapped()->writes());
+  const auto append_writes = [&](std::string_view writes) {
+    if (merged.size() + writes.size() > max_merged_record_bytes) finish_record();
+    kv::visit_stored_writes(writes,
+                            [&](const kv::Write& write) { kv::append_write(merged, write); });
+  };
+  std::vector<mirror::RecordView> prepares;
+  absl::flat_hash_map<TransactionId, std::size_t> undecided_indexes;  // Into `prepares`.
+  mirror::EntryTimestamps timestamps;
+  mirror::visit_records(entry, timestamps, [&](const mirror::RecordView& record) {
+    if (record.kind == RecordKind::prepare) {
+      undecided_indexes[record.id] = prepares.size();
+      prepares.push_back(record);
+    } else if (record.kind == RecordKind::commit) {
+      append_writes(record.writes);
+    } else if (const auto index = undecided_indexes.extract(record.id)) {
+      if (!record.is_committed) return;
+      append_writes(record.writes);
+      append_writes(prepares[index.mapped()].writes);
     } else {
       // The reader has its writes, which must keep their position among the others.
-      *entry.add_records() = std::move(record);
-      merged = nullptr;
+      finish_record();
+      mirror::append_record(output, record);
     }
-  }
-  for (proto::Record& record : records) {
-    if (record.has_prepare() && undecided_prepares.contains(record.prepare().transaction_id())) {
-      *entry.add_records() = std::move(record);
-    }
-  }
-}
-
-proto::EntryPayload filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
-                                    const kv::KeySpaceSet& key_spaces) {
-  proto::EntryPayload output;
-  for (const auto& prepare : prepares) {
-    add_prepare(to_integer(prepare->id), prepare->vote, prepare->sealed.writes,
-                prepare->sealed.locks, key_spaces, output);
+  });
+  finish_record();
+  for (const mirror::RecordView& prepare : prepares) {
+    if (undecided_indexes.contains(prepare.id)) mirror::append_record(output, prepare);
   }
   return output;
+}
+
+std::string filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
+                            const kv::KeySpaceSet& key_spaces) {
+  std::string entry;
+  RecordFilter filter(key_spaces);
+  for (const auto& prepare : prepares) {
+    filter.append_record({RecordKind::prepare, prepare->id, prepare->vote, prepare->sealed.writes,
+                          prepare->sealed.locks},
+                         entry);
+  }
+  return entry;
 }
 
 void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
