@@ -1,0 +1,3 @@
+add_executable(mirror_benchmark main.cc)
+target_compile_options(mirror_benchmark PRIVATE ${INTERLOCK_WARNINGS})
+target_link_libraries(mirror_benchmark PRIVATE interlock_storage interlock_support jemalloc)
