@@ -7,9 +7,6 @@
 #include <functional>
 #include <utility>
 
-#include "storage/rows/rocksdb_mirror_store.h"
-#include "storage/rows/rocksdb_row_store.h"
-
 namespace interlock::node {
 namespace {
 
@@ -80,14 +77,7 @@ std::shared_ptr<kv::MirrorStore> MirrorStores::open_store(SiteId source, bool ma
   }
   storage::RunStoreOptions options = options_;
   options.on_failure = std::bind_front(&MirrorStores::record_failure, this, source);
-  slot.store = !uses_rocksdb
-                   ? storage::open_run_store(get_path(source), options, post_)
-                   : std::make_unique<storage::RocksdbMirrorStore>(
-                         storage::open_row_store(get_path(source),
-                                                 {.memory_bytes = options.memory_bytes,
-                                                  .on_derived_failure = options.on_failure},
-                                                 post_),
-                         post_);
+  slot.store = storage::open_run_store(get_path(source), options, post_);
   is_lack_of_space_logged_ = false;
   // The last user may be on any thread, and only this one may destroy the store.
   std::shared_ptr<kv::MirrorStore> shared_store(slot.store.get(), [](kv::MirrorStore*) {});

@@ -21,7 +21,6 @@ class MirrorStores {
 
   // As in mirror::MirrorEnvironment.
   std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create, TimePoint now);
-  bool uses_rocksdb = false;  // For the comparison in journal/mirror_layouts.md.
   void forget_required_space() {
     for (Slot& slot : slots_) slot.required_bytes = 0;
   }

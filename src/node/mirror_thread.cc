@@ -40,7 +40,6 @@ MirrorThread::MirrorThread(const Resources& resources, const Settings& settings)
           make_mirror_options(resources.network.address.site, resources.site_count),
           resources.views, *this)) {
   thread_.get_loop().set_tick_interval(settings.max_tick_interval);
-  stores_.uses_rocksdb = settings.has_mirrors_in_rocksdb;
 }
 
 void MirrorThread::start() {

@@ -134,10 +134,6 @@ constexpr auto definitions = std::to_array<Definition>({
      [](Settings& settings, Value value) {
        settings.has_wan_thread = value.parse_boolean();
      }},
-    {"mirror.in_rocksdb",
-     [](Settings& settings, Value value) {
-       settings.has_mirrors_in_rocksdb = value.parse_boolean();
-     }},
     {"mirror.on_followers",
      [](Settings& settings, Value value) {
        settings.has_mirrors_on_followers = value.parse_boolean();

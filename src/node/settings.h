@@ -25,11 +25,10 @@ struct Settings {
   raft::Options raft{.flush_interval = 100us};
   storage::RowStoreOptions row_store;
   std::size_t mirror_memory_bytes = std::size_t{768} << 20;  // For all of a node's mirrors.
-  bool has_mirrors_in_rocksdb = false;
-  bool has_mirrors_on_followers = true;  // See site::ReplicaOptions.
-  std::size_t sql_thread_count = 0;      // 0 derives it from the core count.
-  std::size_t worker_thread_count = 0;   // Likewise.
-  std::optional<bool> has_wan_thread;    // Likewise if unset. See journal/replica_thread.md.
+  bool has_mirrors_on_followers = true;                      // See site::ReplicaOptions.
+  std::size_t sql_thread_count = 0;                          // 0 derives it from the core count.
+  std::size_t worker_thread_count = 0;                       // Likewise.
+  std::optional<bool> has_wan_thread;  // Likewise if unset. See journal/replica_thread.md.
   std::size_t query_memory_bytes = std::size_t{512} << 20;
   std::size_t max_connection_count = 5000;
   std::optional<Duration> slow_statement_duration = 5s;

@@ -1,5 +1,5 @@
 // Measures one mirror's store: a copy, and then one site's share of the booking workload's writes.
-// Usage: mirror_benchmark [ROW_COUNT [BOOKING_COUNT [rocksdb]]]
+// Usage: mirror_benchmark [ROW_COUNT [BOOKING_COUNT]]
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -14,8 +14,6 @@
 #include "kv/key_space_set.h"
 #include "kv/write_batch.h"
 #include "storage/io/callback_queue.h"
-#include "storage/rows/rocksdb_mirror_store.h"
-#include "storage/rows/rocksdb_row_store.h"
 #include "storage/runs/run_store.h"
 #include "support/temporary_directory.h"
 
@@ -61,9 +59,8 @@ std::string make_row(std::uint64_t id, std::uint64_t version) {
 
 class Benchmark {
  public:
-  Benchmark(std::uint64_t row_count, bool uses_rocksdb)
-      : row_counts_{0, row_count * 15 / 100, row_count * 75 / 100, row_count / 10},
-        uses_rocksdb_(uses_rocksdb) {
+  explicit Benchmark(std::uint64_t row_count)
+      : row_counts_{0, row_count * 15 / 100, row_count * 75 / 100, row_count / 10} {
     open_store();
   }
 
@@ -139,15 +136,8 @@ class Benchmark {
 
  private:
   void open_store() {
-    const std::filesystem::path path = directory_.get_path() / "mirror";
-    const PostFunction post = callbacks_.get_post_function();
-    store_ = !uses_rocksdb_
-                 ? open_run_store(path, {.memory_bytes = memory_bytes}, post)
-                 : std::make_unique<RocksdbMirrorStore>(
-                       open_row_store(
-                           path, {.memory_bytes = memory_bytes, .on_derived_failure = stop_process},
-                           post),
-                       post);
+    store_ = open_run_store(directory_.get_path() / "mirror", {.memory_bytes = memory_bytes},
+                            callbacks_.get_post_function());
   }
 
   // A booking changes a customer, three slots and three wagons, in this order of `index`.
@@ -202,7 +192,6 @@ class Benchmark {
   }
 
   const std::array<std::uint64_t, bookings> row_counts_;  // By Table.
-  const bool uses_rocksdb_;
   const support::TemporaryDirectory directory_;
   CallbackQueue callbacks_;
   Random random_{1};
@@ -213,8 +202,8 @@ class Benchmark {
 }  // namespace interlock::storage
 
 int main(int argument_count, char** arguments) {
-  interlock::storage::Benchmark benchmark(
-      argument_count > 1 ? std::stoull(arguments[1]) : 4'000'000, argument_count > 3);
+  interlock::storage::Benchmark benchmark(argument_count > 1 ? std::stoull(arguments[1])
+                                                             : 4'000'000);
   benchmark.copy_rows();
   benchmark.apply_bookings(argument_count > 2 ? std::stoull(arguments[2]) : 450'000);
   benchmark.reopen_store();

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
-#include <rocksdb/concurrent_task_limiter.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
@@ -108,16 +107,14 @@ void check_status(const rocksdb::Status& status, const std::filesystem::path& pa
 // Without it, RocksDB would turn read-only after a failed compaction and the node would go on.
 class FailureListener final : public rocksdb::EventListener {
  public:
-  FailureListener(std::filesystem::path path, FailureHandler on_failure)
-      : path_(std::move(path)), on_failure_(std::move(on_failure)) {}
+  explicit FailureListener(std::filesystem::path path) : path_(std::move(path)) {}
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason, rocksdb::Status* status) override {
-    on_failure_(convert_status(*status, path_));
+    stop_process(convert_status(*status, path_));
   }
 
  private:
   std::filesystem::path path_;
-  FailureHandler on_failure_;
 };
 
 // RocksDB's own logger writes again after a failed write, which fails an assertion in Debian's
@@ -164,17 +161,6 @@ rocksdb::Options make_options(std::size_t block_cache_bytes) {
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
-}
-
-// A node has many derived stores, which fill at the same rate. So they compact less often, at
-// different times, and never on the threads that the node's own rows need.
-void adapt_to_derived_rows(rocksdb::Options& options, const std::filesystem::path& path) {
-  constexpr int thread_count = 2;
-  static const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> limiter(
-      rocksdb::NewConcurrentTaskLimiter("derived", thread_count));
-  options.compaction_thread_limiter = limiter;
-  options.env->IncBackgroundThreadsIfNeeded(2 * thread_count, rocksdb::Env::LOW);
-  options.level0_file_num_compaction_trigger = static_cast<int>(16 + hash_value(path) % 12);
 }
 
 // Counts the tombstones that a scan on this thread steps over, until finish().
@@ -379,13 +365,10 @@ std::vector<kv::KeyRange> DatabaseSnapshot::find_empty_ranges(std::string_view b
   return select_overlapping_ranges(empty_ranges_, begin, end);
 }
 
-Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes,
-                   FailureHandler on_derived_failure)
-    : path_(std::move(path)), on_derived_failure_(std::move(on_derived_failure)) {
+Database::Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes)
+    : path_(std::move(path)) {
   rocksdb::Options options = make_options(block_cache_bytes);
-  options.listeners.push_back(std::make_shared<FailureListener>(
-      path_, on_derived_failure_ ? on_derived_failure_ : stop_process));
-  if (on_derived_failure_) adapt_to_derived_rows(options, path_);
+  options.listeners.push_back(std::make_shared<FailureListener>(path_));
   options.create_if_missing = mode == OpenMode::create;
   rocksdb::DB* opened = nullptr;
   check_status(rocksdb::DB::Open(options, path_, &opened), path_);
@@ -430,16 +413,10 @@ void Database::hide_from_snapshots(const kv::KeyRange& range) {
                     kv::ScanOrder::ascending)) {
       continue;
     }
-    if (!iterator->status().ok()) fail_read(convert_status(iterator->status(), path_));
+    if (!iterator->status().ok()) stop_process(convert_status(iterator->status(), path_));
     const std::lock_guard lock(snapshot->mutex_);
     snapshot->empty_ranges_.push_back(range);
   }
-}
-
-void Database::fail_read(const Error& failure) const {
-  if (!on_derived_failure_) stop_process(failure);
-  on_derived_failure_(failure);
-  throw Error(error_code::serialization_failure, "a mirror is unreadable, and will be rebuilt");
 }
 
 bool Database::read_row(std::string_view key, std::string& row,
@@ -449,7 +426,7 @@ bool Database::read_row(std::string_view key, std::string& row,
   if (snapshot != nullptr) options.snapshot = snapshot->snapshot_;
   options.fill_cache = false;  // The write buffer caches the row, in a fraction of the space.
   const rocksdb::Status status = rocksdb_->Get(options, key, &row);
-  if (!status.ok() && !status.IsNotFound()) fail_read(convert_status(status, path_));
+  if (!status.ok() && !status.IsNotFound()) stop_process(convert_status(status, path_));
   if (snapshot != nullptr && snapshot->find_retained_rows(key, key) != nullptr) {
     bool is_present = false;
     scan_rows(
@@ -518,7 +495,7 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
     }
     if (!is_hidden && !visit_row(key, iterator->value().ToStringView())) return;
   }
-  if (!iterator->status().ok()) fail_read(convert_status(iterator->status(), path_));
+  if (!iterator->status().ok()) stop_process(convert_status(iterator->status(), path_));
   while (write != nullptr) {
     if (!visit_write()) return;
   }

@@ -71,9 +71,7 @@ class Database {
  public:
   enum class OpenMode { create, open_existing };
 
-  // See RowStoreOptions for `on_derived_failure`.
-  Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes,
-           FailureHandler on_derived_failure = nullptr);
+  Database(std::filesystem::path path, OpenMode mode, std::size_t block_cache_bytes);
   ~Database();
 
   // These read the current rows if `snapshot` is null.
@@ -110,7 +108,6 @@ class Database {
   void mark_obsolete() { is_obsolete_ = true; }
 
  private:
-  [[noreturn]] void fail_read(const Error& failure) const;
   std::string find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const;
   void erase_range(const kv::KeyRange& range);
   void renew_snapshot();
@@ -118,7 +115,6 @@ class Database {
   void hide_from_snapshots(const kv::KeyRange& range);
 
   const std::filesystem::path path_;
-  const FailureHandler on_derived_failure_;
   std::unique_ptr<rocksdb::DB> rocksdb_;
   std::atomic<bool> is_obsolete_ = false;
   // The newest, and that of the oldest snapshot, when compact_tombstones() last had nothing to do.

@@ -215,11 +215,6 @@ bool LayerStack::is_saturated() const {
   return version_->layers.size() > max_layer_count;
 }
 
-bool LayerStack::is_buffer_half_full() const {
-  const std::shared_lock lock(mutex_);
-  return active_buffer_->get_free_bytes() < buffer_bytes_ / 2;
-}
-
 WritePosition LayerStack::get_write_position() const {
   const std::shared_lock lock(mutex_);
   return {active_buffer_, active_buffer_->get_written_bytes(), empty_ranges_.get_batch_count()};

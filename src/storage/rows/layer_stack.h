@@ -58,7 +58,6 @@ class LayerStack {
   void apply_as_layer(std::shared_ptr<const std::string> batch, bool is_flush_urgent = false);
   bool is_overloaded() const;
   bool is_saturated() const;
-  bool is_buffer_half_full() const;
   const kv::WriteTracker& get_write_tracker() const { return write_tracker_; }
 
   // Returns the position after the last write.

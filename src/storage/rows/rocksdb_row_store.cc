@@ -162,12 +162,7 @@ class RocksdbRowStore final : public kv::RowStore {
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }
 
   void save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) override {
-    // Otherwise the buffer's remainder would become a second small file, and compactions, which are
-    // most of a mirror's cost, would run twice as often.
-    const bool seals_buffer = options_.on_derived_failure && layers_.is_buffer_half_full();
-    flush_thread_.add_task([this,
-                            version = seals_buffer ? layers_.seal_version() : layers_.get_version(),
-                            number = database_number_,
+    flush_thread_.add_task([this, version = layers_.get_version(), number = database_number_,
                             saved = std::make_shared<kv::Checkpoint>(std::move(checkpoint)),
                             on_durable = std::move(on_durable)]() mutable {
       // A snapshot that was installed in the meantime supersedes the checkpoint.
@@ -242,8 +237,7 @@ class RocksdbRowStore final : public kv::RowStore {
     const fs::path path = get_database_path(directory_, number);
     verify_database(path, min_sequence_number);
     return std::make_shared<Database>(path, Database::OpenMode::open_existing,
-                                      options_.memory_bytes / block_cache_divisor,
-                                      options_.on_derived_failure);
+                                      options_.memory_bytes / block_cache_divisor);
   }
 
   // Runs on the flush thread. Returns the part that belongs on the replica thread.
@@ -264,8 +258,6 @@ class RocksdbRowStore final : public kv::RowStore {
 
   const fs::path directory_;
   const RowStoreOptions options_;
-  const FailureHandler on_failure_ =
-      options_.on_derived_failure ? options_.on_derived_failure : stop_process;
   const PostFunction post_;
   CallbackScope scope_;
   // Used only on the replica thread.
@@ -277,11 +269,7 @@ class RocksdbRowStore final : public kv::RowStore {
   std::uint64_t installed_number_ = database_number_;
 
   mutable LayerStack layers_;
-  WorkerThread flush_thread_{
-      options_.on_derived_failure ? "mirror-flush" : "row-flush", on_failure_,
-      options_.on_derived_failure
-          ? WorkerThread::Priority::background
-          : WorkerThread::Priority::normal};  // Stops before what its tasks use.
+  WorkerThread flush_thread_{"row-flush"};  // Stops before what its tasks use.
   // Reads snapshots, which thus neither wait for later flushes nor delay them. It stops first.
   WorkerThread transfer_thread_{"row-transfer"};
   // The flush starts on the replica thread, so that it cannot overtake a snapshot's.
@@ -293,7 +281,6 @@ class RocksdbRowStore final : public kv::RowStore {
         const std::shared_ptr<Database> database = layers_.get_version()->database;
         return database->compact_tombstones(stop_token);
       },
-      on_failure_,
   }};
 };
 

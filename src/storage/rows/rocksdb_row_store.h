@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "kv/row_store.h"
-#include "storage/io/failure.h"
 #include "storage/io/post_function.h"
 
 namespace interlock::storage {
@@ -21,10 +20,6 @@ struct RowStoreOptions {
   std::size_t scan_thread_count = 8;
   // needs_prefetch() is true while uncached reads take more than this share of one thread.
   int prefetch_threshold_percent = 35;
-  // Set for *derived* rows, which can be rebuilt. A failure then calls it, on any thread, instead
-  // of stopping the process. The failed read throws Error (40001), and the owner discards the
-  // store.
-  FailureHandler on_derived_failure;
 };
 
 // Opens or creates the store in `directory`. Throws Error. The store is destroyed on the replica

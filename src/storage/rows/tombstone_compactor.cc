@@ -40,7 +40,7 @@ void TombstoneCompactor::run_hooks(const std::stop_token& stop_token) const try 
     delay = has_compacted ? idle_factor * (Clock::now() - start_time) : tick_interval;
   }
 } catch (const std::exception& failure) {
-  hooks_.on_failure(failure);
+  stop_process(failure);
 }
 
 }  // namespace interlock::storage

@@ -17,7 +17,6 @@ class TombstoneCompactor {
     // Compacts one range if any is worth it, and returns whether it did. It should return early
     // once its argument requests a stop.
     std::function<bool(const std::stop_token&)> compact_range;
-    FailureHandler on_failure;  // Gets an exception from the others, which then run no more.
   };
 
   // Runs `hooks` on a thread of its own.

@@ -313,21 +313,6 @@ TEST_F(RowStoreTest, LoadedRowsReplaceEarlierWritesButNotLaterOnes) {
   }
 }
 
-TEST_F(RowStoreTest, FailureOfDerivedRowsDoesNotStopTheProcess) {
-  std::atomic<int> failure_count = 0;
-  const auto store = open_row_store(
-      directory / "rows", {.on_derived_failure = [&](const std::exception&) { ++failure_count; }},
-      get_post_function());
-  store->apply_writes(make_puts(0, 900, std::string(1000, 'x')));  // Too large to stay cached.
-  save_checkpoint(*store, 1);
-  for (const auto& entry : std::filesystem::directory_iterator(directory / "rows/database-1")) {
-    if (entry.path().extension() == ".sst") std::filesystem::resize_file(entry, 0);
-  }
-  std::string row;
-  EXPECT_THROW(store->read_row(make_key(450), row), Error);
-  EXPECT_GE(failure_count, 1);
-}
-
 TEST_F(RowStoreTest, MatchesModel) {
   constexpr std::uint64_t key_count = 3000;
   Random random(1);
