@@ -14,12 +14,6 @@ constexpr std::size_t first_page_divisor = 32;
 constexpr std::uint64_t max_loading_page_count = 2;
 constexpr std::size_t max_requested_key_space_count = 1024;
 
-void append_writes(std::string_view writes, const kv::KeySpaceSet& key_spaces, std::string& batch) {
-  kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (kv::covers_keys(key_spaces, write.key)) kv::append_write(batch, write);
-  });
-}
-
 }  // namespace
 
 RowCopier::RowCopier(kv::MirrorStore& rows, std::size_t max_page_bytes,
@@ -54,8 +48,16 @@ std::optional<std::string> RowCopier::find_first_key(const kv::KeyRange& range) 
   return std::nullopt;  // The store has failed, and is discarded before the next message.
 }
 
-void RowCopier::erase_uncopied_rows() {
+void RowCopier::update_loading() {
+  const bool is_loading = std::ranges::any_of(
+      copies_, [](const auto& entry) { return !entry.second.next_key.empty(); });
+  if (std::exchange(is_loading_, is_loading) != is_loading) rows_.set_loading(is_loading);
+}
+
+void RowCopier::erase_uncopied_rows(LogIndex applied_index) {
   request_.reset();
+  start_index_ = applied_index;
+  update_loading();
   std::string erasures;
   kv::KeyRange unvisited{"\x01", "\xff"};
   while (const std::optional<std::string> key = find_first_key(unvisited)) {
@@ -71,8 +73,7 @@ void RowCopier::erase_uncopied_rows() {
   if (!erasures.empty()) rows_.apply_writes(std::move(erasures));
 }
 
-std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_index, TimePoint now,
-                                                           Random& random) {
+std::optional<proto::CopyRequest> RowCopier::start_request(TimePoint now, Random& random) {
   if (received_page_count_ - loaded_page_count_ >= max_loading_page_count) return std::nullopt;
   if (request_) {
     if (now - request_->start_time < request_timeout) return std::nullopt;
@@ -90,14 +91,19 @@ std::optional<proto::CopyRequest> RowCopier::start_request(LogIndex applied_inde
   request_ = Request{random.draw_bits(), now, std::move(key_spaces)};
   request.set_request_id(request_->id);
   request.set_accepts_compression(true);
-  request.set_min_index(applied_index);
+  request.set_min_index(start_index_);
   request.set_max_bytes(page_bytes_);
   return request;
 }
 
-void RowCopier::record_writes(std::string_view writes) {
-  if (!request_) return;
-  append_writes(writes, request_->key_spaces, request_->concurrent_writes);
+// The store does not remember an erased range, so every later page must reflect it.
+void RowCopier::record_writes(std::string_view writes, LogIndex log_index) {
+  if (!is_loading_) return;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.kind != kv::WriteKind::erase_range) return;
+    start_index_ = log_index;
+    request_.reset();
+  });
 }
 
 void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
@@ -114,8 +120,6 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
                 reply.later_begin_count(), covered.size());
   }
   covered.erase(std::next(covered.begin(), reply.later_begin_count() + 1), covered.end());
-  std::string corrections;
-  append_writes(request.concurrent_writes, covered, corrections);
   ++received_page_count_;
   rows_.load_rows(std::move(*reply.mutable_rows()), lifetime_.bind_callback([this] {
     ++loaded_page_count_;
@@ -127,7 +131,7 @@ void RowCopier::receive_reply(proto::CopyReply& reply, TimePoint now) {
     copy.max_index = std::max<LogIndex>(copy.max_index, reply.max_index());
     copy.last_page_number = received_page_count_;
   }
-  if (!corrections.empty()) rows_.apply_writes(std::move(corrections));
+  update_loading();
 }
 
 kv::KeySpaceSet RowCopier::list_complete_key_spaces(LogIndex applied_index) const {

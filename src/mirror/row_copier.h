@@ -21,10 +21,9 @@ namespace interlock::mirror {
 // Copies a source's existing rows into a mirror's store, in pages, while the change stream is
 // applied to the same store. Not thread-safe.
 //
-// A page has each row as of some log index from the mirror's position at the request. Logged writes
-// are absolute, so repeating the writes since that position makes the page as right as the rest of
-// the store, once the mirror has reached the last index that the page may reflect. This needs
-// the store to get every write and every page, in the order of their arrival.
+// The store keeps every write after some *start index* above the pages, and has no earlier one to
+// an uncopied key. So a page may have each row as of any index from that on, and is as right as the
+// rest of the store once the mirror has reached the last index that the page may reflect.
 class RowCopier {
  public:
   // `on_page_loaded` runs when a request or a key space may have become due or complete.
@@ -36,14 +35,15 @@ class RowCopier {
   // The stream must deliver every write to `key_spaces` from now on.
   bool add_key_spaces(const kv::KeySpaceSet& key_spaces);
   // Erases every row that no page has covered. No durable checkpoint may count it as copied.
-  void erase_uncopied_rows();
+  // The store gets every write after `applied_index`.
+  void erase_uncopied_rows(LogIndex applied_index);
 
   // Returns nullopt if all is copied, or a request is outstanding and has not timed out.
-  std::optional<proto::CopyRequest> start_request(LogIndex applied_index, TimePoint now,
-                                                  Random& random);
+  std::optional<proto::CopyRequest> start_request(TimePoint now, Random& random);
   void cancel_request() { request_.reset(); }
-  // Call it with every write batch that the stream applies to the store, in order.
-  void record_writes(std::string_view writes);
+  // Call it with every write batch that the stream applies to the store. The source logged it
+  // at or before `log_index`.
+  void record_writes(std::string_view writes, LogIndex log_index);
   void receive_reply(proto::CopyReply& reply, TimePoint now);
 
   // Returns the key spaces whose rows are exactly those of the source at `applied_index`.
@@ -64,9 +64,9 @@ class RowCopier {
     std::uint64_t id = 0;
     TimePoint start_time;
     kv::KeySpaceSet key_spaces;
-    std::string concurrent_writes;
   };
 
+  void update_loading();
   std::optional<std::string> find_first_key(const kv::KeyRange& range) const;
 
   kv::MirrorStore& rows_;
@@ -75,6 +75,8 @@ class RowCopier {
   std::size_t page_bytes_;                       // It adapts to the link's bandwidth.
   absl::btree_map<std::uint64_t, Copy> copies_;  // By key space.
   std::optional<Request> request_;
+  LogIndex start_index_ = 0;
+  bool is_loading_ = false;  // As the store was last told.
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t received_page_count_ = 0;
   std::uint64_t loaded_page_count_ = 0;

@@ -86,8 +86,8 @@ bool SiteMirror::restore_checkpoint() {
     }
     versions_->finish_entry(0, {}, environment_.get_time());
   }
-  // A page may have survived a crash without the writes that corrected it.
-  copier_->erase_uncopied_rows();
+  // A page may have survived a crash without the writes that were above it.
+  copier_->erase_uncopied_rows(position_.index());
   return true;
 }
 
@@ -146,10 +146,10 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {
   EntryTimestamps timestamps;
   visit_records(batch.entry(), timestamps, [&](const RecordView& record) {
     if (batch.lacks_versions() && record.kind == RecordView::Kind::commit) {
-      copier_->record_writes(record.writes);
+      copier_->record_writes(record.writes, batch.position().index());
       versions_->apply_unversioned_writes(std::string(record.writes));
     } else {
-      apply_record(record, batch.max_timestamp());
+      apply_record(record, batch);
     }
   });
   const TimePoint now = environment_.get_time();
@@ -169,23 +169,22 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {
   unsaved_bytes_ += batch.log_bytes();
 }
 
-void SiteMirror::apply_record(const RecordView& record, LogicalTime max_timestamp) {
+void SiteMirror::apply_record(const RecordView& record, const proto::ChangeBatch& batch) {
   // A commit of cluster version 1 logged no timestamp.
-  const auto resolve_timestamp = [&] {
+  const auto resolve_timestamp = [&]() -> LogicalTime {
     if (record.time != 0) return record.time;
-    versions_->discard_history(max_timestamp);
-    return max_timestamp;
+    versions_->discard_history(batch.max_timestamp());
+    return batch.max_timestamp();
   };
   if (record.kind == RecordView::Kind::prepare) return add_prepare(record);
   if (record.kind == RecordView::Kind::commit) {
-    copier_->record_writes(record.writes);
+    copier_->record_writes(record.writes, batch.position().index());
     return versions_->commit_writes(record.id, resolve_timestamp(), std::string(record.writes));
   }
   const auto prepare = versions_->get_prepares().find(record.id);
   if (prepare == versions_->get_prepares().end()) return;  // It writes no mirrored row.
   if (!record.is_committed) return versions_->abort_prepared(record.id);
-  copier_->record_writes(record.writes);
-  copier_->record_writes(prepare->second->sealed.writes);
+  copier_->record_writes(prepare->second->sealed.writes, batch.position().index());
   versions_->commit_prepared(record.id, resolve_timestamp(), record.writes);
 }
 
@@ -234,7 +233,7 @@ void SiteMirror::continue_copy() {
       rows_->is_overloaded()) {
     return;
   }
-  if (auto request = copier_->start_request(position_.index(), environment_.get_time(), random_)) {
+  if (auto request = copier_->start_request(environment_.get_time(), random_)) {
     proto::StreamMessage message;
     *message.mutable_copy_request() = std::move(*request);
     environment_.send_stream_message({source_, source_node_}, std::move(message));
@@ -264,7 +263,7 @@ void SiteMirror::save_checkpoint_if_due() {
                            is_saving_checkpoint_ = false;
                            if (generation == generation_ && erased_generation_ != generation) {
                              erased_generation_ = generation;
-                             copier_->erase_uncopied_rows();
+                             copier_->erase_uncopied_rows(position_.index());
                              continue_copy();
                            }
                            save_checkpoint_if_due();

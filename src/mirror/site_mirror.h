@@ -41,7 +41,7 @@ class SiteMirror {
   void follow_progress();
   void receive_batch(const proto::ChangeBatch& batch);
   void apply_changes(const proto::ChangeBatch& batch);
-  void apply_record(const RecordView& record, LogicalTime max_timestamp);
+  void apply_record(const RecordView& record, const proto::ChangeBatch& batch);
   void apply_start_point(const proto::ChangeBatch& batch);
   void add_prepare(const RecordView& prepare);
   // Stops copying until a checkpoint has the current copies, and all other rows are erased.

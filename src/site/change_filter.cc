@@ -12,7 +12,6 @@
 namespace interlock::site {
 namespace {
 
-constexpr std::size_t max_copy_bytes = std::size_t{16} << 20;
 // A reader copies a record once before it applies it, so merged ones should fit its CPU caches.
 constexpr std::size_t max_merged_record_bytes = std::size_t{128} << 10;
 
@@ -134,26 +133,6 @@ std::string filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet
                          entry);
   }
   return entry;
-}
-
-void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
-               proto::CopyReply& reply) {
-  const std::size_t max_bytes = std::min<std::size_t>(request.max_bytes(), max_copy_bytes);
-  std::string& batch = *reply.mutable_rows();
-  const auto append_row = [&](std::string_view key, std::string_view row) {
-    if (batch.size() > max_bytes) {
-      reply.set_next_key(std::string(key));
-      return false;
-    }
-    kv::append_write(batch, {kv::WriteKind::put, key, row});
-    return true;
-  };
-  for (int count = 0; count <= request.later_begins_size() && reply.next_key().empty(); ++count) {
-    const std::string& begin = count == 0 ? request.begin() : request.later_begins(count - 1);
-    reply.set_later_begin_count(count);
-    rows.scan_rows({begin, kv::get_key_space_range(kv::get_key_space(begin)).end},
-                   kv::ScanOrder::ascending, append_row);
-  }
 }
 
 }  // namespace interlock::site

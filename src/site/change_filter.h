@@ -7,12 +7,10 @@
 #include <vector>
 
 #include "kv/key_space_set.h"
-#include "kv/row_store.h"
 #include "mirror/entry_format.h"
 #include "mvcc/version_batch.h"
-#include "proto/changes.pb.h"
 
-// Reduces log records and rows to what a reader of the change stream needs. Thread-safe.
+// Reduces log records to what a reader of the change stream needs. Thread-safe.
 namespace interlock::site {
 
 // Returns the records of the log entries `payloads` as one entry, with only the writes and
@@ -29,9 +27,5 @@ std::string merge_transactions(std::string_view entry);
 // Returns an entry with the records of those `prepares` that write to `key_spaces`.
 std::string filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
                             const kv::KeySpaceSet& key_spaces);
-
-// Sets the rows of `reply`, and the position after them.
-void copy_rows(const kv::RowReader& rows, const proto::CopyRequest& request,
-               proto::CopyReply& reply);
 
 }  // namespace interlock::site

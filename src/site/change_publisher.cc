@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/serialization.h"
-#include "kv/compression.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
@@ -28,11 +27,6 @@ constexpr std::uint64_t inherited_reader_id = 0;
 constexpr Duration max_required_age = 1s;
 constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
-constexpr std::size_t max_running_copy_count = 2;
-// While the log grows faster than this, copies leave the processors and the network to
-// transactions.
-constexpr std::uint64_t min_busy_entries_per_second = 100;
-constexpr std::int64_t busy_copy_bytes_per_second = 48 << 20;
 
 Duration scale_interval(Duration interval, SiteSet sites) {
   const int site_count = static_cast<int>(sites.size());
@@ -47,7 +41,12 @@ void set_position(proto::ChangeBatch& batch, raft::LogPosition position) {
 }  // namespace
 
 ChangePublisher::ChangePublisher(Resources resources)
-    : resources_(std::move(resources)), context_(resources_.context) {
+    : resources_(std::move(resources)),
+      context_(resources_.context),
+      copy_server_({context_, resources_.rows,
+                    [this] { return resources_.raft_log.get_status().applied_index; },
+                    std::bind_front(&ChangePublisher::is_standby, this),
+                    std::bind_front(&ChangePublisher::send_page, this)}) {
   // This stands for the previous leader's readers, until they have subscribed again.
   const LogIndex index = resources_.raft_log.get_site_retained_index();
   if (index != UINT64_MAX) record_position(inherited_reader_id, index);
@@ -55,12 +54,8 @@ ChangePublisher::ChangePublisher(Resources resources)
 
 void ChangePublisher::receive_message(NodeAddress source, proto::StreamMessage message) {
   if (message.has_subscription()) return receive_subscription(source, message.subscription());
-  if (!message.has_copy_request()) return;
-  // A deposed leader may have older rows than the reader.
-  if (message.copy_request().min_index() > resources_.raft_log.get_status().applied_index) return;
-  std::erase_if(copy_requests_, [&](const auto& queued) { return queued.first == source; });
-  copy_requests_.emplace_back(source, std::move(*message.mutable_copy_request()));
-  start_copies();
+  if (message.has_copy_request())
+    copy_server_.receive_request(source, std::move(*message.mutable_copy_request()));
 }
 
 void ChangePublisher::receive_subscription(NodeAddress reader,
@@ -72,7 +67,8 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
       proto::ChangeBatch& refusal = *message.mutable_stream()->mutable_batch();
       refusal.set_subscription_id(subscription.subscription_id());
       refusal.set_kind(proto::ChangeBatch::UNKNOWN_SUBSCRIPTION);
-      return send_message(reader, StreamKind::changes, std::move(message));
+      return resources_.environment.run_on_publisher(
+          [reader, message](MessageSender send) { send(reader, StreamKind::changes, message); });
     }
     const auto stream = std::make_shared<Stream>(Stream{
         .output = std::make_shared<Output>(
@@ -128,8 +124,7 @@ void ChangePublisher::publish_changes() {
   if (context_.now < get_next_deadline()) return;
   next_publish_time_ = context_.now + retention_interval;
   retain_unread_entries();
-  measure_load();
-  start_copies();
+  copy_server_.run_timers();
   const LogIndex base_index = resources_.raft_log.get_log().get_base_index();
   absl::erase_if(streams_, [&](const auto& entry) {
     const Stream& stream = *entry.second;
@@ -313,67 +308,20 @@ void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeB
   });
 }
 
-void ChangePublisher::send_message(NodeAddress reader, StreamKind stream_kind,
-                                   proto::PeerMessage message) const {
+void ChangePublisher::send_page(NodeAddress reader, std::uint64_t request_id,
+                                std::shared_ptr<const proto::CopyReply> page) const {
   resources_.environment.run_on_publisher(
-      [reader, stream_kind, message = std::move(message)](MessageSender send) {
-        send(reader, stream_kind, message);
+      [reader, request_id, page = std::move(page)](MessageSender send) {
+        proto::PeerMessage message;
+        proto::CopyReply& reply = *message.mutable_stream()->mutable_copy_reply() = *page;
+        reply.set_request_id(request_id);
+        send(reader, StreamKind::copies, message);
       });
 }
 
 bool ChangePublisher::is_standby(NodeAddress reader) const {
   const auto stream = streams_.find(reader);
   return stream != streams_.end() && stream->second->urgency == proto::Subscription::STANDBY;
-}
-
-void ChangePublisher::measure_load() {
-  const Duration elapsed = context_.now - load_sample_time_;
-  if (elapsed < 1s) return;
-  const LogIndex index = resources_.raft_log.get_status().applied_index;
-  is_site_busy_ =
-      index - std::exchange(load_sample_index_, index) > min_busy_entries_per_second * elapsed / 1s;
-  load_sample_time_ = context_.now;
-}
-
-// A copy pins nothing. The reader corrects the rows that change meanwhile from the stream.
-void ChangePublisher::start_copies() {
-  for (; !copy_requests_.empty() && running_copy_count_ < max_running_copy_count &&
-         context_.now >= next_copy_time_;
-       copy_requests_.pop_front()) {
-    // Standby readers come last, and share one worker.
-    const auto urgent = std::ranges::find_if_not(
-        copy_requests_, [this](const auto& queued) { return is_standby(queued.first); });
-    if (urgent != copy_requests_.end()) {
-      std::rotate(copy_requests_.begin(), urgent, urgent + 1);
-    } else if (running_copy_count_ > 0) {
-      return;
-    }
-    ++running_copy_count_;
-    const auto reply = std::make_shared<proto::CopyReply>();
-    reply->set_request_id(copy_requests_.front().second.request_id());
-    context_.run_in_background(
-        txn::WorkKind::snapshot,
-        [&rows = resources_.rows, request = std::move(copy_requests_.front().second), reply] {
-          copy_rows(rows, request, *reply);
-          if (request.accepts_compression()) {
-            reply->set_uncompressed_bytes(kv::compress_bytes(*reply->mutable_rows()));
-          }
-        },
-        [this, reader = copy_requests_.front().first, reply, start_time = context_.now] {
-          if (is_site_busy_) {
-            const auto byte_count =
-                std::max<std::int64_t>(std::ssize(reply->rows()), reply->uncompressed_bytes());
-            next_copy_time_ = std::max(next_copy_time_, start_time) +
-                              Duration(1s) * byte_count / busy_copy_bytes_per_second;
-          }
-          reply->set_max_index(resources_.raft_log.get_status().applied_index);
-          proto::PeerMessage message;
-          *message.mutable_stream()->mutable_copy_reply() = std::move(*reply);
-          send_message(reader, StreamKind::copies, std::move(message));
-          --running_copy_count_;
-          start_copies();
-        });
-  }
 }
 
 }  // namespace interlock::site

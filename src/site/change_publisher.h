@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -17,6 +16,7 @@
 #include "raft/log.h"
 #include "raft/replicated_log.h"
 #include "site/batch_encoder.h"
+#include "site/copy_server.h"
 #include "site/replica.h"
 #include "txn/leader_context.h"
 
@@ -103,10 +103,9 @@ class ChangePublisher {
   // Sends `batch` to `streams`, with the entry that `make_entry` returns on the publisher thread.
   void send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
                   std::function<EncodedEntry()> make_entry);
-  void send_message(NodeAddress reader, StreamKind stream_kind, proto::PeerMessage message) const;
   bool is_standby(NodeAddress reader) const;
-  void start_copies();
-  void measure_load();
+  void send_page(NodeAddress reader, std::uint64_t request_id,
+                 std::shared_ptr<const proto::CopyReply> page) const;
 
   const Resources resources_;
   txn::LeaderContext& context_;
@@ -114,12 +113,7 @@ class ChangePublisher {
   // What each reader last reported, and when. It outlasts the stream, for a reader that is cut off.
   absl::btree_map<std::uint64_t, std::pair<LogIndex, TimePoint>> positions_;
   TimePoint next_publish_time_;
-  TimePoint load_sample_time_;
-  LogIndex load_sample_index_ = 0;
-  bool is_site_busy_ = false;
-  std::deque<std::pair<NodeAddress, proto::CopyRequest>> copy_requests_;  // One for each reader.
-  std::size_t running_copy_count_ = 0;
-  TimePoint next_copy_time_;
+  CopyServer copy_server_;
   const std::shared_ptr<BatchEncoder> encoder_ =
       std::make_shared<BatchEncoder>();  // For the publisher thread.
 };

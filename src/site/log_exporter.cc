@@ -8,7 +8,7 @@
 
 #include "base/ascii.h"
 #include "base/serialization.h"
-#include "site/change_filter.h"
+#include "site/copy_server.h"
 #include "site/log_page.h"
 #include "txn/errors.h"
 
@@ -148,7 +148,7 @@ void LogExporter::send_rows(const proto::LogPageRequest& request, Callback on_pa
   }
   const auto fill_page = [request, snapshot, &rows = resources_.rows](proto::LogPage& page) {
     page.set_read_timestamp(request.read_timestamp());
-    copy_rows(snapshot ? *snapshot : rows, request.copy(), *page.mutable_copy());
+    copy_rows(snapshot ? *snapshot : rows, request.copy(), {}, *page.mutable_copy());
   };
   send_page(request, fill_page, std::move(on_page));
 }

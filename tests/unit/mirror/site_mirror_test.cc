@@ -15,7 +15,8 @@
 
 #include "base/serialization.h"
 #include "kv/write_batch.h"
-#include "site/change_filter.h"
+#include "proto/records.pb.h"
+#include "site/copy_server.h"
 #include "storage/runs/run_store.h"
 #include "support/memory_row_store.h"
 #include "unit/storage/storage_fixture.h"
@@ -85,10 +86,7 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
     mirror_->configure_mirror({.key_spaces = key_spaces, .source_nodes = {0, 0, 1}});
   }
 
-  void commit_writes(const std::string& writes) {
-    log_.push_back(writes);
-    source_rows_.apply_writes(writes);
-  }
+  void commit_writes(const std::string& writes) { log_.push_back(writes); }
 
   // The batch is empty if the mirror has the whole log.
   void deliver_batch() {
@@ -123,9 +121,12 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
       mirror_->receive_message(*message);
     } else if (const auto request = std::exchange(copy_request_, std::nullopt)) {
       proto::CopyReply& reply = *copy_reply_.emplace().mutable_copy_reply();
-      site::copy_rows(source_rows_, *request, reply);
+      // Most pages are as old as the request allows, like those of an earlier reader.
+      const std::size_t index = id_random_.draw_chance(0.9) ? request->min_index() : log_.size();
+      while (page_index_ < index) page_rows_.apply_writes(log_[page_index_++]);
+      site::copy_rows(page_rows_, *request, {}, reply);
       reply.set_request_id(request->request_id());
-      reply.set_max_index(log_.size());
+      reply.set_max_index(page_index_);
     }
   }
 
@@ -182,7 +183,8 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
   std::vector<std::string> log_ = {""};  // The write batch of each entry.
   support::RowContents empty_disk_;
   support::DiskEnvironment disk_environment_{nullptr, nullptr, id_random_};
-  support::MemoryRowStore source_rows_{empty_disk_, disk_environment_};
+  support::MemoryRowStore page_rows_{empty_disk_, disk_environment_};  // As of page_index_.
+  std::size_t page_index_ = 0;
   support::MemoryRowStore expected_rows_{empty_disk_, disk_environment_};  // As of expected_index_.
   std::size_t expected_index_ = 0;
 
@@ -194,7 +196,7 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
   std::optional<proto::StreamMessage> copy_reply_;
 };
 
-// Returns a commit of over 1 MiB, a run of deletions, or a few scattered writes.
+// Returns a commit of over 1 MiB, a run of deletions, an erased range, or a few scattered writes.
 std::string draw_writes(Random& random) {
   const std::uint64_t key_space = first_key_space + (random.draw_chance(0.8) ? 1 : 0);
   const std::uint64_t first = random.draw_chance(0.3) ? 0 : random.draw_below(key_count);
@@ -209,6 +211,9 @@ std::string draw_writes(Random& random) {
     for (std::uint64_t number = first; number < first + 400; ++number) {
       kv::append_write(writes, {kv::WriteKind::erase, make_key(key_space, number)});
     }
+  } else if (random.draw_chance(0.03)) {
+    kv::append_write(writes, {kv::WriteKind::erase_range, make_key(key_space, first),
+                              make_key(key_space, first + 400)});
   } else {
     for (int count = 0; count < 20; ++count) {
       const std::string key = make_key(key_space, random.draw_below(key_count));
