@@ -118,7 +118,7 @@ def test_mirror_survives_failovers_and_a_damaged_copy(start_cluster, on_follower
 
     cluster.run_command("kill", site=1)
     for mirrors in cluster.directory.glob("site1-node*/mirrors"):
-        (mirrors / "site-2" / "checkpoint").write_text("damaged")
+        (mirrors / "site-2" / "manifest").write_text("damaged")
         shutil.rmtree(mirrors / "site-3")
     cluster.start()
     add_to_slots(cluster)

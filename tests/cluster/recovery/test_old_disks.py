@@ -1,5 +1,7 @@
 """Other sites never combine their data with a site that has lost commits, unless it is forced."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 
@@ -35,8 +37,11 @@ def test_old_disks_are_refused_after_their_log_has_grown(start_cluster, node_cou
 
 
 def test_mirror_drops_commits_that_a_forced_recovery_lost(start_cluster):
-    """The mirror has flushed the lost rows, and its checkpoint is from before them."""
-    cluster = start_cluster(2, is_manual=True)
+    """The mirror has flushed the lost rows, and its checkpoint is from before them.
+
+    The deletions make it merge its first run, which writes a manifest without a new checkpoint.
+    """
+    cluster = start_cluster(2, is_manual=True, settings=["mirror.memory_mib=32"])
     create_legs(cluster)
     assert cluster.poll_query("ALTER TABLE legs SET (mirrored = true)", timeout_s=60)
     mirror_directory = cluster.get_data_directory(1, 1) / "mirrors" / "site-2"
@@ -45,13 +50,20 @@ def test_mirror_drops_commits_that_a_forced_recovery_lost(start_cluster):
         return cluster.poll_query("SELECT count(*) FROM interlock_mirrors WHERE lag_ms < 1000",
                                   timeout_s=60).fetchone() == (2,)
 
+    def has_stored_lost_rows():
+        manifest_time = (mirror_directory / "manifest").stat().st_mtime_ns
+        with contextlib.suppress(FileNotFoundError):
+            return any(file.st_size > 50_000 and file.st_mtime_ns <= manifest_time
+                       for file in map(os.stat, mirror_directory.glob("*.runs")))
+
     wait_until(is_mirror_current, 60)
     copy_disks(cluster)
+    for statement in ("INSERT INTO legs SELECT 2, -n FROM generate_series(1, 3000) n",
+                      "DELETE FROM legs WHERE site = 2"):
+        assert cluster.poll_query(statement, site=2, timeout_s=60)
     assert cluster.poll_query("INSERT INTO legs SELECT 2, n, md5(n::text) || repeat('x', 4000) "
                               "FROM generate_series(1, 5000) n", site=2, timeout_s=60)
-    wait_until(lambda: any(path.stat().st_size > 100_000
-                           for path in mirror_directory.glob("database-*/*.sst"))
-               and not list(mirror_directory.glob("database-*/ingest/*")), 60)
+    wait_until(has_stored_lost_rows, 60)
     roll_back_disks(cluster)
 
     process = subprocess.Popen(
