@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <exception>
 #include <optional>
+#include <type_traits>
 #include <utility>
 
 namespace interlock {
@@ -76,12 +77,20 @@ class [[nodiscard]] Task {
 
   // The task runs inside await_ready(), so a loop over tasks that end without suspending uses
   // constant stack space even where the compiler emits no tail call for symmetric transfer.
+  //
+  // An empty Task<> stands for work that has needed no coroutine, and is done.
   bool await_ready() {
+    if (!handle_) return true;
     start();
     return is_done();
   }
   void await_suspend(std::coroutine_handle<> caller) noexcept { handle_.promise().caller = caller; }
-  T await_resume() { return take_result(); }
+  T await_resume() {
+    if constexpr (std::is_void_v<T>) {
+      if (!handle_) return;
+    }
+    return take_result();
+  }
 
  private:
   explicit Task(std::coroutine_handle<promise_type> handle) : handle_(handle) {}

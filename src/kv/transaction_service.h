@@ -10,6 +10,7 @@
 #include "base/id_set.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "kv/round.h"
 #include "kv/round_trips.h"
 #include "proto/operation.pb.h"
 
@@ -42,9 +43,13 @@ class Transaction {
   //  - a result in which a part has an error: aborted, unless the round has_savepoint;
   //  - any other result of a round with commit=true: committed.
   // If the attempt was aborted while idle, the next round fails with 40001.
-  virtual void run_round(proto::Round round,
+  virtual void run_round(Round round,
                          std::function<void(Result<proto::RoundResult>)> on_result) = 0;
 
+  // Answers `round` at once if this node's copies can, and returns the result, which has no error.
+  // That is valid until the next call on any transaction of the service. Otherwise it returns null,
+  // and run_round() must follow with the same round.
+  virtual proto::RoundResult* try_inline_round(Round& /*round*/) { return nullptr; }
   // Takes the start time of `earlier`, an attempt of the same service that this one repeats without
   // the client's knowledge. Call it before the first round.
   virtual void inherit_deadline(const Transaction& earlier) = 0;

@@ -26,6 +26,12 @@ inline void append_varint_field(std::string& output, int field_number, std::uint
   append_varint(output, value);
 }
 
+inline void append_signed_field(std::string& output, int field_number, std::int64_t value) {
+  append_varint_field(
+      output, field_number,
+      static_cast<std::uint64_t>(value) << 1 ^ static_cast<std::uint64_t>(value >> 63));
+}
+
 inline void append_bytes_field(std::string& output, int field_number, std::string_view bytes) {
   append_varint(output, make_bytes_tag(field_number));
   append_field(output, bytes);

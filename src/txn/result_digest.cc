@@ -20,12 +20,6 @@ std::string compute_digest(const std::string& data) {
   return digest;
 }
 
-std::string encode_expected_result(const proto::OperationResult& result) {
-  return result.data().size() <= max_undigested_bytes && result.clock_time() == 0
-             ? serialize_message(result)
-             : serialize_message(make_expected_result(result));
-}
-
 }  // namespace
 
 proto::OperationResult make_expected_result(const proto::OperationResult& result) {
@@ -35,6 +29,12 @@ proto::OperationResult make_expected_result(const proto::OperationResult& result
     expected.set_digest(compute_digest(std::exchange(*expected.mutable_data(), {})));
   }
   return expected;
+}
+
+std::string encode_expected_result(const proto::OperationResult& result) {
+  return result.data().size() <= max_undigested_bytes && result.clock_time() == 0
+             ? serialize_message(result)
+             : serialize_message(make_expected_result(result));
 }
 
 // The gateway may have used any field, so this compares whole encodings. Only the clock differs.

@@ -34,10 +34,10 @@ Expression make_route() {
 void run_benchmarks() {
   TestSite site;
   const auto run_operation = [&](const Program& program, const Arguments& arguments) {
-    proto::Operation operation;
+    kv::Operation operation;
     program.build_operation(arguments, site.environment, operation);
-    if (operation.has_reservation()) return std::uint64_t{1};
-    return site.executor->execute_operation(operation, site.view).row_count();
+    if (operation.get_summary().has_reservation) return std::uint64_t{1};
+    return site.executor->execute_operation(operation.make_view(), site.view).row_count();
   };
 
   const Program load = site.compile_program(

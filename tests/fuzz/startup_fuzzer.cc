@@ -14,7 +14,7 @@ using namespace std::string_view_literals;
 
 // Neither it nor Environment ever answers, so only the administrator can be looked up.
 struct Transaction final : kv::Transaction {
-  void run_round(proto::Round, std::function<void(Result<proto::RoundResult>)>) override {}
+  void run_round(kv::Round, std::function<void(Result<proto::RoundResult>)>) override {}
   void inherit_deadline(const kv::Transaction&) override {}
   void cancel() override {}
   TransactionId get_id() const override { return {}; }

@@ -36,7 +36,7 @@ class RoundRecorder final : public kv::TransactionService, public pgwire::Server
     client_.output.clear();
   }
 
-  std::vector<proto::Round> record_rounds(const std::string& sql) {
+  std::vector<kv::Round> record_rounds(const std::string& sql) {
     sites_.rounds.clear();
     client_.connection->receive_bytes(pgwire::encode_query(sql));
     sites_.run_until_idle();
@@ -50,13 +50,13 @@ class RoundRecorder final : public kv::TransactionService, public pgwire::Server
  private:
   struct StubbedTransaction final : kv::Transaction {
     explicit StubbedTransaction(RoundRecorder& owner) : recorder(owner) {}
-    void run_round(proto::Round round,
+    void run_round(kv::Round round,
                    std::function<void(Result<proto::RoundResult>)> on_result) override {
       proto::RoundResult result;
       result.set_catalog_status(proto::CATALOG_CONFIRMED);
-      for (const proto::Part& part : round.parts()) {
+      for (const kv::Part& part : round.parts) {
         proto::PartResult& part_result = *result.add_parts();
-        for (int count = part.operations_size(); count > 0; --count)
+        for (std::size_t count = part.operations.size(); count > 0; --count)
           part_result.add_results()->set_row_count(1);
       }
       recorder.sites_.rounds.push_back(std::move(round));
@@ -100,16 +100,14 @@ class RoundRecorder final : public kv::TransactionService, public pgwire::Server
 
 // Returns one committing round with the operations of `rounds` at site 1, each of which goes to the
 // site that `choose_site` returns for the number of operations that follow it.
-std::string encode_request(std::vector<proto::Round> rounds,
+std::string encode_request(std::vector<kv::Round> rounds,
                            const std::function<SiteId(int)>& choose_site) {
-  std::map<SiteId, proto::Part> parts;
-  for (proto::Round& round : rounds) {
-    for (proto::Part& part : *round.mutable_parts()) {
-      if (part.site() != 1) continue;
-      int later_count = part.operations_size();
-      for (proto::Operation& operation : *part.mutable_operations())
-        *parts[choose_site(--later_count)].add_operations() = std::move(operation);
-    }
+  std::map<SiteId, kv::Part> parts;
+  for (kv::Round& round : rounds) {
+    auto& operations = round.get_part(1).operations;
+    auto later_count = static_cast<int>(operations.size());
+    for (kv::Operation& operation : operations)
+      parts[choose_site(--later_count)].operations.push_back(std::move(operation));
   }
   proto::RoundRequest request;
   request.set_round_number(1);
@@ -118,8 +116,8 @@ std::string encode_request(std::vector<proto::Round> rounds,
   for (const auto& [site, part] : parts) {
     proto::EncodedPart& encoded = *request.add_parts();
     encoded.set_site(site);
-    encoded.set_lock_count(part.operations_size());
-    encoded.set_part(serialize_message(part));
+    encoded.set_lock_count(part.operations.size());
+    encoded.set_part(kv::encode_part(part));
   }
   return serialize_message(request);
 }

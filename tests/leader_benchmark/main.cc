@@ -123,6 +123,7 @@ struct Node final : site::ReplicaEnvironment {
   }
 
   TimePoint get_time() const override { return loop.get_time(); }
+  Duration get_queue_delay() const override { return {}; }
   WallTime get_wall_time() const override { return WallTime(get_time().time_since_epoch()); }
   void send_message(NodeAddress destination, site::StreamKind,
                     proto::PeerMessage message) override {

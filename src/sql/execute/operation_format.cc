@@ -54,6 +54,7 @@ void consume_environment(std::string_view& input, Environment& environment) {
 
 void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t> used_parameters,
                       Environment* environment, std::string& output) {
+  const std::size_t initial_size = output.size();
   if (environment == nullptr) {
     append_varint(output, 0);
   } else {
@@ -75,7 +76,7 @@ void encode_arguments(const Arguments& arguments, std::span<const std::uint32_t>
   }
   append_varint(output, arguments.limit + 1);  // no_row_limit wraps to 0.
   for (const Row& row : arguments.rows) append_row(output, row);
-  check_byte_count(output.size(), "the statement's input");
+  check_byte_count(output.size() - initial_size, "the statement's input");
 }
 
 DecodedArguments decode_arguments(std::string_view input,

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "kv/transaction_service.h"
+#include "kv/wire_format.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/fragment.h"
@@ -30,24 +31,36 @@ constexpr std::size_t max_point_insert_count = 1000;
 constexpr std::size_t max_declared_lock_count = 10'000;
 constexpr std::uint64_t max_series_size = kv::max_transaction_bytes / kv::key_space_size;
 
-void add_lock(proto::Operation& operation, KeySpan span, const kv::Access& access) {
-  proto::Lock& lock = *operation.add_locks();
-  lock.set_key(std::move(span.begin));
-  if (!span.is_point()) lock.set_end_key(std::move(span.end));
-  kv::set_access(lock, access);
-}
+// Suffices for the arguments and the lock of most statements on one key.
+constexpr std::size_t typical_field_bytes = 127;
 
 void declare_span_locks(std::span<const KeySpan> spans, bool is_limited, const kv::Access& access,
-                        proto::Operation& operation) {
+                        std::string& fields) {
+  kv::LockView lock;
+  lock.access = access;
   if (spans.size() <= max_declared_lock_count) {
     for (const KeySpan& span : spans) {
-      if (span.is_point() || !is_limited) add_lock(operation, span, access);
+      lock.key = span.begin;
+      lock.end_key = span.end;
+      if (span.is_point() || !is_limited) kv::append_lock(fields, lock);
     }
     return;
   }
   const KeySpan& last = spans.back();
-  add_lock(operation, {spans.front().begin, last.is_point() ? last.begin + '\0' : last.end},
-           access);
+  const std::string end_key = last.is_point() ? last.begin + '\0' : last.end;
+  lock.key = spans.front().begin;
+  lock.end_key = end_key;
+  kv::append_lock(fields, lock);
+}
+
+void append_bulk_flag(bool is_bulk, std::string& fields) {
+  kv::append_varint_field(fields, proto::Operation::kIsBulkFieldNumber, is_bulk ? 1 : 0);
+}
+
+void add_version_check(std::uint64_t table_id, std::uint64_t version, proto::Operation& operation) {
+  proto::VersionCheck& check = *operation.add_version_checks();
+  check.set_key(make_table_version_key(table_id));
+  check.set_expected_value(encode_version(version));
 }
 
 kv::ColumnMask find_used_columns(ProgramDefinition& definition) {
@@ -94,9 +107,6 @@ std::int64_t Series::get_number(std::uint64_t index) const {
 Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definition)
     : table_(std::move(table)),
       definition_(std::move(definition)),
-      encoded_(1, static_cast<char>(Opcode::run_program)),
-      version_key_(make_table_version_key(table_->id)),
-      version_row_(encode_version(table_->version)),
       used_parameters_(find_used_parameters(definition_)) {
   if (!definition_.assignments.empty()) {
     update_plan_ = std::make_shared<const UpdatePlan>(*table_, definition_);
@@ -112,7 +122,17 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
   program.set_table_id(table_->id);
   program.set_table_version(table_->version);
   encode_definition(definition_, program);
-  append_message(program, encoded_);
+  proto::Operation prototype;
+  prototype.mutable_program()->push_back(static_cast<char>(Opcode::run_program));
+  append_message(program, *prototype.mutable_program());
+  add_version_check(table_->id, table_->version, prototype);
+  prototype.set_has_replicated_writes(has_replicated_writes(*table_, definition_));
+  prototype.set_samples_clock(samples_clock_);
+  prototype.set_has_locking_clause(definition_.is_for_update || definition_.is_for_share);
+  prototype.set_has_replicated_locks(table_->is_replicated && definition_.is_for_update &&
+                                     definition_.kind == ProgramKind::select &&
+                                     definition_.lock_wait != LockWait::peek);
+  prototype_ = std::move(prototype);
 
   const auto note_environment = [&](const Expression& expression) {
     uses_environment_ = uses_environment_ || uses_environment(expression);
@@ -124,50 +144,44 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
 }
 
 void Program::build_operation(const Arguments& arguments, Environment& environment,
-                              proto::Operation& operation) const {
-  operation.set_program(encoded_);
-  proto::VersionCheck& check = *operation.add_version_checks();
-  check.set_key(version_key_);
-  check.set_expected_value(version_row_);
-  operation.set_has_replicated_writes(has_replicated_writes(*table_, definition_));
-  operation.set_samples_clock(samples_clock_);
-
+                              kv::Operation& operation) const {
   Arguments sent_arguments = arguments;
   const std::optional<KeySpan> insert_span = find_bulk_insert_span(arguments, environment);
   if (insert_span) sent_arguments.spans = {&*insert_span, 1};
   const std::span<const KeySpan> spans = sent_arguments.spans;
-  encode_arguments(sent_arguments, used_parameters_, uses_environment_ ? &environment : nullptr,
-                   *operation.mutable_arguments());
-
   const bool has_range = !std::ranges::all_of(spans, &KeySpan::is_point);
   const std::size_t key_count =
       spans.size() + arguments.rows.size() + arguments.series.count_numbers();
-  operation.set_is_bulk(has_range || key_count > max_inline_key_count);
 
-  if (arguments.allows_reservation && !samples_clock_ && spans.size() == 1 && !has_range &&
-      declare_reservation(arguments, environment, operation)) {
-    return;
-  }
-  operation.set_has_locking_clause(definition_.is_for_update || definition_.is_for_share);
-  operation.set_has_replicated_locks(table_->is_replicated && definition_.is_for_update &&
-                                     definition_.kind == ProgramKind::select &&
-                                     definition_.lock_wait != LockWait::peek);
-  // A declared lock would wait.
-  if (definition_.lock_wait != LockWait::wait) return;
+  std::string fields;
+  fields.reserve(typical_field_bytes);
+  append_bulk_flag(has_range || key_count > max_inline_key_count, fields);
+  const bool is_reservation = arguments.allows_reservation && !samples_clock_ &&
+                              spans.size() == 1 && !has_range &&
+                              declare_reservation(arguments, environment, fields);
+  // Without LockWait::wait, a declared lock would wait.
+  if (!is_reservation && definition_.lock_wait == LockWait::wait)
+    declare_locks(sent_arguments, insert_span.has_value(), fields);
+  // They come last, because they may be large.
+  kv::NestedField encoded_arguments(fields, proto::Operation::kArgumentsFieldNumber);
+  encode_arguments(sent_arguments, used_parameters_, uses_environment_ ? &environment : nullptr,
+                   fields);
+  encoded_arguments.finish_field();
+  operation = kv::Operation(prototype_, std::move(fields));
+}
+
+void Program::declare_locks(const Arguments& arguments, bool has_insert_span,
+                            std::string& fields) const {
   const bool is_backfill = definition_.kind == ProgramKind::backfill;
   // Only the site can find how much of a range a limit leaves to be locked.
   const bool is_limited =
       is_backfill ? arguments.limit != no_row_limit : ends_at_limit(definition_, arguments.limit);
-  declare_span_locks(spans, is_limited, get_span_access(spans.size()), operation);
-  if (!insert_span) declare_row_locks(arguments.rows, operation);
-  if (row_access_.is_read_only()) return;
-  // A site before cluster version 3 ignores a lock's columns, and reads as exclusively as it
-  // writes.
-  for (proto::Lock& lock : *operation.mutable_locks()) lock.set_is_exclusive(true);
+  declare_span_locks(arguments.spans, is_limited, get_span_access(arguments.spans.size()), fields);
+  if (!has_insert_span) declare_row_locks(arguments.rows, fields);
 }
 
 bool Program::declare_reservation(const Arguments& arguments, Environment& environment,
-                                  proto::Operation& operation) const {
+                                  std::string& fields) const {
   if (definition_.kind != ProgramKind::update || definition_.index_position != 0 ||
       !update_plan_->is_pure_reservation()) {
     return false;
@@ -181,13 +195,14 @@ bool Program::declare_reservation(const Arguments& arguments, Environment& envir
       return table_->columns[term.column].type.id == TypeId::numeric;
     });
   };
-  if (!reservation || std::ranges::any_of(reservation->bounds, has_numeric_term) ||
-      !rule.encode_reservation(*reservation, *operation.mutable_reservation())) {
-    operation.clear_reservation();
-    return false;
-  }
-  operation.mutable_reservation()->set_key(arguments.spans.front().begin);
-  return true;
+  if (!reservation || std::ranges::any_of(reservation->bounds, has_numeric_term)) return false;
+  const std::size_t initial_size = fields.size();
+  kv::NestedField encoded(fields, proto::Operation::kReservationFieldNumber);
+  kv::append_bytes_field(fields, proto::Reservation::kKeyFieldNumber,
+                         arguments.spans.front().begin);
+  const bool is_encoded = rule.encode_reservation(*reservation, fields);
+  is_encoded ? encoded.finish_field() : fields.resize(initial_size);
+  return is_encoded;
 }
 
 kv::Access Program::get_span_access(std::size_t span_count) const {
@@ -234,17 +249,19 @@ std::optional<KeySpan> Program::find_bulk_insert_span(const Arguments& arguments
   return find_enclosing_span(*table_, end_rows);
 }
 
-void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const {
+void Program::declare_row_locks(std::span<const Row> rows, std::string& fields) const {
   const bool may_exist =
       definition_.conflict_action != ConflictAction::fail &&
       rows.size() <= max_inline_key_count;  // The replica thread looks each one up.
   std::string primary_key;
   for (const Row& row : rows) {
     encode_key(table_->get_primary_key(), row, primary_key);
-    const auto declare_lock = [&](std::string key, const kv::Access& access_if_present) {
-      add_lock(operation, {std::move(key), {}},
-               may_exist ? access_if_present : kv::Access::exclusive);
-      operation.mutable_locks()->rbegin()->set_is_exclusive_if_absent(may_exist);
+    const auto declare_lock = [&](std::string_view key, const kv::Access& access_if_present) {
+      kv::LockView lock;
+      lock.key = key;
+      lock.access = may_exist ? access_if_present : kv::Access::exclusive;
+      lock.is_exclusive_if_absent = may_exist;
+      kv::append_lock(fields, lock);
     };
     for (const Index& index : std::span(table_->indexes).subspan(1)) {
       // The site computes the other keys.
@@ -257,17 +274,18 @@ void Program::declare_row_locks(std::span<const Row> rows, proto::Operation& ope
           make_index_entry_key(index, row, primary_key),
           update_plan_ ? update_plan_->get_index_access(row_access_) : kv::Access::existence);
     }
-    declare_lock(std::move(primary_key), update_plan_ ? row_access_ : kv::Access::existence);
+    declare_lock(primary_key, update_plan_ ? row_access_ : kv::Access::existence);
   }
 }
 
 FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragment.parameters) {
-  prototype_.mutable_program()->push_back(static_cast<char>(Opcode::run_fragment));
-  encode_fragment(fragment, *prototype_.mutable_program());
+  proto::Operation prototype;
+  prototype.mutable_program()->push_back(static_cast<char>(Opcode::run_fragment));
+  encode_fragment(fragment, *prototype.mutable_program());
   const TreeSummary summary = summarize_tree(fragment.plan, fragment.plan.root);
   // A write's constraints may use it too.
   uses_environment_ = summary.uses_environment || fragment.write.has_value();
-  prototype_.set_samples_clock(fragment.write && must_sample_clock(fragment.write->definition));
+  prototype.set_samples_clock(fragment.write && must_sample_clock(fragment.write->definition));
   if (const logical::Scan* scan = fragment.find_first_scan();
       scan && scan->lock_wait == LockWait::wait) {
     // The site locks any further column that it turns out to read.
@@ -288,38 +306,39 @@ FragmentProgram::FragmentProgram(const Fragment& fragment) : parameters_(fragmen
     }
     declared_access_ = get_scan_access(columns, scan->is_for_update, scan->is_for_share);
   }
-  prototype_.set_has_locking_clause(
+  prototype.set_has_locking_clause(
       !fragment.write && std::ranges::any_of(summary.scans, [](const logical::Scan* scan) {
         return scan->is_for_update || scan->is_for_share;
       }));
-  prototype_.set_has_replicated_locks(
+  prototype.set_has_replicated_locks(
       std::ranges::any_of(summary.scans, [](const logical::Scan* scan) {
         return scan->table->is_replicated && scan->is_for_update &&
                scan->lock_wait != LockWait::peek;
       }));
   absl::btree_map<std::uint64_t, std::uint64_t> versions;
   for (const logical::Scan* scan : summary.scans) versions[scan->table->id] = scan->table->version;
-  for (const auto& [id, version] : versions) {
-    proto::VersionCheck& check = *prototype_.add_version_checks();
-    check.set_key(make_table_version_key(id));
-    check.set_expected_value(encode_version(version));
-  }
+  for (const auto& [id, version] : versions) add_version_check(id, version, prototype);
+  prototype_ = std::move(prototype);
 }
 
 void FragmentProgram::build_operation(const Arguments& arguments, SiteId site,
                                       std::string_view start_key, Environment& environment,
-                                      proto::Operation& operation) const {
-  operation = prototype_;
-  std::string& encoded = *operation.mutable_arguments();
-  append_varint(encoded, site);
-  append_bytes(encoded, start_key);
-  encode_arguments({.parameters = arguments.parameters, .limit = arguments.limit}, parameters_,
-                   uses_environment_ ? &environment : nullptr, encoded);
+                                      kv::Operation& operation) const {
   const std::span<const KeySpan> spans = arguments.spans;
-  operation.set_is_bulk(spans.empty() || spans.size() > max_inline_key_count ||
-                        !std::ranges::all_of(spans, &KeySpan::is_point));
-  if (!declared_access_) return;
-  declare_span_locks(spans, arguments.limit != no_row_limit, *declared_access_, operation);
+  std::string fields;
+  fields.reserve(typical_field_bytes);
+  append_bulk_flag(spans.empty() || spans.size() > max_inline_key_count ||
+                       !std::ranges::all_of(spans, &KeySpan::is_point),
+                   fields);
+  if (declared_access_)
+    declare_span_locks(spans, arguments.limit != no_row_limit, *declared_access_, fields);
+  kv::NestedField encoded_arguments(fields, proto::Operation::kArgumentsFieldNumber);
+  append_varint(fields, site);
+  append_bytes(fields, start_key);
+  encode_arguments({.parameters = arguments.parameters, .limit = arguments.limit}, parameters_,
+                   uses_environment_ ? &environment : nullptr, fields);
+  encoded_arguments.finish_field();
+  operation = kv::Operation(prototype_, std::move(fields));
 }
 
 void decode_result_rows(const proto::OperationResult& result, std::vector<Row>& rows) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "kv/operation.h"
 #include "kv/operation_executor.h"
 #include "proto/operation.pb.h"
 #include "sql/catalog/descriptors.h"
@@ -50,10 +51,10 @@ class Program {
  public:
   Program(std::shared_ptr<const Table> table, ProgramDefinition definition);
 
-  // Fills in an empty `operation`: program, arguments, version check, locks, is_bulk and
+  // Sets `operation`: program, arguments, version check, locks, is_bulk and
   // reservation. Throws Error if the arguments exceed kv::max_transaction_bytes.
   void build_operation(const Arguments& arguments, Environment& environment,
-                       proto::Operation& operation) const;
+                       kv::Operation& operation) const;
 
   const Table& get_table() const { return *table_; }
   const ProgramDefinition& get_definition() const { return definition_; }
@@ -64,16 +65,16 @@ class Program {
  private:
   std::optional<KeySpan> find_bulk_insert_span(const Arguments& arguments,
                                                Environment& environment) const;
+  // The declare_ methods append to the encoded `fields` of an operation.
   bool declare_reservation(const Arguments& arguments, Environment& environment,
-                           proto::Operation& operation) const;
+                           std::string& fields) const;
+  void declare_locks(const Arguments& arguments, bool has_insert_span, std::string& fields) const;
   kv::Access get_span_access(std::size_t span_count) const;
-  void declare_row_locks(std::span<const Row> rows, proto::Operation& operation) const;
+  void declare_row_locks(std::span<const Row> rows, std::string& fields) const;
 
   std::shared_ptr<const Table> table_;
   ProgramDefinition definition_;
-  std::string encoded_;
-  std::string version_key_;
-  std::string version_row_;
+  kv::Operation prototype_;  // With the fields that no argument changes.
   std::vector<std::uint32_t> used_parameters_;
   bool uses_environment_ = false;
   bool samples_clock_ = must_sample_clock(definition_);
@@ -88,13 +89,13 @@ class FragmentProgram {
  public:
   explicit FragmentProgram(const Fragment& fragment);
 
-  // Fills in an empty `operation` for `site`. The first scan continues after `start_key`, unless
+  // Sets `operation` for `site`. The first scan continues after `start_key`, unless
   // that is empty. The site finds the spans itself: `arguments.spans` only declare locks.
   void build_operation(const Arguments& arguments, SiteId site, std::string_view start_key,
-                       Environment& environment, proto::Operation& operation) const;
+                       Environment& environment, kv::Operation& operation) const;
 
  private:
-  proto::Operation prototype_;  // With the program and the version checks.
+  kv::Operation prototype_;  // With the program and the version checks.
   std::vector<std::uint32_t> parameters_;
   bool uses_environment_ = false;
   std::optional<kv::Access> declared_access_;  // Of the first scan, unless it declares no lock.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kv/wire_format.h"
 #include "proto/operation.pb.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/types/cast.h"
@@ -323,7 +324,7 @@ bool ReservationRule::add_bound(const Constraint& constraint, const EvaluationCo
 }
 
 bool ReservationRule::encode_reservation(const kv::Reservation& reservation,
-                                         proto::Reservation& encoded) const {
+                                         std::string& encoded) const {
   const auto is_filter_on_several_columns = [](const Constraint& constraint) {
     const auto has_column = [](const Term& term) { return term.column.has_value(); };
     return !constraint.is_after_change && std::ranges::count_if(constraint.sum, has_column) > 1;
@@ -342,11 +343,14 @@ bool ReservationRule::encode_reservation(const kv::Reservation& reservation,
     }
     const CounterSum delta = kv::compute_change(expression, reservation.deltas);
     if (delta != static_cast<std::int64_t>(delta)) return false;
-    proto::CounterChange& change = *encoded.add_changes();
-    change.set_column(column);
-    change.set_delta(static_cast<std::int64_t>(delta));
-    change.set_min_value(min_value);
-    change.set_max_value(max_value);
+    using proto::CounterChange;
+    kv::NestedField change(encoded, proto::Reservation::kChangesFieldNumber);
+    kv::append_varint_field(encoded, CounterChange::kColumnFieldNumber, column);
+    kv::append_signed_field(encoded, CounterChange::kDeltaFieldNumber,
+                            static_cast<std::int64_t>(delta));
+    kv::append_signed_field(encoded, CounterChange::kMinValueFieldNumber, min_value);
+    kv::append_signed_field(encoded, CounterChange::kMaxValueFieldNumber, max_value);
+    change.finish_field();
   }
   return true;
 }

@@ -34,8 +34,9 @@ class ReservationRule {
   // Returns nullopt if only the UPDATE itself can handle these values: a factor that is NULL, too
   // large or fails, an amount that would be rounded, or bounds that exclude every value.
   std::optional<kv::Reservation> compute_reservation(const EvaluationContext& context) const;
-  // Returns false if a proto::Reservation cannot express `reservation`, a result of this rule.
-  bool encode_reservation(const kv::Reservation& reservation, proto::Reservation& encoded) const;
+  // Appends the changes of `reservation`, a result of this rule, to an encoded proto::Reservation.
+  // Returns false if that cannot express them.
+  bool encode_reservation(const kv::Reservation& reservation, std::string& encoded) const;
 
  private:
   enum class Role : std::uint8_t { factor, term, counter, assigned };

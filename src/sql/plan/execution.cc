@@ -30,13 +30,8 @@ Row extend_row(Row row, std::size_t size) {
 // Errs on the high side, or a statement with many rounds would seem to grow.
 std::size_t estimate_allocated_bytes(const SiteOperations& operations) {
   std::size_t byte_count = 2 * operations.capacity() * sizeof(SiteOperation);
-  for (const auto& [site, operation, is_secondary] : operations) {
-    const std::size_t other_bytes =
-        operation.ByteSizeLong() - operation.program().size() - operation.arguments().size();
-    byte_count += kv::QueryMeter::get_allocated_bytes(operation.program()) +
-                  kv::QueryMeter::get_allocated_bytes(operation.arguments()) + 2 * other_bytes +
-                  std::size_t{192} * (4 + operation.locks_size() + operation.version_checks_size());
-  }
+  for (const SiteOperation& added : operations)
+    byte_count += added.operation.get_allocated_bytes() + 192;
   return byte_count;
 }
 
@@ -243,12 +238,12 @@ bool Execution::can_defer_error(const Error& error) const {
          error_class != "53" && error_class != "54" && error_class != "57" && error_class != "XX";
 }
 
-proto::Operation* Execution::find_only_operation(std::size_t previous_count) {
+kv::Operation* Execution::find_only_operation(std::size_t previous_count) {
   // An operation whose result may never be needed must not fail.
   if (submitted_count_ != previous_count + 1 || !last_primary_index_ || is_running_in_advance)
     return nullptr;
-  proto::Operation& operation = queued_operations_[*last_primary_index_].operation;
-  return operation.page_bytes() == 0 ? &operation : nullptr;
+  kv::Operation& operation = queued_operations_[*last_primary_index_].operation;
+  return operation.page_bytes == 0 ? &operation : nullptr;
 }
 
 void Execution::send_full_page() {
@@ -344,8 +339,8 @@ RequestPointer Execution::submit_secondary(SiteOperations operations,
   // Only for a write does the session then lower the minimum to that of its cursors.
   if (is_write) numbered_statements.annotate_writes(operations);
   for (const SiteOperation& added : operations) {
-    queued_bytes_ += added.operation.program().size() + added.operation.arguments().size();
-    is_clock_sample_queued_ |= added.operation.samples_clock();
+    queued_bytes_ += added.operation.get_byte_count();
+    is_clock_sample_queued_ |= added.operation.get_summary().samples_clock;
     if (write_footprint) write_footprint->add_operation(added.operation);
   }
   replication_.add_operations(operations, queued_operations_.size());

@@ -99,7 +99,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   std::size_t get_submitted_count() const { return submitted_count_; }
   // Returns the operation that was submitted since get_submitted_count() was `previous_count`, if
   // there is only one, it has not been sent, and it returns all its rows at once.
-  proto::Operation* find_only_operation(std::size_t previous_count);
+  kv::Operation* find_only_operation(std::size_t previous_count);
   // For a write that submits nothing: find_only_operation() must not return one of its input.
   void mark_empty_write() { last_primary_index_.reset(); }
 

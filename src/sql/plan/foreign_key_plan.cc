@@ -179,8 +179,7 @@ SiteOperation ForeignKeyPlan::build_check(const Row& key, Environment& environme
   SiteOperation check{.site = is_site ? site : home_site, .is_secondary = true};
   check_program_.build_operation({.spans = {&span, is_site ? 1U : 0U}}, environment,
                                  check.operation);
-  *check.operation.mutable_no_row_error() =
-      kv::encode_error(make_missing_parent_error(key, environment.time_zone));
+  check.operation.set_no_row_error(make_missing_parent_error(key, environment.time_zone));
   return check;
 }
 

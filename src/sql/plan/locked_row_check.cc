@@ -89,7 +89,7 @@ RequestPointer LockedRowCheck::submit_read(Execution& execution, const LockedTab
   for (const std::uint64_t read_number :
        {execution.numbered_statements.get_read_number(execution, statement_index_),
         std::uint64_t{0}}) {
-    proto::Operation& operation = operations.emplace_back(site).operation;
+    kv::Operation& operation = operations.emplace_back(site).operation;
     locked.read_row.build_operation({.spans = {&span, 1}}, execution.get_context().environment,
                                     operation);
     operation.set_read_statement_number(read_number);

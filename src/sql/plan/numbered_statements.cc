@@ -65,8 +65,8 @@ void NumberedStatements::annotate_writes(SiteOperations& operations) const {
     max_number = std::max(max_number, statement.number);
   }
   for (SiteOperation& added : operations) {
-    added.operation.set_statement_number(max_number);
-    added.operation.set_min_read_statement_number(min_number);
+    added.operation.statement_number = max_number;
+    added.operation.min_read_statement_number = min_number;
   }
 }
 

@@ -22,7 +22,7 @@ struct ExecutablePlan : CompiledPlan {
   ClusterVersion version{};
   ColumnIds result_columns;
   // They fail with stale_catalog if a routine or view has changed since planning.
-  std::vector<proto::Operation> definition_checks;
+  std::vector<kv::Operation> definition_checks;
   std::vector<Program> table_checks;  // For `pauses_before_rows`: one for each scanned table.
   // For `pauses_before_rows`: the tables of pg_catalog that it reads.
   std::vector<const VirtualTable*> catalog_tables;
@@ -80,7 +80,7 @@ void run_plan(const ExecutablePlan& plan, Execution& execution) {
     throw Error(error_code::stale_catalog, "a site was added after the statement was planned");
   if (!plan.definition_checks.empty()) {
     SiteOperations checks;
-    for (const proto::Operation& check : plan.definition_checks) {
+    for (const kv::Operation& check : plan.definition_checks) {
       checks.push_back({execution.home_site, check});
     }
     execution.submit(std::move(checks));
@@ -150,7 +150,8 @@ class PlannedStatement final : public Statement {
                                                           context.get_home_site(), sites);
       // Only an Execution sends the written rows to the other copies.
       const auto is_replicated = [](const SiteOperation& added) {
-        return added.operation.has_replicated_writes() || added.operation.has_replicated_locks();
+        return added.operation.get_summary().has_replicated_writes ||
+               added.operation.get_summary().has_replicated_locks;
       };
       if (std::ranges::any_of(operations, is_replicated)) operations.clear();
       return operations;
@@ -258,11 +259,11 @@ class PlannedStatement final : public Statement {
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
                        logical.result_columns});
     for (const auto& [key, row] : logical.definitions)
-      plan->definition_checks.push_back(make_check_operation(key, row));
+      plan->definition_checks.emplace_back(make_check_operation(key, row));
     // A schema change checks the whole catalog, and may itself have created a name.
     if (version < ClusterVersion::v5 && !logical.is_nested) {
       for (const auto& [key, row] : logical.name_checks)
-        plan->definition_checks.push_back(make_check_operation(key, row));
+        plan->definition_checks.emplace_back(make_check_operation(key, row));
     }
     plan->only_site = sites.find_only_site();
     plan->scope_changes = logical.scope_changes;

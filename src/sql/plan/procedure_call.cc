@@ -6,7 +6,6 @@
 
 #include <ranges>
 
-#include "kv/error_conversion.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
@@ -437,24 +436,23 @@ class ProcedureRun {
     const std::size_t previous_count = execution_.get_submitted_count();
     const bool can_wait =
         start_statement(step) == Continuation::cannot_fail && protected_depth_ == 0;
-    proto::Operation* operation =
+    kv::Operation* operation =
         statement.is_counted_at_site ? execution_.find_only_operation(previous_count) : nullptr;
     const bool is_checked = step.needs_row || step.refuses_second_row;
     if (!can_wait || (operation == nullptr && (is_checked || !statement.is_write))) {
       return finish_query(query);
     }
+    bool has_no_row_error = false;
     if (operation != nullptr) {
       const std::optional<Error> no_row_error =
           step.needs_row ? make_no_row_error() : find_guard_error(query, next_step);
-      if (no_row_error) {
-        *operation->mutable_no_row_error() = kv::encode_error(*no_row_error);
-      }
+      has_no_row_error = no_row_error.has_value();
+      if (no_row_error) operation->set_no_row_error(*no_row_error);
       if (step.refuses_second_row && !statement.has_limit_of_one)
-        *operation->mutable_second_row_error() = kv::encode_error(make_second_row_error(step));
+        operation->set_second_row_error(make_second_row_error(step));
     }
     pending_.push_back(std::move(query));
-    if (operation != nullptr && operation->has_no_row_error())
-      set_variable(procedure_.found, Value(true));
+    if (has_no_row_error) set_variable(procedure_.found, Value(true));
   }
 
   // Returns the error of `next_step` if that is IF NOT FOUND THEN RAISE, and it is known already.

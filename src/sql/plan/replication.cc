@@ -10,13 +10,18 @@ namespace interlock::sql {
 void ReplicationRound::add_operations(const SiteOperations& operations, std::size_t first_index) {
   for (std::size_t index = 0; index < operations.size(); ++index) {
     const SiteOperation& added = operations[index];
-    if (added.operation.has_replicated_locks())
+    if (added.operation.get_summary().has_replicated_locks)
       locking_reads_.push_back({first_index + index, added.site});
-    if (!added.operation.has_replicated_writes()) continue;
+    if (!added.operation.get_summary().has_replicated_writes) continue;
     CHECK(writes_.empty() || added.site == source_site_);
     source_site_ = added.site;
-    writes_.push_back({first_index + index, added.operation.version_checks(),
-                       added.operation.statement_number()});
+    Write& write =
+        writes_.emplace_back(Write{first_index + index, {}, added.operation.statement_number});
+    for (const auto& [key, expected_value] : added.operation.make_view().version_checks) {
+      proto::VersionCheck& check = *write.version_checks.Add();
+      check.set_key(std::string(key));
+      check.set_expected_value(std::string(expected_value));
+    }
   }
 }
 
@@ -32,7 +37,7 @@ SiteOperations ReplicationRound::build_operations(const OperationResults& result
   for (const LockingRead& read : locking_reads_) {
     const std::string& locks = results[read.operation_index].replicated_locks();
     if (locks.empty()) continue;
-    const proto::Operation operation = make_lock_replication_operation(locks);
+    const kv::Operation operation = make_lock_replication_operation(locks);
     for (const SiteId site : sites) {
       if (site != read.site) operations.push_back({site, operation});
     }
@@ -40,10 +45,11 @@ SiteOperations ReplicationRound::build_operations(const OperationResults& result
   for (const Write& write : writes_) {
     const std::string& batch = results[write.operation_index].replicated_writes();
     if (batch.empty()) continue;
-    proto::Operation operation = make_replication_operation(batch);
+    proto::Operation message = make_replication_operation(batch);
     // They keep a concurrent schema change out, and tell the router which tables have changed.
-    *operation.mutable_version_checks() = write.version_checks;
-    operation.set_statement_number(write.statement_number);
+    *message.mutable_version_checks() = write.version_checks;
+    message.set_statement_number(write.statement_number);
+    const kv::Operation operation = std::move(message);
     for (const SiteId site : sites) {
       if (site != source_site_) operations.push_back({site, operation});
     }

@@ -59,7 +59,7 @@ class SiteRead : public Operator {
       : plan_(std::move(plan)), parameters_(std::move(parameters)) {}
 
   virtual void build_operation(Execution& execution, const Stream& stream,
-                               proto::Operation& operation) const = 0;
+                               kv::Operation& operation) const = 0;
   virtual PlanTrace::Step describe_step() const = 0;
   // Updates `stream` for the page after `result`.
   virtual void advance_stream(Stream& stream, const proto::OperationResult& result) const = 0;
@@ -218,8 +218,8 @@ class SiteRead : public Operator {
         operation.set_returns_value_error(may_defer_error(execution));
         operation.set_max_clock_time(max_clock_time);
         operation.set_read_statement_number(read_number);
-        if (operation.is_bulk() || is_fragment()) {
-          operation.set_page_bytes(state.page_bytes);
+        if (operation.get_summary().is_bulk || is_fragment()) {
+          operation.page_bytes = state.page_bytes;
         }
       }
       execution.charge_row(2000 * operations.size());
@@ -265,7 +265,7 @@ class SiteRead : public Operator {
     step.fixed_site = plan_.path.table->get_only_site(streams.front().remainder.site);
     for (const Stream& stream : streams)
       step.add_spans(stream.remainder.site, stream.remainder.spans);
-    if (operations.front().operation.has_reservation()) step.lock_mode = "reservation";
+    if (operations.front().operation.get_summary().has_reservation) step.lock_mode = "reservation";
     return step;
   }
 
@@ -348,7 +348,7 @@ class ProgramRead final : public SiteRead, public CountedWrite {
   }
 
   void build_operation(Execution& execution, const Stream& stream,
-                       proto::Operation& operation) const override {
+                       kv::Operation& operation) const override {
     program_.build_operation({.parameters = execution.values,
                               .spans = stream.remainder.spans,
                               .limit = stream.limit,
@@ -400,7 +400,7 @@ class FragmentRead final : public SiteRead {
   }
 
   void build_operation(Execution& execution, const Stream& stream,
-                       proto::Operation& operation) const override {
+                       kv::Operation& operation) const override {
     Arguments arguments{.parameters = execution.values, .limit = stream.limit};
     if (knows_spans_) arguments.spans = stream.remainder.spans;
     program_.build_operation(arguments, stream.remainder.site, stream.start_key,

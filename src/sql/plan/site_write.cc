@@ -307,7 +307,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
       if (is_one_chunk) grant.grow(row_bytes);
       if (is_one_chunk || (row_bytes < max_chunk_bytes && grant.try_grow(row_bytes))) return true;
       for (const auto& added : chunks.emplace_back(encode_chunk(execution, rows)).operations) {
-        encoded_bytes += added.operation.arguments().size();
+        encoded_bytes += added.operation.get_byte_count();
       }
       check_byte_count(encoded_bytes / execution.sites.estimate_site_count(),
                        "the statement's input");
@@ -365,7 +365,7 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
                                                 execution.sites, row_operations);
     std::optional<PlanTrace::Step> step = begin_step(execution);
     for (auto& [site, operation, is_secondary] : operations) {
-      operation = make_declared_lock_operation(operation);
+      operation = make_declared_lock_operation(operation.make_message());
       is_secondary = true;
       if (step) step->sites.insert(site);
     }
@@ -548,8 +548,7 @@ class KeyedWrite final : public ProgramWrite {
     const auto submit = [&](SiteId site, std::span<const KeySpan> spans, std::string input_row) {
       SiteOperations operations;
       add_operation(execution.get_context(), site, {.spans = spans}, operations);
-      if (changed_row_error_)
-        *operations.back().operation.mutable_no_row_error() = kv::encode_error(*changed_row_error_);
+      if (changed_row_error_) operations.back().operation.set_no_row_error(*changed_row_error_);
       execution.charge_row(2000);
       std::optional<PlanTrace::Step> step = begin_step(execution);
       if (step) step->add_spans(site, spans);

@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "kv/operation.h"
 #include "kv/query_resources.h"
 #include "kv/round_trips.h"
 #include "proto/operation.pb.h"
@@ -27,7 +28,7 @@ class DeferredChecks;
 
 struct SiteOperation {
   SiteId site = 0;
-  proto::Operation operation;
+  kv::Operation operation;
   bool is_secondary = false;  // It completes a write, so its rows are not those of the statement.
 };
 

@@ -14,8 +14,8 @@ namespace {
 
 enum class ChangedRows { none, declared_keys, any };
 
-ChangedRows classify_changed_rows(const proto::Operation& operation) {
-  std::string_view encoded = operation.program();
+ChangedRows classify_changed_rows(const kv::OperationView& operation) {
+  std::string_view encoded = operation.program;
   if (encoded.starts_with(static_cast<char>(Opcode::run_fragment))) return ChangedRows::any;
   if (!encoded.starts_with(static_cast<char>(Opcode::run_program))) return ChangedRows::none;
   proto::Program program;
@@ -25,25 +25,26 @@ ChangedRows classify_changed_rows(const proto::Operation& operation) {
   const bool has_only_primary_keys =
       (is_erase || ProgramKind(program.kind()) == ProgramKind::update) &&
       program.index_position() == 0 &&
-      std::ranges::all_of(operation.locks(), &std::string::empty, &proto::Lock::end_key);
+      std::ranges::all_of(operation.locks, &std::string_view::empty, &kv::LockView::end_key);
   return has_only_primary_keys ? ChangedRows::declared_keys : ChangedRows::any;
 }
 
 }  // namespace
 
-void WriteFootprint::add_operation(const proto::Operation& operation) {
-  const std::uint64_t number = operation.statement_number();
+void WriteFootprint::add_operation(const kv::Operation& added) {
+  const std::uint64_t number = added.statement_number;
   if (number == 0) return;
+  const kv::OperationView operation = added.make_view();
   switch (classify_changed_rows(operation)) {
     case ChangedRows::none:
       return;
     case ChangedRows::declared_keys:
-      if (operation.has_reservation()) add_hash(hash_bytes(operation.reservation().key()), number);
-      for (const proto::Lock& lock : operation.locks()) add_hash(hash_bytes(lock.key()), number);
+      if (operation.reservation) add_hash(hash_bytes(operation.reservation->key), number);
+      for (const kv::LockView& lock : operation.locks) add_hash(hash_bytes(lock.key), number);
       return;
     case ChangedRows::any:
-      for (const proto::VersionCheck& check : operation.version_checks())
-        add_hash(hash_bytes(check.key()), number);
+      for (const kv::VersionCheckView& check : operation.version_checks)
+        add_hash(hash_bytes(check.key), number);
   }
 }
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "proto/operation.pb.h"
+#include "kv/operation.h"
 
 namespace interlock::sql {
 
@@ -14,7 +14,7 @@ namespace interlock::sql {
 class WriteFootprint {
  public:
   // Call it once `operation` has its statement_number. Throws Error.
-  void add_operation(const proto::Operation& operation);
+  void add_operation(const kv::Operation& operation);
   void merge_footprint(const WriteFootprint& other);
   // True if the row may have changed since the statement `statement_number` began.
   bool may_have_changed(std::uint64_t table_id, std::string_view primary_key,

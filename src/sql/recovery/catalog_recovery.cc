@@ -108,7 +108,7 @@ Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCa
       candidates.push_back({site, stale, std::move(successor)});
       scans.push_back(
           {site, make_scan_operation(get_key_range(stale->get_primary_key().key_space))});
-      scans.back().operation.set_page_bytes(1);
+      scans.back().operation.page_bytes = 1;
     }
   }
   const OperationResults results = co_await step.run_operations(std::move(scans));

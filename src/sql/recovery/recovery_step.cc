@@ -52,7 +52,7 @@ Task<std::vector<Row>> RecoveryStep::run_query(std::string text,
   co_return rows;
 }
 
-void RecoveryStep::add_operation(SiteId site, proto::Operation operation) {
+void RecoveryStep::add_operation(SiteId site, kv::Operation operation) {
   used_sites_.insert(site);
   final_operations_.push_back({site, std::move(operation)});
 }

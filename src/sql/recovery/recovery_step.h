@@ -40,7 +40,7 @@ class RecoveryStep {
   Task<std::vector<Row>> run_query(std::string text, std::shared_ptr<const Catalog> catalog);
 
   // These take effect when the step commits.
-  void add_operation(SiteId site, proto::Operation operation);
+  void add_operation(SiteId site, kv::Operation operation);
   void add_table_check(SiteId site, const Table& table);  // Fails if its definition has changed.
   void add_put_at_all_sites(const std::vector<KeyValue>& rows);
   CatalogChange& get_catalog_change() { return catalog_change_; }  // For every site.

@@ -206,7 +206,7 @@ Task<bool> recover_stale_rows(RecoveryStep& step, std::uint32_t row_count) {
   for (const SiteId site : sites) {
     searches.push_back(
         {site, make_scan_operation(get_recovery_range(RecoveryRowKind::stale_table))});
-    searches.back().operation.set_page_bytes(1);
+    searches.back().operation.page_bytes = 1;
   }
   const OperationResults results = co_await step.run_operations(std::move(searches));
   const auto found = std::ranges::find_if(
@@ -233,7 +233,7 @@ Task<bool> recover_stale_rows(RecoveryStep& step, std::uint32_t row_count) {
   range.begin = std::max(range.begin, cursor.key());
   SiteOperations scan;
   scan.push_back({site, make_scan_operation(range)});
-  scan.back().operation.set_page_bytes(stale_page_bytes_per_row * row_count);
+  scan.back().operation.page_bytes = stale_page_bytes_per_row * row_count;
   const OperationResults pages = co_await step.run_operations(std::move(scan));
   StalePage page(step, site, stale, *table);
   co_await page.recover_rows(decode_scanned_rows(pages.front()));

@@ -79,12 +79,11 @@ Task<Result<bool>> AdvisoryLease::acquire_lock(TimePoint deadline) {
 Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
   const TimePoint start_time = get_time();
   request_.action = action;
-  proto::Round round;
-  round.set_commit(true);
-  if (action == Action::acquire) round.set_lock_timeout_us(row_lock_timeout_.count());
-  proto::Part& part = *round.add_parts();
-  part.set_site(site_);
-  *part.add_operations() = make_advisory_lock_operation(request_);
+  kv::Round round;
+  round.commit = true;
+  if (action == Action::acquire) round.lock_timeout_us = row_lock_timeout_.count();
+  kv::Part& part = round.get_part(site_);
+  part.operations.emplace_back(make_advisory_lock_operation(request_));
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction = engine_.transactions.begin_transaction(0);
   transaction->run_round(std::move(round), finished.get_resolver());

@@ -51,8 +51,8 @@ class BackgroundTransaction final : public JobTransaction {
   }
 
   Task<> commit_writes() override {
-    proto::Round round;
-    round.set_commit(true);
+    kv::Round round;
+    round.commit = true;
     Task<proto::RoundResult> commit = run_round(std::move(round));
     co_await commit;
   }
@@ -108,8 +108,8 @@ class BackgroundTransaction final : public JobTransaction {
   std::optional<SiteMap> site_map_;  // Of the last query.
   bool requests_priority_ = false;   // In the next round.
 
-  Task<proto::RoundResult> run_round(proto::Round round) {
-    if (std::exchange(requests_priority_, false)) round.set_is_schema_change(true);
+  Task<proto::RoundResult> run_round(kv::Round round) {
+    if (std::exchange(requests_priority_, false)) round.is_schema_change = true;
     const Future<Result<proto::RoundResult>> finished;
     transaction_->run_round(std::move(round), finished.get_resolver());
     Result<proto::RoundResult> result = co_await finished;

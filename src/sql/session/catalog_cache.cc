@@ -33,11 +33,10 @@ Error make_catalog_timeout_error(Duration timeout) {
 
 // Runs one round of `transaction` at the home site. Throws Error.
 Task<proto::OperationResult> run_catalog_round(Engine& engine, kv::Transaction& transaction,
-                                               proto::Round round, proto::Operation operation,
+                                               kv::Round round, proto::Operation operation,
                                                std::optional<Duration> timeout = {}) {
-  proto::Part& part = *round.add_parts();
-  part.set_site(engine.transactions.get_home_site());
-  *part.add_operations() = std::move(operation);
+  kv::Part& part = round.get_part(engine.transactions.get_home_site());
+  part.operations.emplace_back(std::move(operation));
   const Future<Result<proto::RoundResult>> finished;
   transaction.run_round(std::move(round), finished.get_resolver());
   TimerQueue::Timer timer;
@@ -59,9 +58,9 @@ Task<proto::OperationResult> run_catalog_round(Engine& engine, kv::Transaction& 
 
 Task<Catalog> run_catalog_read(Engine& engine, CatalogReadMode mode, proto::Operation operation,
                                std::optional<Duration> timeout = {}) {
-  proto::Round round;
-  round.set_commit(true);
-  if (mode == CatalogReadMode::snapshot) round.mutable_read_options()->set_is_read_only(true);
+  kv::Round round;
+  round.commit = true;
+  if (mode == CatalogReadMode::snapshot) round.read_options = {.is_read_only = true};
   const std::unique_ptr<kv::Transaction> transaction = engine.transactions.begin_transaction(0);
   Task<proto::OperationResult> read =
       run_catalog_round(engine, *transaction, std::move(round), std::move(operation), timeout);
@@ -78,9 +77,9 @@ Task<Catalog> read_catalog_pages(Engine& engine) {
     proto::Operation operation =
         make_scan_operation({is_commit ? range.end : range.begin, range.end});
     operation.set_page_bytes(max_catalog_bytes);
-    proto::Round round;
-    round.set_commit(is_commit);
-    round.set_lock_timeout_us(catalog_decision_timeout.count());
+    kv::Round round;
+    round.commit = is_commit;
+    round.lock_timeout_us = catalog_decision_timeout.count();
     Task<proto::OperationResult> read =
         run_catalog_round(engine, *transaction, std::move(round), std::move(operation));
     const proto::OperationResult page = co_await read;

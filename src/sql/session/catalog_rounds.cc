@@ -42,11 +42,11 @@ Error Scheduler::record_catalog_failure(const Error& error) {
   return error;
 }
 
-Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round) {
+Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(kv::Round round) {
   TransactionCatalog& catalog = session_.get_transaction_catalog();
   // A commit that only releases locks returns no result.
-  const bool needs_validation = !round.parts().empty() || has_written_ || has_speculated_;
-  const bool commits_observably = round.commit() && is_commit_observable();
+  const bool needs_validation = !round.parts.empty() || has_written_ || has_speculated_;
+  const bool commits_observably = round.commit && is_commit_observable();
   try {
     if (needs_validation && !catalog.is_validated()) co_await catalog.validate_reads();
   } catch (const Error& error) {
@@ -54,7 +54,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
   }
   const std::optional<std::uint64_t> version =
       needs_validation ? catalog.get_round_version() : std::nullopt;
-  if (version) round.set_catalog_version(*version);
+  round.catalog_version = version;
   const CatalogCache::Stamp start = session_.get_engine().catalog_cache.take_stamp();
   catalog.expire_confirmation();
   Task<Result<proto::RoundResult>> sending = send_attempt_round(std::move(round));
@@ -74,7 +74,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(proto::Round round
 }
 
 // Validates the reads again whenever the coordinator finds another catalog version than theirs.
-Task<> Scheduler::run_validated_commit(kv::Transaction& transaction, proto::Round round,
+Task<> Scheduler::run_validated_commit(kv::Transaction& transaction, kv::Round round,
                                        const Future<Result<proto::RoundResult>>& finished) {
   TransactionCatalog& catalog = session_.get_transaction_catalog();
   commit_result_.reset();

@@ -10,23 +10,16 @@
 namespace interlock::sql {
 
 MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
-  constexpr std::size_t typical_operation_count = 16;
-  if (positions_.empty()) positions_.reserve(typical_operation_count);
   const std::size_t begin = positions_.size();
   for (auto& [site, operation, is_secondary] : operations) {
-    int part_index = 0;
-    while (part_index < round_.parts_size() && round_.parts(part_index).site() != site) {
-      ++part_index;
-    }
-    if (part_index == round_.parts_size()) round_.add_parts()->set_site(site);
-    proto::Part& part = *round_.mutable_parts(part_index);
-    positions_.push_back({part_index, part.operations_size()});
-    is_paged_ = is_paged_ || operation.page_bytes() != 0;
-    samples_clock_ = samples_clock_ || operation.samples_clock();
-    if (operation.program().starts_with(static_cast<char>(Opcode::change_catalog))) {
-      round_.set_is_schema_change(true);
-    }
-    *part.add_operations() = std::move(operation);
+    kv::Part& part = round_.get_part(site);
+    positions_.push_back(
+        {static_cast<int>(&part - round_.parts.data()), static_cast<int>(part.operations.size())});
+    is_paged_ = is_paged_ || operation.page_bytes != 0;
+    samples_clock_ = samples_clock_ || operation.get_summary().samples_clock;
+    round_.is_schema_change |=
+        operation.get_program().starts_with(static_cast<char>(Opcode::change_catalog));
+    part.operations.push_back(std::move(operation));
   }
   return {begin, positions_.size()};
 }
@@ -35,17 +28,37 @@ void MergedRound::mark_write_statement(Range range) {
   ++write_statement_count_;
   for (std::size_t index = range.begin; index < range.end; ++index) {
     const auto [part_index, operation_index] = positions_[index];
-    auto& numbers = *round_.mutable_parts(part_index)->mutable_write_statement_numbers();
-    numbers.Resize(operation_index + 1, 0);
+    auto& numbers = round_.parts[part_index].write_statement_numbers;
+    numbers.resize(operation_index + 1, 0);
     numbers[operation_index] = write_statement_count_;
   }
 }
 
 void MergedRound::disable_paging() {
   if (!std::exchange(is_paged_, false)) return;
-  for (proto::Part& part : *round_.mutable_parts()) {
-    for (proto::Operation& operation : *part.mutable_operations()) operation.clear_page_bytes();
+  for (kv::Part& part : round_.parts) {
+    for (kv::Operation& operation : part.operations) operation.page_bytes = 0;
   }
+}
+
+void MergedRound::clear() {
+  round_.parts.clear();
+  round_ = {.parts = std::move(round_.parts)};
+  positions_.clear();
+  is_paged_ = samples_clock_ = false;
+  write_statement_count_ = 0;
+}
+
+std::optional<std::uint64_t> MergedRound::count_rows(Range range, std::size_t ignored_count,
+                                                     const proto::RoundResult& result) const {
+  std::uint64_t row_count = 0;
+  for (std::size_t index = range.begin; index < range.end; ++index) {
+    const auto [part_index, operation_index] = positions_[index];
+    const proto::PartResult& part = result.parts(part_index);
+    if (operation_index >= part.results_size()) return std::nullopt;
+    if (index < range.end - ignored_count) row_count += part.results(operation_index).row_count();
+  }
+  return row_count;
 }
 
 Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResult& result) const {
@@ -63,14 +76,14 @@ Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResu
   return results;
 }
 
-void send_round(kv::Transaction& transaction, proto::Round round,
+void send_round(kv::Transaction& transaction, kv::Round round,
                 std::function<void(Result<proto::RoundResult>)> on_result) {
-  if (!round.is_schema_change() || !round.commit() || round.parts_size() < 2)
+  if (!round.is_schema_change || !round.commit || std::ssize(round.parts) < 2)
     return transaction.run_round(std::move(round), std::move(on_result));
-  proto::Round commit_round;
-  commit_round.set_commit(true);
-  commit_round.set_record_outcome(round.record_outcome());
-  round.set_commit(false);
+  kv::Round commit_round;
+  commit_round.commit = true;
+  commit_round.record_outcome = round.record_outcome;
+  round.commit = false;
   transaction.run_round(std::move(round), [&transaction, commit_round,
                                            on_result = std::move(on_result)](
                                               const Result<proto::RoundResult>& result) {

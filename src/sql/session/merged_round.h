@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/error.h"
@@ -24,13 +27,19 @@ class MergedRound {
 
   bool is_empty() const { return positions_.empty(); }
   Range add_operations(SiteOperations operations);
-  // Sets proto::Part::write_statement_numbers for the operations of `range`.
+  // Sets kv::Part::write_statement_numbers for the operations of `range`.
   void mark_write_statement(Range range);
   // True if a read may stop early, and so need another round.
   bool is_paged() const { return is_paged_; }
   void disable_paging();
   bool samples_clock() const { return samples_clock_; }  // One of its operations does.
-  proto::Round take_round() { return std::move(round_); }
+  kv::Round& get_round() { return round_; }
+  kv::Round take_round() { return std::move(round_); }
+  void clear();  // Keeps the memory of the parts.
+  // Returns the sum of the row counts of `range`, without its last `ignored_count` operations, or
+  // nullopt if one has failed.
+  std::optional<std::uint64_t> count_rows(Range range, std::size_t ignored_count,
+                                          const proto::RoundResult& result) const;
 
   // Moves the results of `range` out of `result`, or returns the first error among them. Every
   // earlier range must have succeeded.
@@ -42,8 +51,8 @@ class MergedRound {
     int operation_index;
   };
 
-  proto::Round round_;
-  std::vector<Position> positions_;
+  kv::Round round_;
+  absl::InlinedVector<Position, 12> positions_;
   bool is_paged_ = false;
   bool samples_clock_ = false;
   std::uint32_t write_statement_count_ = 0;
@@ -51,7 +60,7 @@ class MergedRound {
 
 // As kv::Transaction::run_round(), but a schema change commits in a further round. Statements wait
 // for a prepared one (see CatalogChecker), so no site may prepare while another waits for a lock.
-void send_round(kv::Transaction& transaction, proto::Round round,
+void send_round(kv::Transaction& transaction, kv::Round round,
                 std::function<void(Result<proto::RoundResult>)> on_result);
 
 }  // namespace interlock::sql

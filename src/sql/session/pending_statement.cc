@@ -110,7 +110,7 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
   CHECK(!operations.empty());
   CHECK(can_request_round_);  // Otherwise later statements may have run already.
   const bool is_paged = std::ranges::any_of(operations, [](const SiteOperation& operation) {
-    return operation.operation.page_bytes() != 0;
+    return operation.operation.page_bytes != 0;
   });
   // Nothing may join this round, because that could disable its paging.
   if (is_paged && has_large_read_) continuation = Continuation::more_rounds;
@@ -153,24 +153,26 @@ void PendingStatement::collect_result() {
   }
 }
 
-void PendingStatement::receive_results(Result<OperationResults> results) {
+void PendingStatement::receive_error(Error error) {
   ++round_count_;
-  if (!results.has_value()) hide_row(results.error());
-  if (!results.has_value() && !savepoint_settings_.empty() && can_recover_from(results.error())) {
-    round_error_ = std::make_unique<Error>(std::move(results.error()));
-    state_ = State::has_results;
-    return;
-  }
-  if (!results.has_value()) {
-    fail_with(std::move(results.error()));
-    return;
-  }
-  if (!task_) {
-    results->resize(results->size() - secondary_count_);
-    for (const proto::OperationResult& result : *results) result_.row_count += result.row_count();
+  hide_row(error);
+  if (savepoint_settings_.empty() || !can_recover_from(error)) return fail_with(std::move(error));
+  round_error_ = std::make_unique<Error>(std::move(error));
+  state_ = State::has_results;
+}
+
+void PendingStatement::receive_results(const MergedRound& round, proto::RoundResult& round_result) {
+  if (const auto row_count =
+          task_ ? std::nullopt
+                : round.count_rows(operation_range_, secondary_count_, round_result)) {
+    ++round_count_;
+    result_.row_count = *row_count;
     state_ = State::succeeded;
     return;
   }
+  Result<OperationResults> results = round.take_results(operation_range_, round_result);
+  if (!results.has_value()) return receive_error(std::move(results.error()));
+  ++round_count_;
   operation_results_ = std::move(*results);
   std::int64_t& min_clock_time = get_environment().min_clock_time;
   for (const proto::OperationResult& result : operation_results_) {

@@ -57,7 +57,9 @@ class PendingStatement final : public StatementContext {
   StatementResult& get_result() { return result_; }   // Requires State::succeeded.
   const Error& get_error() const { return *error_; }  // Requires State::failed.
 
-  void receive_results(Result<OperationResults> results);
+  // Takes its results, or its error, from those of `round`.
+  void receive_results(const MergedRound& round, proto::RoundResult& round_result);
+  void receive_error(Error error);
   // Each runs the statement until its next request. resume() requires State::has_results, or
   // is_suspended().
   void resume();

@@ -16,22 +16,21 @@ void RollbackTracker::roll_back_to_savepoint(std::uint64_t savepoint) {
   }
 }
 
-void RollbackTracker::annotate_round(proto::Round& round, bool may_write) {
+void RollbackTracker::annotate_round(kv::Round& round, bool may_write) {
   if (!has_savepoints_ && sites_.empty()) return;
-  const std::uint64_t savepoint = has_savepoints_ && !round.commit() ? last_savepoint_ : 0;
-  round.set_has_savepoint(savepoint != 0);
-  for (proto::Part& part : *round.mutable_parts()) {
-    SiteState& state = sites_[SiteId{part.site()}];
-    part.set_rollback_savepoint(std::exchange(state.rollback_savepoint, 0));
-    part.set_savepoint(savepoint);
+  const std::uint64_t savepoint = has_savepoints_ && !round.commit ? last_savepoint_ : 0;
+  round.has_savepoint = savepoint != 0;
+  for (kv::Part& part : round.parts) {
+    SiteState& state = sites_[part.site];
+    if (state.rollback_savepoint != 0)
+      part.rollback_savepoint = std::exchange(state.rollback_savepoint, 0);
+    part.savepoint = savepoint;
     if (may_write) state.newest_savepoint = savepoint;
   }
-  if (!round.commit()) return;
+  if (!round.commit) return;
   for (const auto& [site, state] : sites_) {
     if (state.rollback_savepoint == 0) continue;
-    proto::Part& part = *round.add_parts();
-    part.set_site(site);
-    part.set_rollback_savepoint(state.rollback_savepoint);
+    round.get_part(site).rollback_savepoint = state.rollback_savepoint;
   }
 }
 

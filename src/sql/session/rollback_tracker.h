@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "kv/round.h"
 #include "proto/operation.pb.h"
 
 namespace interlock::sql {
@@ -27,7 +28,7 @@ class RollbackTracker {
   void reset_sites() { sites_.clear(); }
 
   // Call it for each round that is sent. It may append parts without operations to a commit round.
-  void annotate_round(proto::Round& round, bool may_write);
+  void annotate_round(kv::Round& round, bool may_write);
 
  private:
   struct SiteState {

@@ -110,21 +110,39 @@ bool Scheduler::has_unfinished_statement() const {
 }
 
 Task<> Scheduler::run_dependencies() {
-  while (!can_start_statement()) co_await serve_request(true);
+  while (!can_start_statement()) {
+    co_await start_request(true);
+    deliver_results(true);
+  }
 }
 
 Task<> Scheduler::finish_statements(bool withholds_last_result) {
+  Task<> request = serve_inline_requests(withholds_last_result);
+  return request ? await_requests(std::move(request), withholds_last_result) : Task<>();
+}
+
+Task<> Scheduler::await_requests(Task<> request, bool withholds_last_result) {
+  for (; request; request = serve_inline_requests(withholds_last_result)) {
+    co_await request;
+    deliver_results(withholds_last_result);
+  }
+}
+
+// Returns the first request that needs a coroutine, or an empty task once the statements are done.
+Task<> Scheduler::serve_inline_requests(bool withholds_last_result) {
   const auto needs_request = [this] {
     return has_unfinished_statement() || needs_validation() || needs_catalog_confirmation();
   };
   do {
-    while (needs_request()) co_await serve_request(withholds_last_result);
+    if (Task<> request = needs_request() ? start_request(withholds_last_result) : Task<>())
+      return request;
     deliver_results(withholds_last_result);
   } while (needs_request());
-  if (!withholds_last_result || statements_.empty()) co_return;
+  if (!withholds_last_result || statements_.empty()) return {};
   CHECK(statements_.size() == 1);
   withheld_statement_ = std::move(statements_.front());
   statements_.clear();
+  return {};
 }
 
 void Scheduler::release_last_result() {
@@ -138,8 +156,8 @@ bool Scheduler::needs_validation() const {
 
 // A round without operations validates the speculative results of the pending statements.
 Task<> Scheduler::validate_speculation() {
-  proto::Round empty_round;
-  empty_round.set_record_outcome(is_id_revealed_);
+  kv::Round empty_round;
+  empty_round.record_outcome = is_id_revealed_;
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
   speculative_sites_ = 0;
   if (!result.has_value()) report_failure(result.error());
@@ -158,15 +176,18 @@ Task<> Scheduler::acquire_outstanding_locks() {
 
 Task<> Scheduler::commit(bool withholds_last_result) {
   release_last_result();
-  while (!can_commit_with_round()) co_await serve_request(withholds_last_result);
+  while (!can_commit_with_round()) {
+    co_await start_request(withholds_last_result);
+    deliver_results(withholds_last_result);
+  }
   if (next_round_.is_empty() && needs_catalog_confirmation()) co_await confirm_catalog();
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
   if (statements_.empty()) end_client_steps();  // A commit by itself is not interrupted.
   if (has_sent_round_ && next_round_.is_empty() && withholds_last_result &&
       !is_commit_observable() && !has_speculated_) {
     // Every result has been validated, so this round only releases locks, and cannot change them.
-    proto::Round round;
-    round.set_commit(true);
+    kv::Round round;
+    round.commit = true;
     transaction_->run_round(std::move(round), [](const Result<proto::RoundResult>&) {});
   } else if (has_sent_round_ || !next_round_.is_empty()) {
     next_round_.disable_paging();
@@ -178,27 +199,25 @@ Task<> Scheduler::commit(bool withholds_last_result) {
   abort();
 }
 
-Task<> Scheduler::serve_request(bool withholds_last_result) {
+// The task may be empty. deliver_results() follows it.
+Task<> Scheduler::start_request(bool withholds_last_result) {
   PendingStatement* last = statements_.empty() ? nullptr : statements_.back().get();
-  if (needs_validation()) {
-    co_await validate_speculation();
-  } else if (last != nullptr && last->get_state() == State::awaiting_task &&
-             last->get_task_order() == PendingStatement::TaskOrder::before_next_round) {
-    co_await last->run_requested_task();
-  } else if (!next_round_.is_empty()) {
-    co_await run_merged_round(false);
-  } else if (needs_catalog_confirmation()) {
-    co_await confirm_catalog();
-  } else {
-    deliver_results(withholds_last_result);
-    if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task &&
-        !needs_catalog_confirmation()) {
-      co_await statements_.front()->run_requested_task();
-    }
+  if (needs_validation()) return validate_speculation();
+  if (last != nullptr && last->get_state() == State::awaiting_task &&
+      last->get_task_order() == PendingStatement::TaskOrder::before_next_round) {
+    return last->run_requested_task();
   }
+  if (!next_round_.is_empty()) return run_merged_round(false);
+  if (needs_catalog_confirmation()) return confirm_catalog();
   deliver_results(withholds_last_result);
+  if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task &&
+      !needs_catalog_confirmation()) {
+    return statements_.front()->run_requested_task();
+  }
+  return {};
 }
 
+// Returns an empty task if this node has answered the round at once.
 Task<> Scheduler::run_merged_round(bool should_commit) {
   if (has_attempt_ended_) {
     // A later statement's error has ended the attempt before an earlier one read its next page.
@@ -207,23 +226,70 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
     }
   }
   if (!has_sent_round_) schema_conflict_count_ = std::exchange(next_schema_conflict_count_, 0);
-  MergedRound merged = std::exchange(next_round_, {});
-  const bool has_operations = !merged.is_empty();
-  if (!should_commit) mark_write_statements(merged);
-  proto::Round round = merged.take_round();
-  round.set_commit(should_commit);
-  round.set_record_outcome(is_id_revealed_);
-  round.set_may_speculate(may_speculate());
-  Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
-  // Speculative results that are still pending may be why the round failed.
-  if (!result.has_value() && (!has_operations || has_speculated_)) report_failure(result.error());
+  if (!should_commit) mark_write_statements(next_round_);
+  kv::Round& round = next_round_.get_round();
+  round.commit = should_commit;
+  round.record_outcome = is_id_revealed_;
+  round.may_speculate = may_speculate();
+  proto::RoundResult* result = try_inline_round(round);
+  if (result == nullptr) return await_merged_round(std::exchange(next_round_, {}), should_commit);
+  // The status of an inline result renews no lease, so it needs no stamp.
+  if (Task<> validation = round.catalog_version
+                              ? session_.get_transaction_catalog().validate_round_result(
+                                    result->catalog_status(), {})
+                              : Task<>()) {
+    return await_validation(std::move(validation), std::exchange(next_round_, {}),
+                            std::move(*result));
+  }
+  distribute_results(next_round_, result, nullptr, /*should_commit=*/false);
+  next_round_.clear();
+  return {};
+}
 
-  const Error* first_error = result.has_value() ? nullptr : &result.error();
+proto::RoundResult* Scheduler::try_inline_round(kv::Round& round) {
+  TransactionCatalog& catalog = session_.get_transaction_catalog();
+  if (!has_speculated_ || !transaction_ || round.commit || !round.may_speculate || cancel_reason_ ||
+      has_attempt_ended_ || !catalog.is_validated()) {
+    return nullptr;
+  }
+  round.catalog_version = catalog.get_round_version();
+  round.lock_timeout_us = session_.get_settings().get_lock_timeout().count();
+  const RoundTraits traits = annotate_round(round);
+  proto::RoundResult* result = transaction_->try_inline_round(round);
+  if (result == nullptr) return nullptr;
+  catalog.expire_confirmation();
+  record_result(traits, result);
+  return result;
+}
+
+Task<> Scheduler::await_validation(Task<> validation, MergedRound merged,
+                                   proto::RoundResult result) {
+  std::optional<Error> failure;
+  try {
+    co_await validation;
+  } catch (const Error& error) {
+    failure = record_catalog_failure(error);
+  }
+  distribute_results(merged, &result, failure ? &*failure : nullptr, /*should_commit=*/false);
+}
+
+Task<> Scheduler::await_merged_round(MergedRound merged, bool should_commit) {
+  Result<proto::RoundResult> result = co_await run_attempt_round(merged.take_round());
+  distribute_results(merged, result.has_value() ? &*result : nullptr,
+                     result.has_value() ? nullptr : &result.error(), should_commit);
+}
+
+// `first_error` is that of the whole round, or null. `result` is then not used.
+void Scheduler::distribute_results(const MergedRound& merged, proto::RoundResult* result,
+                                   const Error* first_error, bool should_commit) {
+  // Speculative results that are still pending may be why the round failed.
+  if (first_error != nullptr && (merged.is_empty() || has_speculated_))
+    report_failure(*first_error);
+
   for (const std::unique_ptr<PendingStatement>& statement : statements_) {
     if (statement->get_state() != State::awaiting_round) continue;
-    statement->receive_results(
-        first_error != nullptr ? *first_error
-                               : merged.take_results(statement->get_operation_range(), *result));
+    first_error != nullptr ? statement->receive_error(*first_error)
+                           : statement->receive_results(merged, *result);
     if (statement->get_state() == State::has_results) ++unresumed_count_;
     if (statement->get_state() == State::failed) first_error = &statement->get_error();
   }
@@ -238,14 +304,14 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
 Task<OperationResults> Scheduler::read_snapshot(SiteOperations operations) {
   MergedRound merged;
   const MergedRound::Range range = merged.add_operations(std::move(operations));
-  proto::Round round = merged.take_round();
+  kv::Round round = merged.take_round();
   check_not_canceled();
   if (has_fixed_snapshot()) {
     transaction_->exempt_next_read();
   } else {
     CHECK(!has_sent_round_);
-    round.mutable_read_options()->set_is_deferrable(true);
-    round.set_timeout_us(kv::transaction_timeout.count());
+    round.read_options = {.is_deferrable = true};
+    round.timeout_us = kv::transaction_timeout.count();
   }
   Result<proto::RoundResult> result = co_await send_attempt_round(std::move(round));
   Result<OperationResults> results =
@@ -298,33 +364,38 @@ void Scheduler::mark_write_statements(MergedRound& merged) const {
   }
 }
 
-void Scheduler::start_round(kv::Transaction& transaction, proto::Round round,
+void Scheduler::start_round(kv::Transaction& transaction, kv::Round round,
                             std::function<void(Result<proto::RoundResult>)> on_result) {
   if (cancel_reason_) return on_result(*cancel_reason_);
-  round.set_lock_timeout_us(session_.get_settings().get_lock_timeout().count());
+  round.lock_timeout_us = session_.get_settings().get_lock_timeout().count();
   send_round(transaction, std::move(round), std::move(on_result));
 }
 
-Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(proto::Round round) {
-  if (cancel_reason_) co_return *cancel_reason_;
-  round.set_may_write(std::ranges::any_of(
-      statements_, [](const auto& statement) { return may_write(*statement); }));
-  rollback_tracker_.annotate_round(round, round.may_write());
+// A second call for the same round changes nothing.
+Scheduler::RoundTraits Scheduler::annotate_round(kv::Round& round) {
+  round.may_write =
+      std::ranges::any_of(statements_, [](const auto& statement) { return may_write(*statement); });
+  rollback_tracker_.annotate_round(round, round.may_write);
   add_read_options(round);
-  round.set_is_schema_change(std::ranges::any_of(statements_, [](const auto& statement) {
+  round.is_schema_change = std::ranges::any_of(statements_, [](const auto& statement) {
     return statement->get_description().effect == StatementEffect::schema_change;
-  }));
-  round.set_speculative_sites(speculative_sites_);
-  round.set_min_age_us(session_.get_transaction().get_schema_guard().get_age().count());
-  std::uint64_t sites = 0;
-  for (const proto::Part& part : round.parts()) sites |= std::uint64_t{1} << part.site();
-  const bool survives_errors = round.has_savepoint();
-  const bool is_commit = round.commit();
-  const bool may_lock = round.may_write();
+  });
+  round.speculative_sites = speculative_sites_;
+  round.min_age_us = session_.get_transaction().get_schema_guard().get_age().count();
+  RoundTraits traits{.survives_errors = round.has_savepoint,
+                     .is_commit = round.commit,
+                     .may_lock = round.may_write};
+  for (const kv::Part& part : round.parts) traits.sites |= std::uint64_t{1} << part.site;
+  return traits;
+}
+
+Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(kv::Round round) {
+  if (cancel_reason_) co_return *cancel_reason_;
+  const RoundTraits traits = annotate_round(round);
   has_sent_round_ = true;
   kv::Transaction& transaction = get_attempt();
   const Future<Result<proto::RoundResult>> finished;
-  if (is_commit && round.has_catalog_version()) {
+  if (traits.is_commit && round.catalog_version) {
     Task<> validation = run_validated_commit(transaction, std::move(round), finished);
     co_await validation;
   } else {
@@ -333,36 +404,42 @@ Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(proto::Round roun
   interrupt_wait_ = [&transaction] { transaction.cancel(); };
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
-  if (result.has_value()) session_.get_activity().record_round(*result);
-  round_trips_ += transaction.take_round_trips();
-  if (result.has_value() && result->is_speculative()) {
-    has_speculated_ = true;
-    has_speculated_locks_ |= may_lock;
-    speculative_sites_ |= sites;
-  }
-  has_attempt_ended_ =
-      !result.has_value() ||
-      (!survives_errors && std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
-  is_outcome_unknown_ = is_commit && !result.has_value() &&
+  record_result(traits, result.has_value() ? &*result : nullptr);
+  is_outcome_unknown_ = traits.is_commit && !result.has_value() &&
                         result.error().code == error_code::statement_completion_unknown;
-  if (has_attempt_ended_ || is_commit) {
-    speculative_sites_ = 0;
-    has_speculated_locks_ = false;
-  }
   co_return result;
 }
 
-void Scheduler::add_read_options(proto::Round& round) const {
+// `result` is null if the round has failed.
+void Scheduler::record_result(const RoundTraits& traits, const proto::RoundResult* result) {
+  if (result != nullptr) session_.get_activity().record_round(*result);
+  round_trips_ += transaction_->take_round_trips();
+  if (result != nullptr && result->is_speculative()) {
+    has_speculated_ = true;
+    has_speculated_locks_ |= traits.may_lock;
+    speculative_sites_ |= traits.sites;
+  }
+  has_attempt_ended_ =
+      result == nullptr || (!traits.survives_errors &&
+                            std::ranges::any_of(result->parts(), &proto::PartResult::has_error));
+  if (has_attempt_ended_ || traits.is_commit) {
+    speculative_sites_ = 0;
+    has_speculated_locks_ = false;
+  }
+}
+
+void Scheduler::add_read_options(kv::Round& round) const {
   const Settings& settings = session_.get_settings();
   if (const Duration timeout = settings.get_transaction_timeout(); timeout != 0s)
-    round.set_timeout_us(timeout.count());
+    round.timeout_us = timeout.count();
   if (has_written_ || keeps_read_locks()) return;
   const TransactionModes modes = settings.get_transaction_modes();
-  proto::ReadOptions& options = *round.mutable_read_options();
-  options.set_is_whole_transaction(session_.is_single_query());
-  options.set_is_read_only(modes.is_read_only);
-  if (modes.is_read_only && modes.is_deferrable) options.set_is_deferrable(true);
-  options.set_max_staleness_us(settings.get_max_staleness().count());
+  round.read_options = {
+      .is_whole_transaction = session_.is_single_query(),
+      .is_read_only = modes.is_read_only,
+      .is_deferrable =
+          round.get_read_options().is_deferrable || (modes.is_read_only && modes.is_deferrable),
+      .max_staleness_us = static_cast<std::uint64_t>(settings.get_max_staleness().count())};
 }
 
 kv::Transaction& Scheduler::get_attempt() {
@@ -511,8 +588,8 @@ void Scheduler::cancel(Error reason) {
 Task<TransactionId> Scheduler::reveal_transaction_id() {
   // An attempt that holds no locks has no id yet, and one that has only read may replace it.
   if (!is_id_revealed_) {
-    proto::Round empty_round;
-    empty_round.set_record_outcome(true);
+    kv::Round empty_round;
+    empty_round.record_outcome = true;
     Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
     if (!result.has_value()) throw result.error();
   }
@@ -532,8 +609,8 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
   for (SiteOperations& operations : rounds) {
     AutonomousTransaction& autonomous = running.emplace_back();
     autonomous.range = autonomous.merged.add_operations(std::move(operations));
-    proto::Round round = autonomous.merged.take_round();
-    round.set_commit(true);
+    kv::Round round = autonomous.merged.take_round();
+    round.commit = true;
     autonomous.transaction =
         session_.get_engine().transactions.begin_transaction(session_.get_process_id());
     start_round(*autonomous.transaction, std::move(round), autonomous.finished.get_resolver());

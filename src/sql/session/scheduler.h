@@ -29,7 +29,8 @@ class Session;
 // rounds then, which is why no write may share a round with a paged read.
 // The tasks throw the first error in that order, after delivering the results before it; the caller
 // must then call discard_statements(), suspend_attempt() or abort(). Only one task may run at a
-// time.
+// time, and it must be awaited at once: a method does what needs no wait before it returns, and may
+// then throw, or return an empty task.
 class Scheduler {
  public:
   explicit Scheduler(Session& session) : session_(session) {}
@@ -164,6 +165,14 @@ class Scheduler {
   Task<> run_on_worker(std::function<void()> slice);
 
  private:
+  // What the handling of a round's result needs from the round.
+  struct RoundTraits {
+    bool survives_errors = false;
+    bool is_commit = false;
+    bool may_lock = false;
+    std::uint64_t sites = 0;  // Bit N is set if it has a part for site N.
+  };
+
   template <typename T>
   struct InterruptibleWait {
     bool await_ready() { return task.await_ready(); }
@@ -193,20 +202,29 @@ class Scheduler {
   void mark_write_statements(MergedRound& merged) const;
   bool needs_validation() const;
   Task<> validate_speculation();
-  Task<> serve_request(bool withholds_last_result);
+  Task<> await_requests(Task<> request, bool withholds_last_result);
+  Task<> serve_inline_requests(bool withholds_last_result);
+  Task<> start_request(bool withholds_last_result);
   Task<> run_merged_round(bool should_commit);
-  void start_round(kv::Transaction& transaction, proto::Round round,
+  proto::RoundResult* try_inline_round(kv::Round& round);
+  Task<> await_validation(Task<> validation, MergedRound merged, proto::RoundResult result);
+  Task<> await_merged_round(MergedRound merged, bool should_commit);
+  void distribute_results(const MergedRound& merged, proto::RoundResult* result,
+                          const Error* first_error, bool should_commit);
+  RoundTraits annotate_round(kv::Round& round);
+  void record_result(const RoundTraits& traits, const proto::RoundResult* result);
+  void start_round(kv::Transaction& transaction, kv::Round round,
                    std::function<void(Result<proto::RoundResult>)> on_result);
   bool keeps_read_locks() const;
-  Task<Result<proto::RoundResult>> send_attempt_round(proto::Round round);
-  void add_read_options(proto::Round& round) const;
+  Task<Result<proto::RoundResult>> send_attempt_round(kv::Round round);
+  void add_read_options(kv::Round& round) const;
   kv::Transaction& get_attempt();
   void deliver_results(bool withholds_last_result);
   [[noreturn]] void report_failure(const Error& error);
 
   // Defined in catalog_rounds.cc.
-  Task<Result<proto::RoundResult>> run_attempt_round(proto::Round round);
-  Task<> run_validated_commit(kv::Transaction& transaction, proto::Round round,
+  Task<Result<proto::RoundResult>> run_attempt_round(kv::Round round);
+  Task<> run_validated_commit(kv::Transaction& transaction, kv::Round round,
                               const Future<Result<proto::RoundResult>>& finished);
   void wake_commit();
   Error record_catalog_failure(const Error& error);

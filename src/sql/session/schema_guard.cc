@@ -39,15 +39,15 @@ bool SchemaGuard::begin_statement(Session& session) {
 }
 
 Task<std::shared_ptr<void>> share_schema_lock(Session& session, bool has_deadline) {
-  proto::Round round;
+  kv::Round round;
   // Any user can make a transaction starve, so its lock has no more power than that user's own
   // change: it queues with the changes, without its age, and they can take it away. The next lock
   // then counts as an older retry, which only a revocation aborts.
-  round.set_is_schema_change(true);
-  round.set_lock_timeout_us(session.get_settings().get_lock_timeout().count());
-  proto::Part& part = *round.add_parts();
-  part.set_site(session.get_transaction_catalog().get_site_map().get_schema_lock_site());
-  *part.add_operations() = make_shared_schema_lock_operation();
+  round.is_schema_change = true;
+  round.lock_timeout_us = session.get_settings().get_lock_timeout().count();
+  kv::Part& part =
+      round.get_part(session.get_transaction_catalog().get_site_map().get_schema_lock_site());
+  part.operations.emplace_back(make_shared_schema_lock_operation());
   const Future<Result<proto::RoundResult>> finished;
   const std::shared_ptr<kv::Transaction> holder =
       session.get_engine().transactions.begin_transaction(session.get_process_id());

@@ -81,8 +81,8 @@ Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperation
   for (SiteOperations& operations : rounds) {
     Attempt& attempt = attempts.emplace_back();
     attempt.range = attempt.merged.add_operations(std::move(operations));
-    proto::Round round = attempt.merged.take_round();
-    round.set_commit(true);
+    kv::Round round = attempt.merged.take_round();
+    round.commit = true;
     attempt.transaction = transactions_.begin_transaction(/*session_id=*/0);
     send_round(*attempt.transaction, std::move(round), attempt.finished.get_resolver());
   }

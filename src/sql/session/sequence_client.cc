@@ -104,19 +104,17 @@ void SequenceClient::run_commands(std::uint64_t handle, Commands commands, Round
     environment_.fill_secure_random({reinterpret_cast<char*>(&token), sizeof(token)});
     token |= 1;
   }
-  proto::Round round;
-  round.set_commit(options.is_commit);
-  round.set_lock_timeout_us(lock_timeout.count());
-  proto::Part* part = nullptr;
+  kv::Round round;
+  round.commit = options.is_commit;
+  round.lock_timeout_us = lock_timeout.count();
   for (auto& [counter, command] : commands) {
     command.set_key(counter.key);
     command.set_refill_token(token);
     command.set_counts_lost_positions(options.may_write &&
                                       transactions_.get_cluster_version() >= ClusterVersion::v5);
-    if (part == nullptr || part->site() != counter.site) part = round.add_parts();
-    part->set_site(counter.site);
-    proto::Operation& operation = *part->add_operations() = make_counter_operation(command);
+    proto::Operation operation = make_counter_operation(command);
     if (!counter.check.key().empty()) *operation.add_version_checks() = std::move(counter.check);
+    round.add_operation(counter.site, std::move(operation));
   }
   running_.at(handle)->run_round(
       std::move(round),

@@ -231,15 +231,31 @@ Task<> Session::execute_part(std::shared_ptr<const Statement> plan, Row paramete
   }
   check_writable(plan->get_description());
   authorization_.check_plan(plan->get_description());
-  if (SchemaGuard& guard = transaction_.get_schema_guard(); guard.begin_statement(*this))
-    co_await guard.acquire_lock(*this);
-  if (plan->get_description().effect != StatementEffect::read &&
-      (transaction_.has_cursors() || client_.has_unstarted_queries())) {
-    co_await prepare_cursors(CursorEvent::write);
-  }
+  const bool needs_schema_lock = transaction_.get_schema_guard().begin_statement(*this);
+  if (needs_schema_lock || may_affect_cursors(*plan))
+    return start_part_after_waits(std::move(plan), std::move(parameters), cursor,
+                                  needs_schema_lock);
+  return start_part(std::move(plan), std::move(parameters), cursor);
+}
+
+// True if a cursor may have to run before `plan` writes.
+bool Session::may_affect_cursors(const Statement& plan) const {
+  return plan.get_description().effect != StatementEffect::read &&
+         (transaction_.has_cursors() || client_.has_unstarted_queries());
+}
+
+Task<> Session::start_part_after_waits(std::shared_ptr<const Statement> plan, Row parameters,
+                                       Cursor* cursor, bool needs_schema_lock) {
+  if (needs_schema_lock) co_await transaction_.get_schema_guard().acquire_lock(*this);
+  if (may_affect_cursors(*plan)) co_await prepare_cursors(CursorEvent::write);
+  Task<> start = start_part(std::move(plan), std::move(parameters), cursor);
+  co_await start;
+}
+
+Task<> Session::start_part(std::shared_ptr<const Statement> plan, Row parameters, Cursor* cursor) {
   catalog_.record_execution(plan->get_description());
   scheduler_.start_statement(std::move(plan), std::move(parameters), false, cursor);
-  if (!scheduler_.can_start_statement()) co_await scheduler_.run_dependencies();
+  return scheduler_.can_start_statement() ? Task<>() : scheduler_.run_dependencies();
 }
 
 Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Statement> plan,
@@ -315,11 +331,19 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
 }
 
 Task<> Session::finish_batch() {
+  Task<> work;
   if (transaction_.get_status() == TransactionStatus::idle && transaction_.is_open()) {
-    co_await commit_transaction(true);
+    work = commit_transaction(true);
   } else if (scheduler_.has_pending_output()) {
-    co_await scheduler_.finish_statements();
+    work = scheduler_.finish_statements();
   }
+  if (work) return end_batch_after(std::move(work));
+  end_batch();
+  return {};
+}
+
+Task<> Session::end_batch_after(Task<> work) {
+  co_await work;
   end_batch();
 }
 

@@ -220,6 +220,11 @@ class Session {
       CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog);
   void precompile_plan(const Statement& plan) const;
   void set_routine_scope(const RoutineScope& scope);
+  bool may_affect_cursors(const Statement& plan) const;
+  Task<> start_part_after_waits(std::shared_ptr<const Statement> plan, Row parameters,
+                                Cursor* cursor, bool needs_schema_lock);
+  Task<> start_part(std::shared_ptr<const Statement> plan, Row parameters, Cursor* cursor);
+  Task<> end_batch_after(Task<> work);
   Task<> prepare_cursors(CursorEvent event, std::string_view renamed_relation = {});
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.

@@ -21,13 +21,12 @@ void StatementNumbers::annotate_writes(SiteOperations& operations,
   const std::uint64_t oldest_cursor = has_cursor ? *cursor_numbers_.front().lock() : UINT64_MAX;
   const std::uint64_t newest_cursor = has_cursor ? *cursor_numbers_.back().lock() : 0;
   for (SiteOperation& added : operations) {
-    proto::Operation& operation = added.operation;
+    kv::Operation& operation = added.operation;
     // The statement's Execution has annotated only the operations that it has submitted itself.
-    std::uint64_t min_number = operation.min_read_statement_number();
+    std::uint64_t min_number = operation.min_read_statement_number;
     if (min_number == 0) min_number = first_number != nullptr ? *first_number : last_number_ + 1;
-    operation.set_min_read_statement_number(std::min(min_number, oldest_cursor));
-    operation.set_statement_number(
-        std::max<std::uint64_t>(operation.statement_number(), newest_cursor));
+    operation.min_read_statement_number = std::min(min_number, oldest_cursor);
+    operation.statement_number = std::max(operation.statement_number, newest_cursor);
   }
 }
 

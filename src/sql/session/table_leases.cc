@@ -22,8 +22,8 @@ constexpr Duration timeout_without_locks = 10s;
 constexpr Duration timeout_with_locks = 2s;
 
 // Runs `round` in a transaction of its own. Throws Error.
-Task<proto::RoundResult> run_probe(Session& session, proto::Round round) {
-  round.set_commit(true);
+Task<proto::RoundResult> run_probe(Session& session, kv::Round round) {
+  round.commit = true;
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction =
       session.get_engine().transactions.begin_transaction(0);
@@ -50,10 +50,9 @@ Task<> acquire_table_lease(Session& session, std::shared_ptr<const Table> table,
                            bool refuses_waits) {
   if (refuses_waits) {
     // The lease's row would not do for this: its other holders lock it to renew their leases.
-    proto::Round round;
-    proto::Part& part = *round.add_parts();
-    part.set_site(session.get_engine().transactions.get_home_site());
-    *part.add_operations() = make_definition_lock_operation(table->id, true);
+    kv::Round round;
+    kv::Part& part = round.get_part(session.get_engine().transactions.get_home_site());
+    part.operations.emplace_back(make_definition_lock_operation(table->id, true));
     co_await run_probe(session, std::move(round));
   }
   co_await session.get_transaction().get_advisory_locks().acquire_table_lease(session, *table,
@@ -68,13 +67,12 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
     return !committed || committed->version != table->version;
   });
   if (tables.empty()) co_return;
-  proto::Round round;
+  kv::Round round;
   for (const SiteId site : session.get_transaction_catalog().get_site_map().get_catalog_sites()) {
-    proto::Part& part = *round.add_parts();
-    part.set_site(site);
+    kv::Part& part = round.get_part(site);
     for (const std::shared_ptr<const Table>& table : tables) {
-      *part.add_operations() = make_table_lease_operation(AdvisoryLockRequest::Action::inspect,
-                                                          table->id, session.get_process_id());
+      part.operations.emplace_back(make_table_lease_operation(AdvisoryLockRequest::Action::inspect,
+                                                              table->id, session.get_process_id()));
     }
   }
   Duration timeout = session.get_settings().get_lock_timeout();
@@ -82,18 +80,17 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
     timeout = session.get_scheduler().has_sent_round() ? timeout_with_locks : timeout_without_locks;
   const TimePoint deadline = engine.environment.get_time() + timeout;
   while (true) {
-    proto::Round reservations;
+    kv::Round reservations;
     const proto::RoundResult result = co_await run_probe(session, round);
     const Duration remaining_time = deadline - engine.environment.get_time();
     for (int site_index = 0; site_index < result.parts_size(); ++site_index) {
-      proto::Part part;
-      part.set_site(round.parts(site_index).site());
+      kv::Part part{round.parts[site_index].site};
       for (std::size_t index = 0; const auto& inspection : result.parts(site_index).results()) {
         const Table& table = *tables[index++];
         const AdvisoryLockResult lease = decode_advisory_lock_result(inspection);
         if (lease.blocker_count == 0) continue;
-        *part.add_operations() = make_table_lease_operation(AdvisoryLockRequest::Action::reserve,
-                                                            table.id, session.get_process_id());
+        part.operations.emplace_back(make_table_lease_operation(
+            AdvisoryLockRequest::Action::reserve, table.id, session.get_process_id()));
         if (remaining_time > 0s) continue;
         Error error(error_code::deadlock_detected,
                     fmt::format("lock wait timed out on table \"{}\", at site {}", table.name,
@@ -104,9 +101,9 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
         error.hint = "Retry the transaction.";
         throw std::move(error);
       }
-      if (part.operations_size() != 0) *reservations.add_parts() = std::move(part);
+      if (!part.operations.empty()) reservations.parts.push_back(std::move(part));
     }
-    if (reservations.parts_size() == 0) co_return;
+    if (reservations.parts.empty()) co_return;
     // New leases must wait, or overlapping ones would keep the change out.
     co_await run_probe(session, std::move(reservations));
     co_await session.get_scheduler().sleep_for(std::min(poll_interval, remaining_time), true);

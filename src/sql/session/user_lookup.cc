@@ -17,14 +17,13 @@ constexpr Duration read_timeout = 2s;
 
 Task<Result<proto::RoundResult>> run_read(Engine& engine, const std::string& name,
                                           bool takes_locks) {
-  proto::Round round;
-  round.set_commit(true);
-  round.set_lock_timeout_us(catalog_decision_timeout.count());
-  proto::Part& part = *round.add_parts();
-  part.set_site(engine.transactions.get_home_site());
+  kv::Round round;
+  round.commit = true;
+  round.lock_timeout_us = catalog_decision_timeout.count();
+  kv::Part& part = round.get_part(engine.transactions.get_home_site());
   for (const std::string& key : {make_user_key(name), identify_database("").access_key}) {
-    *part.add_operations() =
-        takes_locks ? make_get_operation(key) : make_unlocked_scan_operation({key, key + '\0'});
+    part.operations.emplace_back(takes_locks ? make_get_operation(key)
+                                             : make_unlocked_scan_operation({key, key + '\0'}));
   }
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction = engine.transactions.begin_transaction(0);

@@ -27,13 +27,12 @@ void UserWatcher::schedule_read() {
 
 // It locks only the users, so it neither waits for other schema changes nor delays them.
 void UserWatcher::read_users() {
-  proto::Round round;
-  round.set_commit(true);
-  proto::Part& part = *round.add_parts();
-  part.set_site(engine_.transactions.get_home_site());
-  *part.add_operations() = make_scan_operation(get_catalog_range(CatalogRowKind::user));
-  *part.add_operations() =
-      make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::catalog_version));
+  kv::Round round;
+  round.commit = true;
+  kv::Part& part = round.get_part(engine_.transactions.get_home_site());
+  part.operations.emplace_back(make_scan_operation(get_catalog_range(CatalogRowKind::user)));
+  part.operations.emplace_back(
+      make_unlocked_scan_operation(get_catalog_range(CatalogRowKind::catalog_version)));
   transaction_ = engine_.transactions.begin_transaction(0);
   transaction_->run_round(
       std::move(round), [this, last_watch_id = last_watch_id_](Result<proto::RoundResult> result) {

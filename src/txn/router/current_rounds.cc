@@ -25,16 +25,17 @@ bool has_error_code(const proto::RoundResult& result, std::string_view code) {
                              [code](const auto& part) { return part.error().code() == code; });
 }
 
-bool is_deferrable(const proto::Round& round) {
-  return std::ranges::all_of(round.parts(), [](const proto::Part& part) {
-    return std::ranges::all_of(part.operations(), &proto::Operation::is_deferrable);
+bool is_deferrable(const kv::Round& round) {
+  return std::ranges::all_of(round.parts, [](const kv::Part& part) {
+    return std::ranges::all_of(part.operations, &kv::Operation::Summary::is_deferrable,
+                               &kv::Operation::get_summary);
   });
 }
 
-bool locks_catalog(const proto::Round& round) {
-  return std::ranges::any_of(round.parts(), [](const proto::Part& part) {
-    return std::ranges::any_of(part.operations(), [](const proto::Operation& operation) {
-      return operation.precedence() != proto::PRECEDENCE_NONE;
+bool locks_catalog(const kv::Round& round) {
+  return std::ranges::any_of(round.parts, [](const kv::Part& part) {
+    return std::ranges::any_of(part.operations, [](const kv::Operation& operation) {
+      return operation.get_summary().has_precedence;
     });
   });
 }
@@ -55,14 +56,13 @@ proto::RoundResult make_result_without_rows() {
   return result;
 }
 
-proto::RoundResult defer_round(proto::Round& round, Speculation& speculation) {
+proto::RoundResult defer_round(kv::Round& round, Speculation& speculation) {
   proto::RoundResult result = make_result_without_rows();
-  for (proto::Part& part : *round.mutable_parts()) {
+  for (kv::Part& part : round.parts) {
     proto::PartResult& part_result = *result.add_parts();
-    while (part_result.results_size() < part.operations_size()) part_result.add_results();
-    speculation.get_list(part.site())
-        .append_part(part, part_result,
-                     {.may_write = true, .is_replayable = false, .depends_on_rows = false});
+    while (part_result.results_size() < std::ssize(part.operations)) part_result.add_results();
+    speculation.get_list(part.site).append_part(
+        part, part_result, {.may_write = true, .is_replayable = false, .depends_on_rows = false});
   }
   return result;
 }
@@ -73,9 +73,9 @@ bool has_part_error(const proto::RoundResult& result) {
   return std::ranges::any_of(result.parts(), &proto::PartResult::has_error);
 }
 
-proto::RoundResult make_part_errors(const proto::Round& round, const Error& error) {
+proto::RoundResult make_part_errors(const kv::Round& round, const Error& error) {
   proto::RoundResult result;
-  for (int index = 0; index < round.parts_size(); ++index) {
+  for (int index = 0; index < std::ssize(round.parts); ++index) {
     *result.add_parts()->mutable_error() = kv::encode_error(error);
   }
   return result;
@@ -86,62 +86,84 @@ Speculation& CurrentRounds::get_speculation() {
   return *speculation_;
 }
 
-bool CurrentRounds::start_only_round(const proto::Round& round,
+bool CurrentRounds::start_only_round(const kv::Round& round,
                                      std::function<void(Result<proto::RoundResult>)>& on_result) {
   signature_.add_round(list_fingerprints(round), true);
-  lock_timeout_us_ = round.lock_timeout_us();
+  lock_timeout_us_ = round.lock_timeout_us;
   proto::RoundRequest request;
   try {
     request = make_request(round, 0, Cause::commit);
   } catch (const Error&) {
     return false;
   }
-  attempt_->run_round(std::move(request), !round.parts().empty(),
-                      [part_count = round.parts_size(), catalog_version = round.catalog_version(),
-                       on_result = std::move(on_result)](const auto& reply) {
-                        if (reply.has_error()) return on_result(kv::decode_error(reply.error()));
-                        on_result(decode_reply(reply, part_count, true, catalog_version));
-                      });
+  attempt_->run_round(
+      std::move(request), !round.parts.empty(),
+      [part_count = std::ssize(round.parts), catalog_version = round.catalog_version.value_or(0),
+       on_result = std::move(on_result)](const auto& reply) {
+        if (reply.has_error()) return on_result(kv::decode_error(reply.error()));
+        on_result(decode_reply(reply, part_count, true, catalog_version));
+      });
   return true;
 }
 
-Task<proto::RoundResult> CurrentRounds::run_round(proto::Round& round,
+Task<proto::RoundResult> CurrentRounds::run_round(kv::Round& round,
                                                   std::span<const Fingerprint> fingerprints) {
-  lock_timeout_us_ = round.lock_timeout_us();
-  has_changed_schema_ = has_changed_schema_ || round.is_schema_change();
-  if (round.commit()) {
+  lock_timeout_us_ = round.lock_timeout_us;
+  has_changed_schema_ = has_changed_schema_ || round.is_schema_change;
+  if (round.commit) {
     co_return co_await run_under_locks(round, find_sites(&OperationList::needs_request),
                                        Cause::commit);
   }
+  proto::RoundResult result;
   LocalAnswer answer{.cause = Cause::error_or_no_write};
-  if (!round.parts().empty()) answer = co_await try_locally(round, fingerprints);
-  if (answer.kind == Kind::answered) co_return std::move(answer.result);
+  if (!round.parts.empty()) answer = co_await try_locally(round, fingerprints, result);
+  if (answer.kind == Kind::answered) co_return result;
 
   // Earlier results that must be validated anyway share the round. The others stay unlocked, so
   // their rows are not held for a round trip longer.
-  SiteMask other_sites = answer.cause == Cause::error_or_no_write ? round.speculative_sites() : 0;
-  if (!round.parts().empty() && (std::exchange(has_snapshot_reads_, false) ||
-                                 get_speculation().get_byte_count() > max_listed_bytes)) {
+  SiteMask other_sites = answer.cause == Cause::error_or_no_write ? round.speculative_sites : 0;
+  if (!round.parts.empty() && (std::exchange(has_snapshot_reads_, false) ||
+                               get_speculation().get_byte_count() > max_listed_bytes)) {
     other_sites = ~SiteMask{0};
   }
-  proto::RoundResult result = co_await run_under_locks(round, other_sites, answer.cause);
+  result = co_await run_under_locks(round, other_sites, answer.cause);
   record_locked_results(round, result, answer.cause);
-  if (!round.parts().empty()) co_await prove_earlier_results(round, result);
+  if (!round.parts.empty()) co_await prove_earlier_results(round, result);
   co_return result;
 }
 
+proto::RoundResult* CurrentRounds::answer_inline(kv::Round& round,
+                                                 std::span<const Fingerprint> fingerprints,
+                                                 TimePoint now) {
+  if (speculation_->get_byte_count() > max_listed_bytes || is_deferrable(round) ||
+      find_obstacle(round, fingerprints, now)) {
+    return nullptr;
+  }
+  lock_timeout_us_ = round.lock_timeout_us;
+  speculation_->set_may_defer_write_locks(true);
+  LocalCopies copies(router_.mirrors, router_.home_site, now, first_position_,
+                     router_.get_position());
+  proto::RoundResult& result = router_.inline_result;
+  if (speculation_->answer_round(round, copies, router_.executor, false, result).kind !=
+      Kind::answered)
+    return nullptr;
+  result.set_catalog_status(get_local_catalog_status(round, result, /*is_position_new=*/false));
+  return &result;
+}
+
 Task<std::optional<proto::RoundResult>> CurrentRounds::run_small_read(
-    proto::Round& round, std::span<const Fingerprint> fingerprints, bool may_lock) {
-  lock_timeout_us_ = round.lock_timeout_us();
-  LocalAnswer answer = co_await try_locally(round, fingerprints);
-  if (answer.kind == Kind::answered) co_return std::move(answer.result);
+    kv::Round& round, std::span<const Fingerprint> fingerprints, bool may_lock) {
+  lock_timeout_us_ = round.lock_timeout_us;
+  proto::RoundResult result;
+  const LocalAnswer answer = co_await try_locally(round, fingerprints, result);
+  if (answer.kind == Kind::answered) co_return result;
   if (!may_lock) co_return std::nullopt;
-  proto::Round declinable = round;
-  declinable.set_commit(false);
-  declinable.set_has_savepoint(true);  // So that the earlier locks outlast a site's refusal.
-  for (proto::Part& part : *declinable.mutable_parts()) part.set_may_decline(true);
-  const Cause cause = round.may_speculate() ? answer.cause : Cause::read;
-  proto::RoundResult result = co_await run_under_locks(declinable, 0, cause);
+  kv::Round declinable = round;
+  declinable.commit = false;
+  declinable.has_savepoint = true;  // So that the earlier locks outlast a site's refusal.
+  for (kv::Part& part : declinable.parts) part.may_decline = true;
+  const Cause cause = round.may_speculate ? answer.cause : Cause::read;
+  result = co_await run_under_locks(declinable, 0, cause);
   if (has_error_code(result, declined_read_code)) co_return std::nullopt;
   record_locked_results(round, result, cause);
   co_await prove_earlier_results(round, result);
@@ -149,40 +171,40 @@ Task<std::optional<proto::RoundResult>> CurrentRounds::run_small_read(
 }
 
 // Returns why `round` may not use this node's copies, if there is a reason.
-std::optional<Cause> CurrentRounds::find_obstacle(const proto::Round& round,
-                                                  std::span<const Fingerprint> fingerprints) {
+std::optional<Cause> CurrentRounds::find_obstacle(const kv::Round& round,
+                                                  std::span<const Fingerprint> fingerprints,
+                                                  TimePoint now) {
   if (!first_position_ && router_.mirrors.get_mirrored_key_spaces()->empty()) {
     return Cause::not_mirrored;
   }
   if (has_changed_schema_) return Cause::not_mirrored;
-  if (!round.may_speculate()) return Cause::speculation_off;
+  if (!round.may_speculate) return Cause::speculation_off;
   if (std::ranges::any_of(fingerprints,
                           std::bind_front(&ValidationFailures::forbids_speculation, &failures_))) {
     return Cause::failed_validation;
   }
-  if (const auto cause =
-          router_.history.predict_failure(fingerprints, router_.environment.get_time()))
-    return cause;
+  if (const auto cause = router_.history.predict_failure(fingerprints, now)) return cause;
   if (!first_position_ && router_.get_initial_timestamp() == 0) return Cause::mirror_behind;
   return std::nullopt;
 }
 
-Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
-                                             std::span<const Fingerprint> fingerprints) {
-  if (round.is_schema_change() && locks_catalog(round)) {
-    round.set_may_speculate(false);
+Task<LocalAnswer> CurrentRounds::try_locally(kv::Round& round,
+                                             std::span<const Fingerprint> fingerprints,
+                                             proto::RoundResult& result) {
+  if (round.is_schema_change && locks_catalog(round)) {
+    round.may_speculate = false;
     co_return LocalAnswer{.cause = Cause::not_mirrored};
   }
   Speculation& speculation = get_speculation();
   if (speculation.get_byte_count() > max_listed_bytes) {
     co_return LocalAnswer{.cause = Cause::too_large};
   }
-  if (!find_obstacle(round, fingerprints) && is_deferrable(round)) {
-    LocalAnswer deferred{Kind::answered};
-    deferred.result = defer_round(round, speculation);
-    co_return deferred;
+  std::optional<Cause> obstacle =
+      find_obstacle(round, fingerprints, router_.environment.get_time());
+  if (!obstacle && is_deferrable(round)) {
+    result = defer_round(round, speculation);
+    co_return LocalAnswer{Kind::answered};
   }
-  std::optional<Cause> obstacle = find_obstacle(round, fingerprints);
   const bool is_position_new = !obstacle && !first_position_;
   if (is_position_new) {
     first_position_ = co_await router_.confirm_position();
@@ -190,23 +212,22 @@ Task<LocalAnswer> CurrentRounds::try_locally(proto::Round& round,
     if (speculation.get_timestamp() == 0)
       speculation.set_timestamp(router_.get_initial_timestamp());
   }
-  round.set_may_speculate(!obstacle);
+  round.may_speculate = !obstacle;
   speculation.set_may_defer_write_locks(obstacle != Cause::not_mirrored &&
                                         obstacle != Cause::speculation_off);
-  const bool has_locked_rows = std::ranges::all_of(round.parts(), [&](const proto::Part& part) {
-    const OperationList* list = speculation.find_list(part.site());
-    return part.site() != router_.home_site && list != nullptr && list->has_locks();
+  const bool has_locked_rows = std::ranges::all_of(round.parts, [&](const kv::Part& part) {
+    const OperationList* list = speculation.find_list(part.site);
+    return part.site != router_.home_site && list != nullptr && list->has_locks();
   });
   LocalAnswer answer;
-  if (!obstacle || has_locked_rows) answer = co_await search_timestamp(round);
+  if (!obstacle || has_locked_rows) answer = co_await search_timestamp(round, result);
   answer.cause = obstacle.value_or(answer.cause);
   if (answer.kind == Kind::answered)
-    answer.result.set_catalog_status(
-        get_local_catalog_status(round, answer.result, is_position_new));
+    result.set_catalog_status(get_local_catalog_status(round, result, is_position_new));
   co_return answer;
 }
 
-proto::CatalogStatus CurrentRounds::get_local_catalog_status(const proto::Round& round,
+proto::CatalogStatus CurrentRounds::get_local_catalog_status(const kv::Round& round,
                                                              const proto::RoundResult& result,
                                                              bool is_position_new) const {
   // Locked rows came with the reply to an earlier round.
@@ -219,14 +240,15 @@ proto::CatalogStatus CurrentRounds::get_local_catalog_status(const proto::Round&
 }
 
 // Returns an answer or a refusal.
-Task<LocalAnswer> CurrentRounds::search_timestamp(proto::Round& round) {
+Task<LocalAnswer> CurrentRounds::search_timestamp(kv::Round& round, proto::RoundResult& result) {
   TimePoint now = router_.environment.get_time();
   const TimePoint deadline = now + Router::max_local_wait;
   for (; now < deadline; now = router_.environment.get_time()) {
     LocalCopies copies(router_.mirrors, router_.home_site, now, first_position_,
                        router_.get_position());
-    LocalAnswer answer = speculation_->answer_round(round, copies, router_.executor, false);
-    if (answer.kind == Kind::needs_worker) answer = co_await search_on_worker(round, copies);
+    LocalAnswer answer = speculation_->answer_round(round, copies, router_.executor, false, result);
+    if (answer.kind == Kind::needs_worker)
+      answer = co_await search_on_worker(round, copies, result);
     if (answer.kind == Kind::outdated) {
       record_failed_validation(answer.site, *answer.outdated_operation);
       throw make_validation_error(answer.site);
@@ -241,53 +263,57 @@ Task<LocalAnswer> CurrentRounds::search_timestamp(proto::Round& round) {
 }
 
 // The worker owns what it uses, because the transaction may end meanwhile.
-Task<LocalAnswer> CurrentRounds::search_on_worker(proto::Round& round, LocalCopies copies) {
+Task<LocalAnswer> CurrentRounds::search_on_worker(kv::Round& round, LocalCopies copies,
+                                                  proto::RoundResult& result) {
   struct Job {
     std::shared_ptr<Speculation> speculation;
-    proto::Round round;
+    kv::Round round;
     LocalCopies copies;
     LocalAnswer answer;
+    proto::RoundResult result;
   };
   const auto job = std::make_shared<Job>(speculation_, round, std::move(copies));
   const Future<bool> finished;
   router_.environment.run_in_background(
       [job, &executor = router_.executor] {
-        job->answer = job->speculation->answer_round(job->round, job->copies, executor, true);
+        job->answer =
+            job->speculation->answer_round(job->round, job->copies, executor, true, job->result);
       },
       [resolve = finished.get_resolver()] { resolve(true); });
   co_await finished;
+  result = std::move(job->result);
   co_return std::move(job->answer);
 }
 
-proto::RoundRequest CurrentRounds::make_request(const proto::Round& round, SiteMask other_sites,
+proto::RoundRequest CurrentRounds::make_request(const kv::Round& round, SiteMask other_sites,
                                                 Cause cause) {
   proto::RoundRequest request;
-  request.set_commit(round.commit());
+  request.set_commit(round.commit);
   encode_parts(round, speculation_.get(), other_sites, request);
-  request.set_min_timestamp(round.min_timestamp());
-  request.set_is_schema_change(round.is_schema_change());
-  request.set_min_age_us(round.min_age_us());
-  request.set_record_outcome(round.record_outcome());
-  if (round.has_catalog_version()) request.set_catalog_version(round.catalog_version());
+  request.set_min_timestamp(round.min_timestamp);
+  request.set_is_schema_change(round.is_schema_change);
+  request.set_min_age_us(round.min_age_us);
+  request.set_record_outcome(round.record_outcome);
+  if (round.catalog_version.has_value()) request.set_catalog_version(*round.catalog_version);
   // The locks must outlast an error until the earlier results are proven.
-  request.set_has_savepoint(round.has_savepoint() || (!round.commit() && has_unlocked_results()));
+  request.set_has_savepoint(round.has_savepoint || (!round.commit && has_unlocked_results()));
   request.set_lock_timeout_us(lock_timeout_us_);
   signature_.fill_request(request);
 
   const bool is_remote = std::ranges::any_of(
       request.parts(), [this](const auto& part) { return part.site() != router_.home_site; });
-  if (is_remote || (round.commit() && has_remote_writes_)) ++round_trips_[cause];
+  if (is_remote || (round.commit && has_remote_writes_)) ++round_trips_[cause];
   if (!attempt_) attempt_ = router_.environment.begin_attempt(session_id_, start_time_);
-  has_sent_commit_ = has_sent_commit_ || round.commit();
-  if (round.commit()) attempt_->set_catalog_listener(catalog_listener_);
+  has_sent_commit_ = has_sent_commit_ || round.commit;
+  if (round.commit) attempt_->set_catalog_listener(catalog_listener_);
   return request;
 }
 
-Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& round,
+Task<proto::RoundResult> CurrentRounds::run_under_locks(const kv::Round& round,
                                                         SiteMask other_sites, Cause cause) {
   other_sites &= find_sites(&OperationList::has_unsent_operations);
-  if (round.parts().empty() && other_sites == 0 && !round.record_outcome() &&
-      !(round.commit() && attempt_)) {
+  if (round.parts.empty() && other_sites == 0 && !round.record_outcome &&
+      !(round.commit && attempt_)) {
     co_return make_result_without_rows();
   }
   proto::RoundRequest request = make_request(round, other_sites, cause);
@@ -295,9 +321,9 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
   for (const proto::EncodedPart& part : request.parts()) sites.push_back(part.site());
   record_lockers(round, sites);
   const Future<proto::RoundReply> received;
-  attempt_->run_round(std::move(request), !round.parts().empty(), received.get_resolver());
+  attempt_->run_round(std::move(request), !round.parts.empty(), received.get_resolver());
   is_round_outstanding_ = true;
-  is_interruptible_ = !round.parts().empty();
+  is_interruptible_ = !round.parts.empty();
   if (is_interrupted_) interrupt_round();
   const proto::RoundReply reply = co_await received;
   is_round_outstanding_ = false;
@@ -308,7 +334,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
                              list->get_unsent_operation(reply.differing_result_number()));
   }
   if (reply.has_error()) throw kv::decode_error(reply.error());
-  if (!round.commit()) {
+  if (!round.commit) {
     has_remote_writes_ = reply.has_remote_writes();
     // A timestamp of 0 would mean that the transaction has taken no locks.
     const LogicalTime timestamp = std::max<std::uint64_t>(reply.timestamp(), 1);
@@ -320,39 +346,38 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const proto::Round& roun
       ++site;
     }
   }
-  co_return decode_reply(reply, round.parts_size(), round.commit(), round.catalog_version());
+  co_return decode_reply(reply, std::ssize(round.parts), round.commit,
+                         round.catalog_version.value_or(0));
 }
 
-void CurrentRounds::record_lockers(const proto::Round& round, std::span<const SiteId> sites) {
-  const auto record_operation = [this](SiteId site, const proto::Operation& operation) {
-    if (!operation.has_locking_clause() || lockers_.size() == max_locker_count) return;
+void CurrentRounds::record_lockers(const kv::Round& round, std::span<const SiteId> sites) {
+  const auto record_operation = [this](SiteId site, const kv::Operation& operation) {
+    if (!operation.get_summary().has_locking_clause || lockers_.size() == max_locker_count) return;
     auto locker = router_.history.record_locker({site, operation}, router_.environment.get_time());
     if (locker) lockers_.push_back(std::move(locker));
   };
-  for (const proto::Part& part : round.parts()) {
-    for (const proto::Operation& operation : part.operations())
-      record_operation(part.site(), operation);
+  for (const kv::Part& part : round.parts) {
+    for (const kv::Operation& operation : part.operations) record_operation(part.site, operation);
   }
   for (const SiteId site : sites) {
     for (const ListedOperation& listed : get_speculation().get_list(site).get_unsent_operations()) {
-      record_operation(site, *listed.operation);
+      record_operation(site, listed.operation);
     }
   }
 }
 
-void CurrentRounds::record_locked_results(proto::Round& round, const proto::RoundResult& result,
+void CurrentRounds::record_locked_results(kv::Round& round, const proto::RoundResult& result,
                                           Cause cause) {
   // A reader may have to validate its results after a snapshot, and speculation may replay them.
   const bool is_needed =
-      round.has_read_options()
-          ? !round.read_options().is_read_only()
+      round.read_options.has_value()
+          ? !round.get_read_options().is_read_only
           : !has_changed_schema_ && !router_.mirrors.get_mirrored_key_spaces()->empty();
-  for (int index = 0; index < round.parts_size(); ++index) {
-    speculation_->get_list(round.parts(index).site())
+  for (int index = 0; index < std::ssize(round.parts); ++index) {
+    speculation_->get_list(round.parts[index].site)
         .append_sent_part(
-            *round.mutable_parts(index), result.parts(index),
-            {.may_write = round.may_write(), .is_replayable = cause != Cause::too_large},
-            is_needed);
+            round.parts[index], result.parts(index),
+            {.may_write = round.may_write, .is_replayable = cause != Cause::too_large}, is_needed);
   }
   if (speculation_ && speculation_->get_byte_count() > max_listed_bytes) {
     has_discarded_reads_ = true;
@@ -361,25 +386,26 @@ void CurrentRounds::record_locked_results(proto::Round& round, const proto::Roun
 }
 
 Task<> CurrentRounds::validate_sites(SiteMask sites, Cause cause) {
-  const proto::Round empty_round;
+  const kv::Round empty_round;
   co_await run_under_locks(empty_round, sites & find_sites(&OperationList::has_unlocked_results),
                            cause);
 }
 
 // A result under locks is of the present, so before the client sees it, the earlier ones must be
 // shown to be true together with it: on this node's copies if possible, and otherwise under locks.
-Task<> CurrentRounds::prove_earlier_results(const proto::Round& round,
+Task<> CurrentRounds::prove_earlier_results(const kv::Round& round,
                                             const proto::RoundResult& result) {
   if (has_part_error(result)) {
-    co_await validate_sites(round.speculative_sites(), Cause::error_or_no_write);
+    co_await validate_sites(round.speculative_sites, Cause::error_or_no_write);
   }
   if (!has_unlocked_results()) co_return;
-  proto::Round empty_round;
-  const LocalAnswer answer = co_await search_timestamp(empty_round);
+  kv::Round empty_round;
+  proto::RoundResult empty_result;
+  const LocalAnswer answer = co_await search_timestamp(empty_round, empty_result);
   if (answer.kind != Kind::answered) co_await validate_sites(~SiteMask{0}, Cause::earlier_result);
 }
 
-void CurrentRounds::record_failed_validation(SiteId site, const proto::Operation& operation) {
+void CurrentRounds::record_failed_validation(SiteId site, const kv::Operation& operation) {
   has_failed_validation_ = true;
   failures_.add_failure({site, operation});
   router_.history.record_failed_validation({site, operation}, has_used_snapshot_, start_time_,
@@ -390,9 +416,9 @@ Task<> CurrentRounds::lock_all_results() { return validate_sites(~SiteMask{0}, C
 
 Task<> CurrentRounds::release_locks(LogicalTime timestamp) {
   CHECK(!has_unlocked_results());
-  proto::Round release;
-  release.set_commit(true);
-  release.set_min_timestamp(timestamp);
+  kv::Round release;
+  release.commit = true;
+  release.min_timestamp = timestamp;
   try {
     co_await run_under_locks(release, 0, Cause::read);
   } catch (const Error& error) {
@@ -405,7 +431,7 @@ Task<> CurrentRounds::release_locks(LogicalTime timestamp) {
   get_speculation().release_locks(timestamp);
 }
 
-void CurrentRounds::record_snapshot_reads(proto::Round& round, const proto::RoundResult& result,
+void CurrentRounds::record_snapshot_reads(kv::Round& round, const proto::RoundResult& result,
                                           LogicalTime timestamp) {
   has_snapshot_reads_ = has_used_snapshot_ = true;
   read_byte_count_ += result.ByteSizeLong();
@@ -414,9 +440,9 @@ void CurrentRounds::record_snapshot_reads(proto::Round& round, const proto::Roun
       get_speculation().get_byte_count() > max_listed_bytes) {
     return discard_reads();
   }
-  for (int index = 0; index < round.parts_size(); ++index) {
-    OperationList& list = speculation_->get_list(round.parts(index).site());
-    list.append_part(*round.mutable_parts(index), result.parts(index), {});
+  for (int index = 0; index < std::ssize(round.parts); ++index) {
+    OperationList& list = speculation_->get_list(round.parts[index].site);
+    list.append_part(round.parts[index], result.parts(index), {});
     list.mark_proven(timestamp);
   }
   speculation_->set_timestamp(timestamp);

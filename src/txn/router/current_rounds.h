@@ -33,18 +33,24 @@ class CurrentRounds {
 
   // Sends a transaction that is one batch, which needs no list and no coroutine. Returns false, and
   // does nothing, if run_round() must report an error instead.
-  bool start_only_round(const proto::Round& round,
+  bool start_only_round(const kv::Round& round,
                         std::function<void(Result<proto::RoundResult>)>& on_result);
 
   // Call it for each round of the client, wherever that runs.
   void record_client_round(const Fingerprints& fingerprints, bool is_commit) {
     signature_.add_round(fingerprints, is_commit);
   }
-  Task<proto::RoundResult> run_round(proto::Round& round,
-                                     std::span<const Fingerprint> fingerprints);
+  Task<proto::RoundResult> run_round(kv::Round& round, std::span<const Fingerprint> fingerprints);
+  // As run_round(), if this node can answer it at once: see kv::Transaction::try_inline_round().
+  // answer_inline() requires can_answer_inline().
+  bool can_answer_inline(const kv::Round& round) const {
+    return first_position_ && speculation_ && !round.commit && !round.is_schema_change;
+  }
+  proto::RoundResult* answer_inline(kv::Round& round, std::span<const Fingerprint> fingerprints,
+                                    TimePoint now);
   // As run_round() for a read, but never commits. Returns nullopt if the read needs a lock and
   // `may_lock` is false, or if a site finds it large or would have to wait.
-  Task<std::optional<proto::RoundResult>> run_small_read(proto::Round& round,
+  Task<std::optional<proto::RoundResult>> run_small_read(kv::Round& round,
                                                          std::span<const Fingerprint> fingerprints,
                                                          bool may_lock);
   void inherit_failures(const ValidationFailures& failures) { failures_ = failures; }
@@ -56,7 +62,7 @@ class CurrentRounds {
   // so that a later write can validate them.
   Task<> lock_all_results();
   Task<> release_locks(LogicalTime timestamp);
-  void record_snapshot_reads(proto::Round& round, const proto::RoundResult& result,
+  void record_snapshot_reads(kv::Round& round, const proto::RoundResult& result,
                              LogicalTime timestamp);
   // Frees the reads that only a write after a snapshot would need.
   void discard_reads();
@@ -94,25 +100,28 @@ class CurrentRounds {
     return speculation_ ? speculation_->find_sites(predicate) : 0;
   }
 
-  std::optional<kv::RoundTripCause> find_obstacle(const proto::Round& round,
-                                                  std::span<const Fingerprint> fingerprints);
-  Task<LocalAnswer> try_locally(proto::Round& round, std::span<const Fingerprint> fingerprints);
-  proto::CatalogStatus get_local_catalog_status(const proto::Round& round,
+  std::optional<kv::RoundTripCause> find_obstacle(const kv::Round& round,
+                                                  std::span<const Fingerprint> fingerprints,
+                                                  TimePoint now);
+  Task<LocalAnswer> try_locally(kv::Round& round, std::span<const Fingerprint> fingerprints,
+                                proto::RoundResult& result);
+  proto::CatalogStatus get_local_catalog_status(const kv::Round& round,
                                                 const proto::RoundResult& result,
                                                 bool is_position_new) const;
-  Task<LocalAnswer> search_timestamp(proto::Round& round);
-  Task<LocalAnswer> search_on_worker(proto::Round& round, LocalCopies copies);
+  Task<LocalAnswer> search_timestamp(kv::Round& round, proto::RoundResult& result);
+  Task<LocalAnswer> search_on_worker(kv::Round& round, LocalCopies copies,
+                                     proto::RoundResult& result);
 
-  Task<proto::RoundResult> run_under_locks(const proto::Round& round, SiteMask other_sites,
+  Task<proto::RoundResult> run_under_locks(const kv::Round& round, SiteMask other_sites,
                                            kv::RoundTripCause cause);
-  proto::RoundRequest make_request(const proto::Round& round, SiteMask other_sites,
+  proto::RoundRequest make_request(const kv::Round& round, SiteMask other_sites,
                                    kv::RoundTripCause cause);
-  void record_lockers(const proto::Round& round, std::span<const SiteId> sites);
-  void record_locked_results(proto::Round& round, const proto::RoundResult& result,
+  void record_lockers(const kv::Round& round, std::span<const SiteId> sites);
+  void record_locked_results(kv::Round& round, const proto::RoundResult& result,
                              kv::RoundTripCause cause);
   Task<> validate_sites(SiteMask sites, kv::RoundTripCause cause);
-  Task<> prove_earlier_results(const proto::Round& round, const proto::RoundResult& result);
-  void record_failed_validation(SiteId site, const proto::Operation& operation);
+  Task<> prove_earlier_results(const kv::Round& round, const proto::RoundResult& result);
+  void record_failed_validation(SiteId site, const kv::Operation& operation);
 
   Router& router_;
   const std::uint32_t session_id_;
@@ -142,6 +151,6 @@ class CurrentRounds {
 };
 
 bool has_part_error(const proto::RoundResult& result);
-proto::RoundResult make_part_errors(const proto::Round& round, const Error& error);
+proto::RoundResult make_part_errors(const kv::Round& round, const Error& error);
 
 }  // namespace interlock::txn

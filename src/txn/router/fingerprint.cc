@@ -4,31 +4,20 @@
 #include "txn/protocol.h"
 
 namespace interlock::txn {
-namespace {
 
-// A retry often has other arguments, such as the time, so they count only if they must stand for
-// the keys.
-std::uint64_t hash_keys(const proto::Operation& operation) {
-  if (operation.has_reservation()) return hash_bytes(operation.reservation().key());
-  if (operation.locks().empty()) return hash_bytes(operation.arguments());
-  return combine_hashes(hash_bytes(operation.locks().begin()->key()),
-                        hash_bytes(operation.locks().rbegin()->end_key()));
-}
+Fingerprint::Fingerprint(SiteId site, const kv::Operation& operation)
+    : program_hash(operation.get_summary().program_hash),
+      row_hash(combine_hashes(program_hash + site, operation.get_summary().key_hash)) {}
 
-}  // namespace
-
-Fingerprint::Fingerprint(SiteId site, const proto::Operation& operation)
-    : program_hash(hash_bytes(operation.program())),
-      row_hash(combine_hashes(program_hash + site, hash_keys(operation))) {}
-
-Fingerprints list_fingerprints(const proto::Round& round) {
+Fingerprints list_fingerprints(const kv::Round& round) {
   Fingerprints fingerprints;
-  for (const proto::Part& part : round.parts()) {
-    for (const proto::Operation& operation : part.operations()) {
+  for (const kv::Part& part : round.parts) {
+    for (const kv::Operation& operation : part.operations) {
       // The check of a view's or a function's definition has neither, and is no part of what tells
       // two statements or calls apart.
-      if (operation.arguments().empty() && operation.locks().empty()) continue;
-      fingerprints.emplace_back(part.site(), operation);
+      if (!operation.get_summary().has_arguments && operation.get_summary().lock_count == 0)
+        continue;
+      fingerprints.emplace_back(part.site, operation);
     }
   }
   return fingerprints;

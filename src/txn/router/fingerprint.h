@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "kv/round.h"
 #include "proto/gateway.pb.h"
 #include "proto/operation.pb.h"
 #include "txn/starvation_tracker.h"
@@ -14,14 +15,14 @@ namespace interlock::txn {
 
 // Tells operations apart for predictions. A retry's operation has the same one.
 struct Fingerprint {
-  Fingerprint(SiteId site, const proto::Operation& operation);
+  Fingerprint(SiteId site, const kv::Operation& operation);
 
   std::uint64_t program_hash;
   std::uint64_t row_hash;  // Of the program, the site and the keys.
 };
 
 using Fingerprints = absl::InlinedVector<Fingerprint, 12>;
-Fingerprints list_fingerprints(const proto::Round& round);
+Fingerprints list_fingerprints(const kv::Round& round);
 
 // What the coordinator needs to recognize a retry. It covers the client's rounds, wherever they
 // were answered, because two attempts need not send the same ones.

@@ -9,9 +9,13 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
+#include "kv/wire_format.h"
 
 namespace interlock::txn {
 namespace {
+
+// Of an operation's tag, size and late fields, or of a part's options.
+constexpr std::size_t max_framing_bytes = 40;
 
 // Consecutive operations that a site runs as one proto::Part, and so locks in key order.
 struct Segment {
@@ -22,7 +26,7 @@ struct Segment {
 
 // Returns as few segments as the savepoints allow, the last one first. That one has `part`.
 absl::InlinedVector<Segment, 2> list_segments(std::span<const ListedOperation> unsent,
-                                              const proto::Part* part, bool is_commit) {
+                                              const kv::Part* part, bool is_commit) {
   // Operations with a lower savepoint will never be undone, so they need none.
   std::uint64_t min_undone_savepoint = is_commit ? UINT64_MAX : 1;
   absl::InlinedVector<Segment, 2> segments;
@@ -40,9 +44,9 @@ absl::InlinedVector<Segment, 2> list_segments(std::span<const ListedOperation> u
   };
   bool may_merge = true;
   if (part != nullptr) {
-    add_operation({unsent.size(), part->rollback_savepoint(), part->savepoint()}, false);
+    add_operation({unsent.size(), part->rollback_savepoint, part->savepoint}, false);
     // The transaction outlives a part that is declined or interrupted, but not a failed validation.
-    may_merge = !part->may_decline() && part->savepoint() == 0;
+    may_merge = !part->may_decline && part->savepoint == 0;
   }
   for (std::size_t index = unsent.size(); index-- > 0; may_merge = true) {
     add_operation({index, unsent[index].rollback_savepoint, unsent[index].savepoint}, may_merge);
@@ -54,12 +58,12 @@ class PartEncoder {
  public:
   explicit PartEncoder(proto::RoundRequest& request) : request_(request) {}
 
-  void add_part(SiteId site, std::span<const ListedOperation> unsent, const proto::Part* part) {
+  void add_part(SiteId site, std::span<const ListedOperation> unsent, const kv::Part* part) {
     proto::EncodedPart& encoded = *request_.add_parts();
     encoded.set_site(site);
     lock_count_ = 0;
     if (unsent.empty()) {
-      encode_part(*part, *encoded.mutable_part());
+      encode_segment({0, part->rollback_savepoint, part->savepoint}, {}, part, encoded);
     } else {
       const auto segments = list_segments(unsent, part, request_.commit());
       for (std::size_t index = segments.size(); --index > 0;) {
@@ -73,47 +77,37 @@ class PartEncoder {
   }
 
  private:
-  // The messages borrow their elements, which saves copying them.
   void encode_segment(const Segment& segment, std::span<const ListedOperation> unsent,
-                      const proto::Part* new_part, auto& destination) {
-    proto::Part part;
-    proto::PartResult expected;
-    const absl::Cleanup return_elements = [&] {
-      part.mutable_operations()->UnsafeArenaExtractSubrange(0, part.operations_size(), nullptr);
-      expected.mutable_results()->UnsafeArenaExtractSubrange(0, expected.results_size(), nullptr);
+                      const kv::Part* new_part, auto& destination) {
+    const auto visit_operations = [&](const auto& visitor) {
+      for (const ListedOperation& listed : unsent) visitor(listed.operation);
+      if (new_part != nullptr) std::ranges::for_each(new_part->operations, visitor);
     };
+    std::size_t byte_count = 0;
+    visit_operations([&](const kv::Operation& operation) {
+      byte_count += operation.get_byte_count() + max_framing_bytes;
+      lock_count_ += operation.get_summary().lock_count;
+    });
+    count_bytes(byte_count);
+    std::string& part = *destination.mutable_part();
+    part.reserve(byte_count + max_framing_bytes);
+    visit_operations([&](const kv::Operation& operation) { operation.append_to_part(part); });
+    kv::append_part_options(part, segment.rollback_savepoint, segment.savepoint,
+                            new_part != nullptr && new_part->may_decline);
     for (const ListedOperation& listed : unsent) {
-      CHECK(listed.outcome.error_code.empty());
-      part.mutable_operations()->UnsafeArenaAddAllocated(listed.operation.get());
-      expected.mutable_results()->UnsafeArenaAddAllocated(
-          const_cast<proto::OperationResult*>(&listed.outcome.result));
+      CHECK(listed.error_code.empty());
+      kv::append_bytes_field(*destination.mutable_expected_results(),
+                             proto::PartResult::kResultsFieldNumber, listed.expected_result);
     }
-    if (new_part != nullptr) {
-      part.set_may_decline(new_part->may_decline());
-      for (const proto::Operation& operation : new_part->operations()) {
-        part.mutable_operations()->UnsafeArenaAddAllocated(
-            const_cast<proto::Operation*>(&operation));
-      }
-    }
-    part.set_rollback_savepoint(segment.rollback_savepoint);
-    part.set_savepoint(segment.savepoint);
-    encode_part(part, *destination.mutable_part());
-    if (!unsent.empty()) append_message(expected, *destination.mutable_expected_results());
   }
 
-  void encode_part(const proto::Part& part, std::string& output) {
-    const std::size_t byte_count = part.ByteSizeLong();
+  void count_bytes(std::size_t byte_count) {
     round_byte_count_ += byte_count;
-    if (round_byte_count_ > max_round_bytes) {
-      Error error(error_code::program_limit_exceeded,
-                  fmt::format("the batch sends more than {} bytes to its sites", max_round_bytes));
-      error.hint = "Split the work into several transactions.";
-      throw std::move(error);
-    }
-    for (const proto::Operation& operation : part.operations()) {
-      lock_count_ += operation.locks_size() + (operation.has_reservation() ? 1 : 0);
-    }
-    append_measured_message(part, byte_count, output);
+    if (round_byte_count_ <= max_round_bytes) return;
+    Error error(error_code::program_limit_exceeded,
+                fmt::format("the batch sends more than {} bytes to its sites", max_round_bytes));
+    error.hint = "Split the work into several transactions.";
+    throw std::move(error);
   }
 
   proto::RoundRequest& request_;
@@ -123,18 +117,19 @@ class PartEncoder {
 
 }  // namespace
 
-void encode_parts(const proto::Round& round, const Speculation* speculation, SiteMask sites,
+void encode_parts(const kv::Round& round, const Speculation* speculation, SiteMask sites,
                   proto::RoundRequest& request) {
   PartEncoder encoder(request);
-  request.mutable_parts()->Reserve(round.parts_size());
-  for (const proto::Part& part : round.parts()) {
+  request.mutable_parts()->Reserve(static_cast<int>(
+      round.parts.size() + (speculation == nullptr ? 0 : speculation->get_lists().size())));
+  for (const kv::Part& part : round.parts) {
     const OperationList* list =
-        speculation == nullptr ? nullptr : speculation->find_list(part.site());
+        speculation == nullptr ? nullptr : speculation->find_list(part.site);
     encoder.add_part(
-        part.site(),
+        part.site,
         list == nullptr ? std::span<const ListedOperation>() : list->get_unsent_operations(),
         &part);
-    sites &= ~get_site_bit(part.site());
+    sites &= ~get_site_bit(part.site);
   }
   if (sites == 0) return;
   for (const auto& list : speculation->get_lists()) {

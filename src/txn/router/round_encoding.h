@@ -17,7 +17,7 @@ inline constexpr std::size_t max_round_bytes = 2 * kv::max_transaction_bytes;
 // Adds a part to `request` for each one of `round`, and then for each other site of `sites`. Each
 // begins with the unsent operations of its site, unless `speculation` is null. Throws Error if they
 // exceed max_round_bytes.
-void encode_parts(const proto::Round& round, const Speculation* speculation, SiteMask sites,
+void encode_parts(const kv::Round& round, const Speculation* speculation, SiteMask sites,
                   proto::RoundRequest& request);
 // Decodes the first `part_count` of `results`.
 proto::RoundResult decode_results(const EncodedResults& results, int part_count);

@@ -19,14 +19,15 @@ constexpr Duration max_idle_lock_time_before_write = 1s;
 constexpr Duration max_read_lock_time = 1s;
 constexpr std::size_t max_recorded_read_count = 64;
 
-bool has_operations(const proto::Round& round) {
-  return std::ranges::any_of(round.parts(),
-                             [](const proto::Part& part) { return !part.operations().empty(); });
+bool has_operations(const kv::Round& round) {
+  return std::ranges::any_of(round.parts,
+                             [](const kv::Part& part) { return !part.operations.empty(); });
 }
 
-bool scans_several_sites(const proto::Round& round) {
-  return std::ranges::count_if(round.parts(), [](const proto::Part& part) {
-           return std::ranges::any_of(part.operations(), &proto::Operation::is_bulk);
+bool scans_several_sites(const kv::Round& round) {
+  return std::ranges::count_if(round.parts, [](const kv::Part& part) {
+           return std::ranges::any_of(part.operations, &kv::Operation::Summary::is_bulk,
+                                      &kv::Operation::get_summary);
          }) > 1;
 }
 
@@ -45,25 +46,24 @@ RoutedTransaction::~RoutedTransaction() {
     router_.history.record_completion(current_.get_operation_hashes(), get_time());
 }
 
-void RoutedTransaction::run_round(proto::Round round, Callback on_result) {
+void RoutedTransaction::run_round(kv::Round round, Callback on_result) {
   CHECK(!on_result_);
   if (mode_ == Mode::starting && !ticket_.try_admit(get_time()))
     return wait_for_admission(std::move(round), std::move(on_result));
-  if (mode_ == Mode::starting && round.commit() && !round.has_read_options() &&
-      round.timeout_us() == 0) {
+  if (mode_ == Mode::starting && round.commit && !round.read_options && round.timeout_us == 0) {
     mode_ = Mode::writing;
     if (current_.start_only_round(round, on_result)) return;
   }
   round_ = std::move(round);
   on_result_ = std::move(on_result);
   idle_deadline_ = TimePoint::max();
-  if (round_.timeout_us() != 0) {
-    timeout_ = Duration(round_.timeout_us());
-  } else if (round_.read_options().is_deferrable()) {
+  if (round_.timeout_us != 0) {
+    timeout_ = Duration(round_.timeout_us);
+  } else if (round_.get_read_options().is_deferrable) {
     timeout_.reset();
   }
   if (activity_ == Activity::collecting_clocks &&
-      (!round_.has_read_options() || !has_operations(round_))) {
+      (!round_.read_options || !has_operations(round_))) {
     switch_task_ = {};
     reader_.reset();
     activity_ = Activity::idle;
@@ -72,19 +72,39 @@ void RoutedTransaction::run_round(proto::Round round, Callback on_result) {
   update_timer();
 }
 
-void RoutedTransaction::wait_for_admission(proto::Round round, Callback on_result) {
+void RoutedTransaction::wait_for_admission(kv::Round round, Callback on_result) {
   const Duration timeout =
-      round.timeout_us() != 0 ? Duration(round.timeout_us()) : kv::transaction_timeout;
+      round.timeout_us != 0 ? Duration(round.timeout_us) : kv::transaction_timeout;
   ticket_.wait_for_turn(get_time(), start_time_ + timeout,
                         [this, round = std::move(round),
                          on_result = std::move(on_result)](std::optional<Error> error) mutable {
                           if (!error) return run_round(std::move(round), std::move(on_result));
                           // The transaction survives the cancel of a round with a savepoint.
-                          if (!error->is_retryable() && round.has_savepoint())
+                          if (!error->is_retryable() && round.has_savepoint)
                             return on_result(make_part_errors(round, *error));
                           end_transaction(*error);
                           on_result(std::move(*error));
                         });
+}
+
+// It does what run_round() would, for a transaction that speculates and needs no timer.
+proto::RoundResult* RoutedTransaction::try_inline_round(kv::Round& round) {
+  if ((mode_ != Mode::writing && mode_ != Mode::reading) || activity_ != Activity::idle ||
+      idle_deadline_ != TimePoint::max() || reader_ || error_ || is_read_exempt_ ||
+      round.timeout_us != 0 || round.get_read_options().is_deferrable || !has_operations(round) ||
+      !current_.can_answer_inline(round)) {
+    return nullptr;
+  }
+  const TimePoint now = get_time();
+  if (now >= get_deadline() || !router_.admit_inline_round()) return nullptr;
+  std::swap(round_, round);
+  classify_round();
+  proto::RoundResult* result = nullptr;
+  if (mode_ == Mode::writing || (!current_.has_locks() && expects_write()))
+    result = current_.answer_inline(round_, fingerprints_, now);
+  is_round_classified_ = result == nullptr;
+  std::swap(round_, round);
+  return result;
 }
 
 void RoutedTransaction::inherit_deadline(const kv::Transaction& earlier) {
@@ -102,7 +122,7 @@ void RoutedTransaction::cancel() {
     return;
   }
   if (activity_ == Activity::delivering) return;
-  if (!round_.has_savepoint()) return abort_transaction(make_canceled_error());
+  if (!round_.has_savepoint) return abort_transaction(make_canceled_error());
   // The transaction survives, so only a read of a snapshot can simply be dropped.
   if (activity_ == Activity::running_round && mode_ == Mode::snapshot &&
       !current_.is_round_outstanding()) {
@@ -117,8 +137,8 @@ TimePoint RoutedTransaction::get_deadline() const {
 }
 
 bool RoutedTransaction::may_write_later() const {
-  const proto::ReadOptions& options = round_.read_options();
-  return !round_.commit() && !options.is_read_only() && !options.is_whole_transaction();
+  const kv::ReadOptions options = round_.get_read_options();
+  return !round_.commit && !options.is_read_only && !options.is_whole_transaction;
 }
 
 bool RoutedTransaction::expects_write() const {
@@ -138,12 +158,12 @@ Task<> RoutedTransaction::run_client_round() {
     proto::RoundResult result = co_await route_round();
     const bool has_failed = has_part_error(result);
     // After abort_transaction(), only a commit stands.
-    if (error_ && (has_failed || !round_.commit())) throw Error(*error_);
-    if (has_failed && !round_.has_savepoint()) {
+    if (error_ && (has_failed || !round_.commit)) throw Error(*error_);
+    if (has_failed && !round_.has_savepoint) {
       end_transaction(Error(error_code::in_failed_sql_transaction, "the transaction was aborted"));
     }
     // As at the coordinator, the nodes' own transactions are not counted.
-    if (round_.commit() && !has_failed && first_operation_ && session_id_ != 0 &&
+    if (round_.commit && !has_failed && first_operation_ && session_id_ != 0 &&
         !current_.has_sent_commit()) {
       router_.environment.record_uncoordinated_commit();
     }
@@ -154,20 +174,24 @@ Task<> RoutedTransaction::run_client_round() {
   }
 }
 
-Task<proto::RoundResult> RoutedTransaction::route_round() {
-  if (is_read_exempt_) return run_exempt_read();
+void RoutedTransaction::classify_round() {
   record_fingerprints();
   // Another attempt would have another id, so one whose id the client knows must not switch.
-  if (has_operations(round_) ? !round_.has_read_options() || (round_.record_outcome() && !reader_)
-                             : round_.record_outcome() && mode_ != Mode::snapshot) {
+  if (has_operations(round_) ? !round_.read_options || (round_.record_outcome && !reader_)
+                             : round_.record_outcome && mode_ != Mode::snapshot) {
     begin_writing();
   }
+}
+
+Task<proto::RoundResult> RoutedTransaction::route_round() {
+  if (is_read_exempt_) return run_exempt_read();
+  if (!std::exchange(is_round_classified_, false)) classify_round();
   // The switch to a snapshot has validated the results that the session still lists.
-  if (mode_ == Mode::snapshot) round_.clear_speculative_sites();
+  if (mode_ == Mode::snapshot) round_.speculative_sites = 0;
   // A snapshot needs no validation unless a write follows.
-  if (mode_ == Mode::snapshot && round_.commit()) current_.discard_reads();
+  if (mode_ == Mode::snapshot && round_.commit) current_.discard_reads();
   if (mode_ == Mode::writing || !has_operations(round_) ||
-      (round_.commit() && current_.has_unlocked_results())) {
+      (round_.commit && current_.has_unlocked_results())) {
     return current_.run_round(round_, fingerprints_);
   }
   return run_read();
@@ -176,7 +200,7 @@ Task<proto::RoundResult> RoutedTransaction::route_round() {
 void RoutedTransaction::record_fingerprints() {
   fingerprints_ = list_fingerprints(round_);
   const std::size_t first_index = current_.get_operation_hashes().size();
-  current_.record_client_round(fingerprints_, round_.commit());
+  current_.record_client_round(fingerprints_, round_.commit);
   if (!first_operation_ && !fingerprints_.empty()) {
     first_operation_ = fingerprints_.front();
     const std::optional<ValidationFailures> failures =
@@ -188,8 +212,8 @@ void RoutedTransaction::record_fingerprints() {
     if (failures) current_.inherit_failures(*failures);
   }
   if (!fingerprints_.empty() && may_write_later()) prevent_starvation(first_index);
-  if (!round_.has_read_options() || round_.read_options().is_whole_transaction() ||
-      round_.read_options().is_read_only()) {
+  if (!round_.read_options || round_.get_read_options().is_whole_transaction ||
+      round_.get_read_options().is_read_only) {
     return;
   }
   for (const Fingerprint& read : fingerprints_) {
@@ -206,7 +230,7 @@ void RoutedTransaction::prevent_starvation(std::size_t first_index) {
   const bool is_starving =
       history.is_starving(current_.get_operation_hashes(), first_index, get_time());
   if (is_starving) current_.forbid_speculation();
-  if ((mode_ == Mode::starting || mode_ == Mode::reading) && round_.has_read_options() &&
+  if ((mode_ == Mode::starting || mode_ == Mode::reading) && round_.read_options.has_value() &&
       (is_starving || history.predict_snapshot_failure(fingerprints_, get_time()))) {
     mode_ = Mode::writing;
   }
@@ -234,7 +258,7 @@ Task<proto::RoundResult> RoutedTransaction::run_read() {
       reader_.reset();
       co_return co_await run_read();
     }
-    if (outdated && round_.read_options().is_whole_transaction()) {
+    if (outdated && round_.get_read_options().is_whole_transaction) {
       outdated->code = error_code::stale_catalog;  // The session repeats the statement.
       outdated->hint = "Run the statement in a transaction block.";
     }
@@ -245,9 +269,9 @@ Task<proto::RoundResult> RoutedTransaction::run_read() {
   }
   has_read_ = true;
   if (!may_write_later()) current_.discard_reads();
-  if (round_.commit() && !has_part_error(result)) {
-    round_.clear_parts();
-    round_.clear_catalog_version();
+  if (round_.commit && !has_part_error(result)) {
+    round_.parts.clear();
+    round_.catalog_version.reset();
     co_await current_.run_round(round_, {});
   }
   co_return result;
@@ -262,16 +286,16 @@ Task<proto::RoundResult> RoutedTransaction::run_exempt_read() {
 }
 
 Task<> RoutedTransaction::choose_read_mode() {
-  const proto::ReadOptions& options = round_.read_options();
-  const bool is_last_statement = round_.commit() || options.is_whole_transaction();
-  if (options.max_staleness_us() != 0 && allows_staleness_ && !expects_write()) {
+  const kv::ReadOptions options = round_.get_read_options();
+  const bool is_last_statement = round_.commit || options.is_whole_transaction;
+  if (options.max_staleness_us != 0 && allows_staleness_ && !expects_write()) {
     reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
-    co_await reader_->choose_stale_timestamp(round_, Duration(options.max_staleness_us()));
+    co_await reader_->choose_stale_timestamp(round_, Duration(options.max_staleness_us));
     if (reader_->get_timestamp() == 0) reader_.reset();
   }
   if (reader_) {
     mode_ = Mode::snapshot;
-  } else if ((options.is_deferrable() && !round_.commit()) ||
+  } else if ((options.is_deferrable && !round_.commit) ||
              (is_last_statement && needs_all_clocks_)) {
     co_await switch_to_snapshot();
   } else if (is_last_statement) {
@@ -286,7 +310,7 @@ Task<> RoutedTransaction::choose_read_mode() {
 Task<bool> RoutedTransaction::read_under_locks(proto::RoundResult& result) {
   const bool may_switch = !expects_write();
   // A transaction that only reads must not fail a validation, so it does not begin to speculate.
-  if (may_switch && !current_.has_unlocked_results()) round_.clear_may_speculate();
+  if (may_switch && !current_.has_unlocked_results()) round_.may_speculate = false;
   std::optional<proto::RoundResult> answer;
   if (!may_switch) {
     answer = co_await current_.run_round(round_, fingerprints_);
@@ -298,7 +322,7 @@ Task<bool> RoutedTransaction::read_under_locks(proto::RoundResult& result) {
   }
   if (!answer) co_return false;
   result = std::move(*answer);
-  if (current_.has_locks() && !round_.commit()) {
+  if (current_.has_locks() && !round_.commit) {
     idle_deadline_ =
         get_time() + (may_switch ? max_idle_lock_time : max_idle_lock_time_before_write);
   }
@@ -314,7 +338,7 @@ Task<> RoutedTransaction::switch_to_snapshot() {
     current_.abort_attempt(/*expects_retry=*/false);
   }
   reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
-  if (is_idle && on_result_ && !round_.has_read_options()) {
+  if (is_idle && on_result_ && !round_.read_options) {
     reader_.reset();
     co_return;
   }

@@ -29,7 +29,8 @@ class RoutedTransaction final : public kv::Transaction {
   RoutedTransaction(Router& router, std::uint32_t session_id);
   ~RoutedTransaction() override;
 
-  void run_round(proto::Round round, Callback on_result) override;
+  void run_round(kv::Round round, Callback on_result) override;
+  proto::RoundResult* try_inline_round(kv::Round& round) override;
   void inherit_deadline(const kv::Transaction& earlier) override;
   void cancel() override;
   bool has_tentative_timestamp() const override { return reader_ && reader_->is_tentative(); }
@@ -66,9 +67,10 @@ class RoutedTransaction final : public kv::Transaction {
   bool may_write_later() const;
   bool expects_write() const;
 
-  void wait_for_admission(proto::Round round, Callback on_result);
+  void wait_for_admission(kv::Round round, Callback on_result);
   void start_round();
   Task<> run_client_round();
+  void classify_round();
   Task<proto::RoundResult> route_round();
   Task<> choose_read_mode();
   Task<proto::RoundResult> run_read();
@@ -109,9 +111,10 @@ class RoutedTransaction final : public kv::Transaction {
   Fingerprints reads_;  // Before its first write, one for each program.
 
   // Of the client's round.
-  proto::Round round_;
+  kv::Round round_;
   Fingerprints fingerprints_;
-  Callback on_result_;  // Null while the client has none running.
+  bool is_round_classified_ = false;  // By a try_inline_round() that has failed.
+  Callback on_result_;                // Null while the client has none running.
   std::optional<Result<proto::RoundResult>> result_;
 
   TimePoint idle_deadline_ = TimePoint::max();

@@ -103,6 +103,12 @@ bool Router::needs_sweep() const {
   return !snapshot_client.is_idle() || !old_holds_.empty() || !new_holds_.empty();
 }
 
+bool Router::admit_inline_round() {
+  ++timer_count_;  // It replaces a timer, so it counts toward max_chained_timer_count.
+  inline_round_count_ = (inline_round_count_ + 1) % max_chained_timer_count;
+  return inline_round_count_ != 0;
+}
+
 void Router::run_timers() {
   const TimePoint now = environment.get_time();
   if (now >= next_sweep_time_ && needs_sweep()) {

@@ -11,6 +11,7 @@
 #include "base/cluster_version.h"
 #include "base/task.h"
 #include "kv/operation_executor.h"
+#include "kv/round.h"
 #include "mirror/mirror_set.h"
 #include "txn/admission/gateway_admission.h"
 #include "txn/router/locking_attempt.h"
@@ -38,8 +39,9 @@ class RouterEnvironment : public SnapshotClient::Environment {
 
 // True if `report`, a position or a site's reply, has the catalog version of `round`.
 template <typename Report>
-bool has_catalog_of(const Report& report, const proto::Round& round) {
-  return report.has_catalog_version() && report.catalog_version() == round.catalog_version();
+bool has_catalog_of(const Report& report, const kv::Round& round) {
+  return report.has_catalog_version() &&
+         report.catalog_version() == round.catalog_version.value_or(0);
 }
 
 // What the RoutedTransactions of one gateway share: timers, read positions and statistics. Not
@@ -98,6 +100,9 @@ class Router {
   // Sites keep `timestamp` readable for as long as the result exists.
   std::shared_ptr<const LogicalTime> hold_timestamp(LogicalTime timestamp);
 
+  // Returns false once so many rounds have been answered inline that other clients need a turn.
+  bool admit_inline_round();
+
   // Callbacks run only here, in the calls that end position requests, and in the snapshot client.
   void run_timers();
   TimePoint get_next_deadline() const;
@@ -109,6 +114,7 @@ class Router {
   StatementHistory& history;
   RouterEnvironment& environment;
   SnapshotClient snapshot_client;
+  proto::RoundResult inline_result;  // See kv::Transaction::try_inline_round().
 
  private:
   using Holds = std::vector<std::weak_ptr<const LogicalTime>>;
@@ -119,6 +125,7 @@ class Router {
 
   absl::btree_map<std::pair<TimePoint, std::uint64_t>, Timer*> timers_;
   std::uint64_t timer_count_ = 0;
+  std::size_t inline_round_count_ = 0;  // Since the last refusal.
 
   // One request is in flight at a time, for `position_waiters_`.
   LocalCopies::Position position_;

@@ -21,13 +21,16 @@ using Request = proto::SnapshotRead;
 
 // One part's run on a copy of this node. A worker thread may share it.
 struct LocalRead {
-  void run_part(const proto::Part& part, kv::OperationExecutor& executor, bool is_inline,
+  void run_part(const kv::Part& part, kv::OperationExecutor& executor, bool is_inline,
                 bool settles_large_result = false) {
     if (is_inline && snapshot->has_slow_reads()) {
       run.needs_worker = true;
       return;
     }
-    run = run_part_on_snapshot(part, *snapshot, executor,
+    absl::InlinedVector<kv::OperationView, 1> operations;
+    for (const kv::Operation& operation : part.operations)
+      operations.push_back(operation.make_view());
+    run = run_part_on_snapshot(operations, *snapshot, executor,
                                {.settles_large_result = settles_large_result,
                                 .is_canceled = &is_canceled,
                                 .key_spaces = key_spaces.get(),
@@ -94,15 +97,15 @@ Task<> SnapshotReader::collect_clocks() {
 
 // Returns 0 unless the round is all of its transaction, and mirrors can answer it. Only the
 // leader can tell the age of the home site's rows.
-LogicalTime SnapshotReader::find_local_stale_timestamp(const proto::Round& round,
+LogicalTime SnapshotReader::find_local_stale_timestamp(const kv::Round& round,
                                                        Duration max_staleness) const {
   const TimePoint now = router_.environment.get_time();
   absl::InlinedVector<std::shared_ptr<const mirror::SiteView>, 8> mirrors;
-  if (!round.commit() && !round.read_options().is_whole_transaction()) return 0;
+  if (!round.commit && !round.get_read_options().is_whole_transaction) return 0;
   LogicalTime timestamp = UINT64_MAX;
-  for (const proto::Part& part : round.parts()) {
-    auto view = router_.mirrors.get_view(part.site());
-    if (!view || part.site() == router_.home_site) return 0;
+  for (const kv::Part& part : round.parts) {
+    auto view = router_.mirrors.get_view(part.site);
+    if (!view || part.site == router_.home_site) return 0;
     timestamp = std::min(timestamp, view->versions->get_resolved_timestamp());
     mirrors.push_back(std::move(view));
   }
@@ -113,14 +116,14 @@ LogicalTime SnapshotReader::find_local_stale_timestamp(const proto::Round& round
   return is_new_enough ? timestamp : LogicalTime{};
 }
 
-Task<> SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duration max_staleness) {
+Task<> SnapshotReader::choose_stale_timestamp(const kv::Round& round, Duration max_staleness) {
   timestamp_ = find_local_stale_timestamp(round, max_staleness);
   if (timestamp_ == 0) {
     proto::StaleTimestampRequest request;
     request.set_max_staleness_us(max_staleness.count());
-    request.set_may_read_other_sites(!round.commit());
-    for (const proto::Part& part : round.parts()) {
-      request.set_sites(request.sites() | get_site_bit(part.site()));
+    request.set_may_read_other_sites(!round.commit);
+    for (const kv::Part& part : round.parts) {
+      request.set_sites(request.sites() | get_site_bit(part.site));
     }
     const Future<Replies> received;
     const auto call =
@@ -130,32 +133,32 @@ Task<> SnapshotReader::choose_stale_timestamp(const proto::Round& round, Duratio
     timestamp_ = replies.front().timestamp();
   }
   if (timestamp_ == 0) co_return;
-  fix_timestamp(!round.commit());
+  fix_timestamp(!round.commit);
   // A stale read may miss any later write, so none is uncertain.
   is_stale_ = true;
   collected_sites_ = ~SiteMask{0};
   observed_clocks_.assign(max_site_count + 1, LogicalTime{});
 }
 
-Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
+Task<std::optional<Error>> SnapshotReader::run_round(const kv::Round& round,
                                                      proto::RoundResult& result) {
   result.Clear();
   std::vector<PartRead> reads;
-  for (const proto::Part& part : round.parts()) {
+  for (const kv::Part& part : round.parts) {
     result.add_parts();
-    if (!part.operations().empty()) reads.push_back({result.parts_size() - 1});
+    if (!part.operations.empty()) reads.push_back({result.parts_size() - 1});
   }
   if (is_fixed_) {
     co_await read_local_copies(round, result, reads);
-  } else if (round.parts_size() == 1 && round.parts(0).site() == router_.home_site) {
+  } else if (std::ssize(round.parts) == 1 && round.parts[0].site == router_.home_site) {
     const bool has_result = co_await read_newest_home_rows(round, result);
     if (has_result) reads.clear();
   }
   for (auto& [part_index, request, reply] : reads) {
-    request.set_site(round.parts(part_index).site());
-    request.set_part(serialize_message(round.parts(part_index)));
+    request.set_site(round.parts[part_index].site);
+    request.set_part(kv::encode_part(round.parts[part_index]));
     request.set_collected_sites(collected_sites_);
-    request.set_may_continue(!round.commit());
+    request.set_may_continue(!round.commit);
   }
   if (!reads.empty()) {
     std::optional<Error> outdated = co_await read_at_sites(reads);
@@ -168,7 +171,7 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
   if (!is_fixed_ && !reads.empty() && std::ranges::all_of(reads, has_same_catalog))
     result.set_catalog_status(proto::CATALOG_CONFIRMED);
   if (std::exchange(has_result_, true)) result.set_catalog_status(proto::CATALOG_SAME_SNAPSHOT);
-  fix_timestamp(!round.commit());
+  fix_timestamp(!round.commit);
   for (const PartRead& read : reads) {
     CHECK(parse_message(read.reply->result(), *result.mutable_parts(read.part_index)));
   }
@@ -179,7 +182,7 @@ Task<std::optional<Error>> SnapshotReader::run_round(const proto::Round& round,
 // prepare, in a view that has reached it. The timestamp includes all of those commits, and the read
 // gives up if it meets a prepare. No later record can commit at or below the view's last commit,
 // because the leader's clock had passed that before it logged it.
-Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
+Task<bool> SnapshotReader::read_newest_home_rows(const kv::Round& round,
                                                  proto::RoundResult& result) {
   const TimePoint deadline = router_.environment.get_time() + Router::max_local_wait;
   const LocalCopies::Position position = co_await router_.confirm_position();
@@ -198,13 +201,14 @@ Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
   if (versions.get_oldest_timestamp() > closed_timestamp) co_return false;
   LogicalTime timestamp = std::max(closed_timestamp, versions.get_max_timestamp());
   // Later commits are concurrent with the read, and may belong to a later catalog.
-  const bool has_same_catalog = round.has_catalog_version() && has_catalog_of(*position, round);
+  const bool has_same_catalog =
+      round.catalog_version.has_value() && has_catalog_of(*position, round);
   if (has_same_catalog) timestamp = std::min<LogicalTime>(timestamp, position->catalog_timestamp());
   const mvcc::ReadPoint point{timestamp,
                               position->vote_times(static_cast<int>(router_.home_site) - 1)};
   LocalRead read{versions.create_snapshot(point, router_.executor)};
   if (!read.snapshot) co_return false;
-  read.run_part(round.parts(0), router_.executor, true, !round.commit());
+  read.run_part(round.parts[0], router_.executor, true, !round.commit);
   if (!read.has_result()) co_return false;
   *result.mutable_parts(0) = std::move(read.run.result);
   if (has_same_catalog) result.set_catalog_status(proto::CATALOG_CONFIRMED);
@@ -216,7 +220,7 @@ Task<bool> SnapshotReader::read_newest_home_rows(const proto::Round& round,
 
 // Removes the reads that it answers. Mirrors serve only stale reads, so that a report uses the
 // processors of all sites.
-Task<> SnapshotReader::read_local_copies(const proto::Round& round, proto::RoundResult& result,
+Task<> SnapshotReader::read_local_copies(const kv::Round& round, proto::RoundResult& result,
                                          std::vector<PartRead>& reads) {
   std::vector<std::pair<int, std::shared_ptr<LocalRead>>> local_reads;
   std::list<Future<bool>> worker_runs;
@@ -224,11 +228,11 @@ Task<> SnapshotReader::read_local_copies(const proto::Round& round, proto::Round
     for (const auto& [part_index, read] : local_reads) read->is_canceled = true;
   };
   for (const PartRead& part_read : reads) {
-    const proto::Part& part = round.parts(part_read.part_index);
-    const bool is_home = part.site() == router_.home_site;
-    const std::optional<LogicalTime> observed_clock = get_observed_clock(part.site());
+    const kv::Part& part = round.parts[part_read.part_index];
+    const bool is_home = part.site == router_.home_site;
+    const std::optional<LogicalTime> observed_clock = get_observed_clock(part.site);
     if (!observed_clock || (!is_home && !is_stale_)) continue;
-    const auto view = router_.mirrors.get_view(part.site());
+    const auto view = router_.mirrors.get_view(part.site);
     if (!view || view->versions->get_closed_timestamp() < std::max(timestamp_, *observed_clock)) {
       continue;
     }

@@ -34,11 +34,11 @@ class SnapshotReader {
   // Fixes the timestamp at the largest clock of the sites that answer.
   Task<> collect_clocks();
   // Fixes the newest timestamp at which the sites of `round` need not wait, if one is new enough.
-  Task<> choose_stale_timestamp(const proto::Round& round, Duration max_staleness);
+  Task<> choose_stale_timestamp(const kv::Round& round, Duration max_staleness);
   // Sets `result` to that of `round`, which has an operation. If the timestamp is not fixed, it
   // becomes one at which this round misses no acknowledged write. Returns an error if the rounds so
   // far could succeed only at a later one.
-  Task<std::optional<Error>> run_round(const proto::Round& round, proto::RoundResult& result);
+  Task<std::optional<Error>> run_round(const kv::Round& round, proto::RoundResult& result);
 
  private:
   std::optional<LogicalTime>& get_observed_clock(SiteId site);
@@ -52,9 +52,9 @@ class SnapshotReader {
   };
 
   void fix_timestamp(bool may_continue);
-  LogicalTime find_local_stale_timestamp(const proto::Round& round, Duration max_staleness) const;
-  Task<bool> read_newest_home_rows(const proto::Round& round, proto::RoundResult& result);
-  Task<> read_local_copies(const proto::Round& round, proto::RoundResult& result,
+  LogicalTime find_local_stale_timestamp(const kv::Round& round, Duration max_staleness) const;
+  Task<bool> read_newest_home_rows(const kv::Round& round, proto::RoundResult& result);
+  Task<> read_local_copies(const kv::Round& round, proto::RoundResult& result,
                            std::vector<PartRead>& reads);
   Task<std::optional<Error>> read_at_sites(std::vector<PartRead>& reads);
   Task<Replies> send_reads(std::vector<proto::SnapshotRead> requests);

@@ -27,10 +27,10 @@ class SnapshotView final : public kv::TransactionView {
                const SnapshotRunOptions& options)
       : snapshot_(snapshot), executor_(executor), options_(options) {}
 
-  SnapshotRun run_part(const proto::Part& part) {
+  SnapshotRun run_part(std::span<const kv::OperationView> operations) {
     try {
       if (options_.must_settle) settle_snapshot();
-      run_operations(part);
+      run_operations(operations);
     } catch (const Error& error) {
       *run_.result.mutable_error() = kv::encode_error(error);
     } catch (const std::exception& exception) {
@@ -150,18 +150,17 @@ class SnapshotView final : public kv::TransactionView {
   void drop_range(const kv::KeyRange&) override { refuse_write(); }
 
  private:
-  void run_operations(const proto::Part& part) {
+  void run_operations(std::span<const kv::OperationView> operations) {
     // A conflict in a later operation would waste the scans of the earlier ones.
-    for (const proto::Operation& operation : part.operations()) {
-      if (!operation.is_bulk()) continue;
+    for (const kv::OperationView& operation : operations) {
+      if (!operation.is_bulk) continue;
       if (snapshot_.is_live()) request_worker();
-      for (const proto::Lock& lock : operation.locks()) {
-        if (lock.key() < lock.end_key())
-          note_conflicts({lock.key(), lock.end_key()}, kv::get_access(lock));
+      for (const kv::LockView& lock : operation.locks) {
+        if (lock.key < lock.end_key) note_conflicts({lock.key, lock.end_key}, lock.access);
       }
     }
     std::size_t result_bytes = 0;
-    for (const proto::Operation& operation : part.operations()) {
+    for (const kv::OperationView& operation : operations) {
       check_versions(operation);
       proto::OperationResult result = executor_.execute_operation(operation, *this);
       result_bytes += result.data().size();
@@ -172,11 +171,11 @@ class SnapshotView final : public kv::TransactionView {
       settle_snapshot();
   }
 
-  void check_versions(const proto::Operation& operation) {
+  void check_versions(const kv::OperationView& operation) {
     std::string version;
-    for (const proto::VersionCheck& check : operation.version_checks()) {
-      if (!read_row(check.key(), kv::Access::shared, version)) version.clear();
-      if (version != check.expected_value()) throw make_changed_table_error();
+    for (const kv::VersionCheckView& check : operation.version_checks) {
+      if (!read_row(check.key, kv::Access::shared, version)) version.clear();
+      if (version != check.expected_value) throw make_changed_table_error();
     }
   }
 
@@ -267,10 +266,18 @@ class SnapshotView final : public kv::TransactionView {
 
 }  // namespace
 
+SnapshotRun run_part_on_snapshot(std::span<const kv::OperationView> operations,
+                                 const mvcc::Snapshot& snapshot, kv::OperationExecutor& executor,
+                                 const SnapshotRunOptions& options) {
+  return SnapshotView(snapshot, executor, options).run_part(operations);
+}
+
 SnapshotRun run_part_on_snapshot(const proto::Part& part, const mvcc::Snapshot& snapshot,
                                  kv::OperationExecutor& executor,
                                  const SnapshotRunOptions& options) {
-  return SnapshotView(snapshot, executor, options).run_part(part);
+  const std::vector<kv::OperationView> operations(part.operations().begin(),
+                                                  part.operations().end());
+  return run_part_on_snapshot(operations, snapshot, executor, options);
 }
 
 }  // namespace interlock::txn

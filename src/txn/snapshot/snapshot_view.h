@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -47,6 +48,9 @@ struct SnapshotRunOptions {
 
 // Runs the operations of `part`, which only read. On a live snapshot they may only read single rows
 // and do little work.
+SnapshotRun run_part_on_snapshot(std::span<const kv::OperationView> operations,
+                                 const mvcc::Snapshot& snapshot, kv::OperationExecutor& executor,
+                                 const SnapshotRunOptions& options);
 SnapshotRun run_part_on_snapshot(const proto::Part& part, const mvcc::Snapshot& snapshot,
                                  kv::OperationExecutor& executor,
                                  const SnapshotRunOptions& options);

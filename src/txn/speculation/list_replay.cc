@@ -2,18 +2,22 @@
 
 #include <algorithm>
 
+#include "txn/result_digest.h"
+
 namespace interlock::txn {
 
 using kv::RoundTripCause;
 
-void add_tables(const proto::Operation& operation, TableSet& tables) {
-  for (const proto::VersionCheck& check : operation.version_checks()) tables.insert(check.key());
+void add_tables(const kv::Operation& operation, TableSet& tables) {
+  const kv::OperationView view = operation.make_view();
+  for (const kv::VersionCheckView& check : view.version_checks) tables.emplace(check.key);
 }
 
-bool ListReplay::uses_unknown_table(const proto::Operation& operation) const {
-  return std::ranges::any_of(operation.version_checks(), [this](const proto::VersionCheck& check) {
-    return unknown_tables_.contains(check.key());
-  });
+bool ListReplay::uses_unknown_table(const kv::OperationView& operation) const {
+  return !unknown_tables_.empty() &&
+         std::ranges::any_of(operation.version_checks, [this](const kv::VersionCheckView& check) {
+           return unknown_tables_.contains(check.key);
+         });
 }
 
 void ListReplay::apply_savepoints(std::uint64_t rollback_savepoint, std::uint64_t savepoint) {
@@ -36,7 +40,7 @@ ListReplay::Verdict ListReplay::replay_operation(const ListedOperation& listed, 
   apply_savepoints(listed.rollback_savepoint, listed.savepoint);
   if (!must_compare && !listed.may_write) return Verdict::unknown;
 
-  const proto::Operation& operation = *listed.operation;
+  const kv::OperationView operation = listed.operation.make_view();
   LocalRun run{RoundTripCause::not_mirrored};
   if (listed.is_replayable && !uses_unknown_table(operation)) {
     // The outcome need only be true at the timestamp. But a later operation that reads the writes
@@ -49,21 +53,25 @@ ListReplay::Verdict ListReplay::replay_operation(const ListedOperation& listed, 
       const std::size_t mark = writes_.get_mark();
       run = run_locally(operation, source, at_timestamp, writes_, context);
       for (const auto& [key, row] : writes_.copy_changed_rows(mark)) {
-        writes_.change_row(key, operation.statement_number()).uncertain = kv::ColumnMask::all;
+        writes_.change_row(key, operation.statement_number).uncertain = kv::ColumnMask::all;
       }
     }
   }
-  if (!run.refusal && listed.outcome.matches(run.outcome)) return Verdict::same;
-  if (listed.may_write) add_tables(operation, unknown_tables_);
+  if (!run.refusal && listed.error_code == run.outcome.error_code &&
+      listed.expected_result == encode_expected_result(run.outcome.result)) {
+    return Verdict::same;
+  }
+  if (listed.may_write) add_tables(listed.operation, unknown_tables_);
   return run.refusal ? Verdict::unknown : Verdict::different;
 }
 
-std::optional<RoundTripCause> ListReplay::run_part(const proto::Part& part, const RowSource& source,
+std::optional<RoundTripCause> ListReplay::run_part(const kv::Part& part, const RowSource& source,
                                                    RunContext& context, proto::PartResult& result) {
-  apply_savepoints(part.rollback_savepoint(), part.savepoint());
+  apply_savepoints(part.rollback_savepoint, part.savepoint);
   part_mark_ = writes_.get_mark();
   result.Clear();
-  for (const proto::Operation& operation : part.operations()) {
+  for (const kv::Operation& encoded : part.operations) {
+    const kv::OperationView operation = encoded.make_view();
     if (uses_unknown_table(operation)) return RoundTripCause::not_mirrored;
     LocalRun run = run_locally(operation, source, {}, writes_, context);
     if (run.refusal) return run.refusal;
@@ -74,8 +82,8 @@ std::optional<RoundTripCause> ListReplay::run_part(const proto::Part& part, cons
   return std::nullopt;
 }
 
-bool ListReplay::keep_part(const proto::Part& part) {
-  next_index_ += part.operations_size();
+bool ListReplay::keep_part(const kv::Part& part) {
+  next_index_ += part.operations.size();
   return writes_.get_mark() != part_mark_;
 }
 

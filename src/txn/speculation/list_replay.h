@@ -11,15 +11,17 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "kv/round.h"
 #include "txn/speculation/local_run.h"
 
 namespace interlock::txn {
 
 // An operation whose outcome the SQL layer has been given.
 struct ListedOperation {
-  std::unique_ptr<proto::Operation> operation;
-  Outcome outcome;
-  // As in its proto::Part. Only a part's first operation has the second.
+  kv::Operation operation;
+  std::string expected_result;  // See encode_expected_result().
+  std::string error_code;       // Empty unless the operation failed.
+  // As in its kv::Part. Only a part's first operation has the second.
   std::uint64_t savepoint = 0;
   std::uint64_t rollback_savepoint = 0;
   // If not 0, the transaction's locks keep the outcome true from this timestamp on.
@@ -32,8 +34,8 @@ struct ListedOperation {
 };
 
 // The keys of operations' version checks, which stand for the tables that they use.
-using TableSet = absl::btree_set<std::string>;
-void add_tables(const proto::Operation& operation, TableSet& tables);
+using TableSet = absl::btree_set<std::string, std::less<>>;
+void add_tables(const kv::Operation& operation, TableSet& tables);
 
 // A transaction's own writes at one site, derived by running its operations in order on one source.
 // Writes that were computed at another timestamp are never laid over a snapshot: their inputs may
@@ -55,16 +57,16 @@ class ListReplay {
 
   // Runs the operations of a new part. Returns why they must run at their site, if they must.
   // Either way, keep_part() or discard_part() follows.
-  std::optional<kv::RoundTripCause> run_part(const proto::Part& part, const RowSource& source,
+  std::optional<kv::RoundTripCause> run_part(const kv::Part& part, const RowSource& source,
                                              RunContext& context, proto::PartResult& result);
   // Returns whether the part, which now follows in the list, has written anything.
-  bool keep_part(const proto::Part& part);
+  bool keep_part(const kv::Part& part);
   // The part's rollback remains, as it will when the part has run at its site.
   void discard_part() { writes_.undo_changes(part_mark_); }
 
  private:
   void apply_savepoints(std::uint64_t rollback_savepoint, std::uint64_t savepoint);
-  bool uses_unknown_table(const proto::Operation& operation) const;
+  bool uses_unknown_table(const kv::OperationView& operation) const;
 
   std::size_t next_index_;
   OwnWrites writes_;

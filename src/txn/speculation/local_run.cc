@@ -38,7 +38,7 @@ ColumnMask compare_writes(const OwnRow& first, const OwnRow* second) {
 
 class LocalView final : public kv::TransactionView {
  public:
-  LocalView(const proto::Operation& operation, const RowSource& source, const RunOptions& options,
+  LocalView(const kv::OperationView& operation, const RowSource& source, const RunOptions& options,
             OwnWrites& writes, RunContext& context)
       : operation_(operation),
         source_(source),
@@ -157,14 +157,13 @@ class LocalView final : public kv::TransactionView {
   Outcome run_combination() {
     Outcome outcome;
     try {
-      for (const proto::VersionCheck& check : operation_.version_checks()) {
-        if (find_row(check.key(), kv::Access::shared).value_or("") != check.expected_value()) {
+      for (const kv::VersionCheckView& check : operation_.version_checks) {
+        if (find_row(check.key, kv::Access::shared).value_or("") != check.expected_value) {
           return {{}, std::string(error_code::stale_catalog)};
         }
       }
-      const proto::Reservation& reservation = operation_.reservation();
-      if (operation_.has_reservation() &&
-          reserve_row(reservation.key(), kv::decode_reservation(reservation))) {
+      const std::optional<kv::ReservationView>& reservation = operation_.reservation;
+      if (reservation && reserve_row(reservation->key, reservation->changes)) {
         outcome.result.set_row_count(1);
       } else {
         outcome.result = executor_.predict_operation(operation_, *this);
@@ -203,16 +202,15 @@ class LocalView final : public kv::TransactionView {
     }
     writes_.undo_changes(mark);
     for (auto& [key, row] : first_writes)
-      writes_.change_row(key, operation_.statement_number()) = std::move(row);
+      writes_.change_row(key, operation_.statement_number) = std::move(row);
     for (const auto& [key, columns] : differences)
-      writes_.change_row(key, operation_.statement_number()).uncertain |= columns;
+      writes_.change_row(key, operation_.statement_number).uncertain |= columns;
   }
 
   // On a table that is not mirrored, a locking clause takes its locks at once.
   void require_snapshot(mvcc::KeySpan span) {
     if (source_.snapshot == nullptr ||
-        ((!source_.is_home_site ||
-          (operation_.has_locking_clause() && !options_.has_run_at_site)) &&
+        ((!source_.is_home_site || (operation_.has_locking_clause && !options_.has_run_at_site)) &&
          !kv::covers_keys(*source_.mirrored_key_spaces, span.begin, span.end))) {
       throw_refusal(Refusal::not_mirrored);
     }
@@ -264,7 +262,7 @@ class LocalView final : public kv::TransactionView {
   OptionalRow read_locked_row(std::string_view key, const kv::Access& access, ColumnMask columns) {
     const proto::ReportedLock* lock = find_lock(key);
     if (lock == nullptr || lock->row_state() == proto::ReportedLock::UNKNOWN ||
-        !get_access(*lock).covers(operation_.has_locking_clause() ? access : kv::Access{columns})) {
+        !get_access(*lock).covers(operation_.has_locking_clause ? access : kv::Access{columns})) {
       throw_refusal(Refusal::not_mirrored);
     }
     if (lock->row_state() == proto::ReportedLock::ABSENT) return std::nullopt;
@@ -282,13 +280,13 @@ class LocalView final : public kv::TransactionView {
   }
 
   OptionalRow find_row(std::string_view key, const kv::Access& access) {
-    const OwnRow* own = writes_.find_row(key, operation_.read_statement_number());
+    const OwnRow* own = writes_.find_row(key, operation_.read_statement_number);
     if (own != nullptr && own->uncertain.intersects(access.reads)) {
       throw_refusal(Refusal::pending_change);
     }
     const bool is_replaced = own != nullptr && own->is_replaced();
     OptionalRow row;
-    if (!is_replaced || operation_.has_locking_clause()) {
+    if (!is_replaced || operation_.has_locking_clause) {
       const ColumnMask columns = own == nullptr ? access.reads : access.reads - own->assigned;
       row = source_.snapshot == nullptr ? read_locked_row(key, access, columns)
                                         : read_snapshot_row(key, columns);
@@ -302,7 +300,7 @@ class LocalView final : public kv::TransactionView {
 
   bool is_granted(std::string_view key, const kv::Reservation& reservation) {
     const ColumnMask columns = reservation.get_access().get_reserved_columns();
-    const OwnRow* own = writes_.find_row(key, operation_.read_statement_number());
+    const OwnRow* own = writes_.find_row(key, operation_.read_statement_number);
     if (own != nullptr && own->uncertain.intersects(columns | ColumnMask::existence)) return false;
     if (source_.snapshot != nullptr && (own == nullptr || !own->assigned.intersects(columns))) {
       const std::string_view own_update = own == nullptr ? std::string_view() : own->update;
@@ -364,10 +362,10 @@ class LocalView final : public kv::TransactionView {
   OwnRow& change_row(std::string_view key, std::size_t byte_count) {
     require_write_lock(key);
     charge_work(row_access_work + kv::Work(byte_count));
-    return writes_.change_row(key, operation_.statement_number());
+    return writes_.change_row(key, operation_.statement_number);
   }
 
-  const proto::Operation& operation_;
+  const kv::OperationView& operation_;
   const RowSource& source_;
   const RunOptions& options_;
   OwnWrites& writes_;
@@ -386,18 +384,18 @@ bool Outcome::matches(const Outcome& actual) const {
   return error_code == actual.error_code && is_expected_result(result, actual.result);
 }
 
-LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
+LocalRun run_locally(const kv::OperationView& operation, const RowSource& source,
                      const RunOptions& options, OwnWrites& writes, RunContext& context) {
   // Without a version check, it is no statement on a table.
-  if (operation.version_checks().empty()) return {Refusal::not_mirrored};
+  if (operation.version_checks.empty()) return {Refusal::not_mirrored};
   // A lock may be deferred only if validation stands in for it, by repeating the access to its
   // rows. Without arguments there is no such access, and the lock is the operation's whole purpose.
-  if (!operation.locks().empty() && operation.arguments().empty() && !options.has_run_at_site) {
+  if (!operation.locks.empty() && operation.arguments.empty() && !options.has_run_at_site) {
     return {Refusal::lock_dependent};
   }
-  if (operation.samples_clock()) return {Refusal::lock_dependent};
-  if (source.snapshot == nullptr && operation.read_statement_number() != 0 &&
-      operation.read_statement_number() <= source.max_statement_number) {
+  if (operation.samples_clock) return {Refusal::lock_dependent};
+  if (source.snapshot == nullptr && operation.read_statement_number != 0 &&
+      operation.read_statement_number <= source.max_statement_number) {
     return {Refusal::not_mirrored};
   }
   return LocalView(operation, source, options, writes, context).run_all_combinations();

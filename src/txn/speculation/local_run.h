@@ -68,7 +68,7 @@ struct LocalRun {
 // - So is `has_replicated_locks`. `refuses_waits` only qualifies locks that are never deferred.
 // - `locks` are deferred to the validation, or else the operation is refused.
 // - `is_bulk`, `is_deferrable` and `precedence` only schedule the operation.
-LocalRun run_locally(const proto::Operation& operation, const RowSource& source,
+LocalRun run_locally(const kv::OperationView& operation, const RowSource& source,
                      const RunOptions& options, OwnWrites& writes, RunContext& context);
 
 }  // namespace interlock::txn

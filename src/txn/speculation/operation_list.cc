@@ -12,12 +12,14 @@ namespace {
 
 using Verdict = ListReplay::Verdict;
 
+constexpr std::size_t typical_operation_count = 6;
+
 std::size_t estimate_bytes(const ListedOperation& listed) {
   constexpr std::size_t fixed_bytes = 512;
   constexpr std::size_t bytes_per_lock = 128;
-  const proto::Operation& operation = *listed.operation;
-  return fixed_bytes + operation.program().size() + operation.arguments().size() +
-         bytes_per_lock * operation.locks_size() + listed.outcome.result.ByteSizeLong() +
+  const kv::Operation& operation = listed.operation;
+  return fixed_bytes + operation.get_byte_count() +
+         bytes_per_lock * operation.get_summary().lock_count + listed.expected_result.size() +
          (listed.exact_locks ? listed.exact_locks->ByteSizeLong() : 0);
 }
 
@@ -42,44 +44,45 @@ bool OperationList::needs_request() const {
 
 bool OperationList::has_unsent_error() const {
   return std::ranges::any_of(get_unsent_operations(), [](const ListedOperation& listed) {
-    return !listed.outcome.error_code.empty();
+    return !listed.error_code.empty();
   });
 }
 
-const proto::Operation& OperationList::get_unsent_operation(std::uint32_t number) const {
+const kv::Operation& OperationList::get_unsent_operation(std::uint32_t number) const {
   for (const ListedOperation& listed : get_unsent_operations()) {
-    if (!listed.operation->program().empty() && --number == 0) return *listed.operation;
+    if (!listed.operation.get_program().empty() && --number == 0) return listed.operation;
   }
-  return proto::Operation::default_instance();
+  static const kv::Operation empty_operation;
+  return empty_operation;
 }
 
-void OperationList::append_part(proto::Part& part, const proto::PartResult& result,
+void OperationList::append_part(kv::Part& part, const proto::PartResult& result,
                                 const ListedOperation& prototype) {
-  const int count =
-      std::min(part.operations_size(), result.results_size() + (result.has_error() ? 1 : 0));
-  absl::InlinedVector<proto::Operation*, 4> taken(count);
-  part.mutable_operations()->UnsafeArenaExtractSubrange(0, count, taken.data());
+  const int count = std::min(static_cast<int>(part.operations.size()),
+                             result.results_size() + (result.has_error() ? 1 : 0));
+  if (operations_.empty()) operations_.reserve(typical_operation_count);
   for (int index = 0; index < count; ++index) {
     ListedOperation& listed = operations_.emplace_back(
-        ListedOperation{.operation = std::unique_ptr<proto::Operation>(taken[index]),
-                        .savepoint = part.savepoint(),
-                        .rollback_savepoint = index == 0 ? part.rollback_savepoint() : 0,
+        ListedOperation{.operation = std::move(part.operations[index]),
+                        .savepoint = part.savepoint,
+                        .rollback_savepoint = index == 0 ? part.rollback_savepoint : 0,
                         .lock_timestamp = prototype.lock_timestamp,
                         .may_write = prototype.may_write,
                         .has_run_at_site = prototype.has_run_at_site,
                         .is_replayable = prototype.is_replayable,
                         .depends_on_rows = prototype.depends_on_rows});
     if (index < result.results_size()) {
-      listed.outcome.result = make_expected_result(result.results(index));
+      listed.expected_result = encode_expected_result(result.results(index));
     } else if (is_interruption(result.error().code())) {
-      listed.operation->Clear();  // Only its savepoints matter.
+      listed.operation = {};  // Only its savepoints matter.
       listed.may_write = listed.depends_on_rows = false;
     } else {
-      listed.outcome.error_code = result.error().code();
+      listed.error_code = result.error().code();
       listed.may_write = false;
     }
     byte_count_ += estimate_bytes(listed);
   }
+  part.operations.erase(part.operations.begin(), part.operations.begin() + count);
 }
 
 void OperationList::mark_sent(LogicalTime lock_timestamp) {
@@ -88,7 +91,7 @@ void OperationList::mark_sent(LogicalTime lock_timestamp) {
     listed.has_run_at_site = true;
     if (listed.lock_timestamp == 0) listed.lock_timestamp = lock_timestamp;
     report_savepoint_ = listed.savepoint;
-    max_statement_number_ = std::max(max_statement_number_, listed.operation->statement_number());
+    max_statement_number_ = std::max(max_statement_number_, listed.operation.statement_number);
   }
   set_report(lock_timestamp, {});
 }
@@ -99,14 +102,14 @@ void OperationList::set_report(LogicalTime lock_timestamp, const std::string& en
   report_replay_.emplace(sent_count_, TableSet());
 }
 
-void OperationList::append_sent_part(proto::Part& part, const proto::PartResult& result,
+void OperationList::append_sent_part(kv::Part& part, const proto::PartResult& result,
                                      ListedOperation prototype, bool is_needed) {
   CHECK(!has_unsent_operations());
-  report_savepoint_ = part.savepoint();
-  for (const proto::Operation& operation : part.operations())
-    max_statement_number_ = std::max(max_statement_number_, operation.statement_number());
+  report_savepoint_ = part.savepoint;
+  for (const kv::Operation& operation : part.operations)
+    max_statement_number_ = std::max(max_statement_number_, operation.statement_number);
   if (!is_needed) {
-    for (const proto::Operation& operation : part.operations()) {
+    for (const kv::Operation& operation : part.operations) {
       if (prototype.may_write) add_tables(operation, dropped_written_tables_);
     }
     dropped_lock_timestamp_ = report_timestamp_;
@@ -136,7 +139,7 @@ void OperationList::mark_unsent(LogicalTime timestamp) {
 
 void OperationList::drop_sent_operations() {
   for (const ListedOperation& listed : std::span(operations_).first(sent_count_)) {
-    if (listed.may_write) add_tables(*listed.operation, dropped_written_tables_);
+    if (listed.may_write) add_tables(listed.operation, dropped_written_tables_);
     dropped_lock_timestamp_ = std::max(dropped_lock_timestamp_, listed.lock_timestamp);
     byte_count_ -= estimate_bytes(listed);
   }

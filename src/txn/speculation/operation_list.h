@@ -39,7 +39,7 @@ class OperationList {
   }
   bool has_unsent_operations() const { return sent_count_ < operations_.size(); }
   // `number` is an ExecuteReply.differing_result_number.
-  const proto::Operation& get_unsent_operation(std::uint32_t number) const;
+  const kv::Operation& get_unsent_operation(std::uint32_t number) const;
   bool has_locks() const { return report_timestamp_ != 0; }
   // True if no lock protects one of the results.
   bool has_unlocked_results() const;
@@ -50,7 +50,7 @@ class OperationList {
 
   // Appends the operations of `part` that have an outcome in `result`, which it takes from `part`.
   // `prototype` has their flags and their lock_timestamp.
-  void append_part(proto::Part& part, const proto::PartResult& result,
+  void append_part(kv::Part& part, const proto::PartResult& result,
                    const ListedOperation& prototype);
   // Every operation has now run at the site.
   void mark_sent(LogicalTime lock_timestamp);
@@ -58,8 +58,8 @@ class OperationList {
   void set_report(LogicalTime lock_timestamp, const std::string& encoded_report);
   // As append_part(), for the part of the last mark_sent(). Unless `is_needed`, it is dropped at
   // once.
-  void append_sent_part(proto::Part& part, const proto::PartResult& result,
-                        ListedOperation prototype, bool is_needed);
+  void append_sent_part(kv::Part& part, const proto::PartResult& result, ListedOperation prototype,
+                        bool is_needed);
   // The locks are released, and all results are true at `timestamp`.
   void mark_unsent(LogicalTime timestamp);
   // Frees the sent operations. Their results are then known to be true only under their locks.

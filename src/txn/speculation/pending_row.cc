@@ -114,11 +114,12 @@ bool UncertainRow::choose_row(kv::ColumnMask columns, ChoiceStack& choices,
 bool UncertainRow::grants_reservation(const kv::Reservation& reservation,
                                       std::string_view own_update,
                                       const kv::OperationExecutor& executor) const {
-  return std::ranges::all_of(rows_, [&](std::optional<std::string> row) {
+  return std::ranges::all_of(rows_, [&](const std::optional<std::string>& row) {
     if (!row) return false;
-    if (!own_update.empty()) executor.apply_uncommitted_update(*row, own_update);
-    return kv::evaluate_reservation(reservation, *row, updates_, executor) ==
-           kv::ReservationOutcome::granted;
+    std::string own_row;
+    if (!own_update.empty()) executor.apply_uncommitted_update(own_row = *row, own_update);
+    return kv::evaluate_reservation(reservation, own_update.empty() ? *row : own_row, updates_,
+                                    executor) == kv::ReservationOutcome::granted;
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <list>
 #include <optional>
@@ -39,7 +41,9 @@ class ChoiceStack {
 // win column by column, so each column is a choice of its own.
 class UncertainRow {
  public:
-  explicit UncertainRow(std::optional<std::string> stored_row) : rows_{std::move(stored_row)} {}
+  explicit UncertainRow(std::optional<std::string> stored_row) {
+    rows_.push_back(std::move(stored_row));
+  }
 
   // The views of `write` must outlive this object.
   void add_change(const kv::Write& write);
@@ -63,9 +67,10 @@ class UncertainRow {
 
   bool add_column_choices(kv::ColumnMask columns);
 
-  std::vector<std::optional<std::string>> rows_;  // The stored one, and those that replace it.
+  absl::InlinedVector<std::optional<std::string>, 1>
+      rows_;  // The stored one, and those that replace it.
   Choice row_choice_;
-  std::vector<std::string_view> updates_;
+  absl::InlinedVector<std::string_view, 4> updates_;
   std::list<ColumnChoice> column_choices_;
   kv::ColumnMask expanded_columns_;  // Those that `column_choices_` covers.
 };

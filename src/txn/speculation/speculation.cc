@@ -19,11 +19,11 @@ constexpr kv::Work max_inline_work = std::chrono::milliseconds(1);
 constexpr kv::Work max_worker_work = std::chrono::milliseconds(100);
 
 // True if an INSERT, UPDATE or DELETE of `round` has changed no row.
-bool has_empty_write(const proto::Round& round, const proto::RoundResult& result) {
+bool has_empty_write(const kv::Round& round, const proto::RoundResult& result) {
   absl::InlinedVector<std::optional<std::uint64_t>, 8> row_counts;  // By statement number.
-  for (int part_index = 0; part_index < round.parts_size(); ++part_index) {
-    const auto& numbers = round.parts(part_index).write_statement_numbers();
-    for (int index = 0; index < numbers.size(); ++index) {
+  for (int part_index = 0; part_index < std::ssize(round.parts); ++part_index) {
+    const auto& numbers = round.parts[part_index].write_statement_numbers;
+    for (int index = 0; index < std::ssize(numbers); ++index) {
       if (numbers[index] == 0) continue;
       if (row_counts.size() <= numbers[index]) row_counts.resize(numbers[index] + 1);
       std::optional<std::uint64_t>& row_count = row_counts[numbers[index]];
@@ -38,10 +38,11 @@ bool has_empty_write(const proto::Round& round, const proto::RoundResult& result
 // One call of answer_round().
 class Speculation::Search {
  public:
-  Search(Speculation& owner, proto::Round& round, LocalCopies& copies,
-         kv::OperationExecutor& executor, bool is_on_worker)
+  Search(Speculation& owner, kv::Round& round, LocalCopies& copies, kv::OperationExecutor& executor,
+         bool is_on_worker, proto::RoundResult& result)
       : owner_(owner),
         round_(round),
+        result_(result),
         copies_(copies),
         is_on_worker_(is_on_worker),
         context_{executor, is_on_worker ? max_worker_work : max_inline_work,
@@ -119,11 +120,11 @@ class Speculation::Search {
   // A round that was refused has another outcome later only if the transaction's own locks waited
   // for the pending change. The home site answers sooner than the mirrors would.
   bool is_wait_useful() const {
-    const auto has_remote_locks = [this](const proto::Part& part) {
-      return part.site() != copies_.get_home_site() && owner_.find_list(part.site())->has_locks();
+    const auto has_remote_locks = [this](const kv::Part& part) {
+      return part.site != copies_.get_home_site() && owner_.find_list(part.site)->has_locks();
     };
     return !has_run_round_ || (answer_.cause == Cause::pending_change &&
-                               std::ranges::any_of(round_.parts(), has_remote_locks));
+                               std::ranges::any_of(round_.parts, has_remote_locks));
   }
 
   // The source of the result is valid until the next call.
@@ -145,28 +146,28 @@ class Speculation::Search {
         candidate_.timestamp > owner_.timestamp_) {
       answer_ = {.kind = Kind::outdated,
                  .site = list.get_site(),
-                 .outdated_operation = differing->operation.get()};
+                 .outdated_operation = &differing->operation};
     }
     return replayed;
   }
 
   bool run_parts() {
-    answer_.result.Clear();
-    for (const proto::Part& part : round_.parts()) {
-      if (!run_part(part, *answer_.result.add_parts())) return false;
+    result_.Clear();
+    for (const kv::Part& part : round_.parts) {
+      if (!run_part(part, *result_.add_parts())) return false;
     }
     const bool is_speculative =
         std::ranges::count(runs_, LogicalTime{}, &PartRun::lock_timestamp) != 0;
-    answer_.result.set_is_speculative(is_speculative);
+    result_.set_is_speculative(is_speculative);
     // As after an error, the client may roll back, so no commit would validate it.
-    if (!is_speculative || !has_empty_write(round_, answer_.result)) return true;
+    if (!is_speculative || !has_empty_write(round_, result_)) return true;
     answer_.cause = Cause::error_or_no_write;
     has_run_round_ = true;
     return false;
   }
 
-  bool run_part(const proto::Part& part, proto::PartResult& result) {
-    OperationList& list = *owner_.find_list(part.site());
+  bool run_part(const kv::Part& part, proto::PartResult& result) {
+    OperationList& list = *owner_.find_list(part.site);
     const auto run_on = [&](const OperationList::Replayed& replayed, LogicalTime lock_timestamp) {
       const auto refusal = replayed.replay->run_part(part, replayed.source, context_, result);
       refusal ? replayed.replay->discard_part()
@@ -174,12 +175,11 @@ class Speculation::Search {
       return refusal;
     };
     // The home site reports no rows.
-    if (part.site() != copies_.get_home_site()) {
-      const auto locked =
-          list.replay_on_locked_rows(candidate_, part.rollback_savepoint(), context_);
+    if (part.site != copies_.get_home_site()) {
+      const auto locked = list.replay_on_locked_rows(candidate_, part.rollback_savepoint, context_);
       if (locked.replay != nullptr && !run_on(locked, list.get_report_timestamp())) return true;
     }
-    if (!round_.may_speculate()) return false;
+    if (!round_.may_speculate) return false;
     const auto replayed = is_ready(list, true) ? replay_on_copy(list) : OperationList::Replayed();
     if (replayed.replay == nullptr) {
       if (!has_run_round_) answer_.cause = Cause::mirror_behind;
@@ -193,14 +193,13 @@ class Speculation::Search {
   }
 
   void keep_parts() {
-    for (int index = 0; index < round_.parts_size(); ++index) {
-      proto::Part& part = *round_.mutable_parts(index);
+    for (int index = 0; index < std::ssize(round_.parts); ++index) {
+      kv::Part& part = round_.parts[index];
       const auto [replay, lock_timestamp] = runs_[index];
       // On locked rows, the operations will do at their site exactly what they did here.
-      const bool may_write = replay->keep_part(part) || (round_.may_write() && lock_timestamp == 0);
-      owner_.find_list(part.site())
-          ->append_part(part, answer_.result.parts(index),
-                        {.lock_timestamp = lock_timestamp, .may_write = may_write});
+      const bool may_write = replay->keep_part(part) || (round_.may_write && lock_timestamp == 0);
+      owner_.find_list(part.site)->append_part(
+          part, result_.parts(index), {.lock_timestamp = lock_timestamp, .may_write = may_write});
     }
     for (const auto& list : owner_.lists_) list->mark_proven(candidate_.timestamp);
     owner_.timestamp_ = candidate_.timestamp;
@@ -208,7 +207,8 @@ class Speculation::Search {
   }
 
   Speculation& owner_;
-  proto::Round& round_;
+  kv::Round& round_;
+  proto::RoundResult& result_;
   LocalCopies& copies_;
   const bool is_on_worker_;
   RunContext context_;
@@ -223,7 +223,7 @@ class Speculation::Search {
 };
 
 OperationList* Speculation::find_list(SiteId site) const {
-  const auto found = std::ranges::find(lists_, site, &OperationList::get_site);
+  const auto* const found = std::ranges::find(lists_, site, &OperationList::get_site);
   return found == lists_.end() ? nullptr : found->get();
 }
 
@@ -252,10 +252,11 @@ void Speculation::release_locks(LogicalTime timestamp) {
   locked_timestamp_ = 0;
 }
 
-LocalAnswer Speculation::answer_round(proto::Round& round, LocalCopies& copies,
-                                      kv::OperationExecutor& executor, bool is_on_worker) {
-  for (const proto::Part& part : round.parts()) get_list(part.site());
-  return Search(*this, round, copies, executor, is_on_worker).find_answer();
+LocalAnswer Speculation::answer_round(kv::Round& round, LocalCopies& copies,
+                                      kv::OperationExecutor& executor, bool is_on_worker,
+                                      proto::RoundResult& result) {
+  for (const kv::Part& part : round.parts) get_list(part.site);
+  return Search(*this, round, copies, executor, is_on_worker, result).find_answer();
 }
 
 }  // namespace interlock::txn

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <memory>
 #include <vector>
@@ -24,8 +26,7 @@ struct LocalAnswer {
   kv::RoundTripCause cause = kv::RoundTripCause::earlier_result;
   SiteId site = 0;
   std::shared_ptr<const mirror::SiteView> seen_view;
-  const proto::Operation* outdated_operation = nullptr;
-  proto::RoundResult result;
+  const kv::Operation* outdated_operation = nullptr;
 };
 
 // A transaction's operations at all sites, and the search for a timestamp at which this node's
@@ -40,7 +41,7 @@ struct LocalAnswer {
 // it, because a new result must also be the same with every later change that a fresh copy knows.
 class Speculation {
  public:
-  using Lists = std::vector<std::unique_ptr<OperationList>>;
+  using Lists = absl::InlinedVector<std::unique_ptr<OperationList>, 8>;
 
   const Lists& get_lists() const { return lists_; }
   OperationList* find_list(SiteId site) const;
@@ -61,10 +62,10 @@ class Speculation {
   void release_locks(LogicalTime timestamp);
 
   // Looks for a timestamp at which all listed results are true and `round` can be answered. If
-  // there is one, moves the operations of `round` to the lists. A round without parts only restores
-  // the invariant after a locked one.
-  LocalAnswer answer_round(proto::Round& round, LocalCopies& copies,
-                           kv::OperationExecutor& executor, bool is_on_worker);
+  // there is one, sets `result`, and moves the operations of `round` to the lists. A round without
+  // parts only restores the invariant after a locked one.
+  LocalAnswer answer_round(kv::Round& round, LocalCopies& copies, kv::OperationExecutor& executor,
+                           bool is_on_worker, proto::RoundResult& result);
 
  private:
   class Search;

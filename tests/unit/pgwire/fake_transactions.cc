@@ -18,7 +18,7 @@ class FakeTransactions::Attempt final : public kv::Transaction {
   }
   ~Attempt() override { --service_.open_transaction_count; }
 
-  void run_round(proto::Round round,
+  void run_round(kv::Round round,
                  std::function<void(Result<proto::RoundResult>)> on_result) override {
     (session_id_ != 0 ? service_.rounds : service_.catalog_rounds).push_back(round);
     service_.events_.emplace_back([this, round, on_result, token = std::weak_ptr(lifetime_token_)] {
@@ -30,23 +30,25 @@ class FakeTransactions::Attempt final : public kv::Transaction {
   TransactionId get_id() const override { return make_transaction_id(1, 1, 1); }
 
  private:
-  Result<proto::RoundResult> execute_round(const proto::Round& round) {
+  Result<proto::RoundResult> execute_round(const kv::Round& round) {
     if (session_id_ != 0 && service_.before_next_round)
       std::exchange(service_.before_next_round, nullptr)();
     if (is_canceled_) return Error(error_code::query_canceled, "canceled");
-    if (round.commit() && session_id_ != 0 && service_.commit_error) {
+    if (round.commit && session_id_ != 0 && service_.commit_error) {
       return *std::exchange(service_.commit_error, std::nullopt);
     }
     if (rows_.empty()) rows_ = service_.committed_;
     proto::RoundResult result;
-    bool should_commit = round.commit();
+    bool should_commit = round.commit;
     const bool has_same_catalog =
-        !round.has_catalog_version() || round.catalog_version() == service_.read_catalog_version();
-    for (const proto::Part& part : round.parts()) {
+        !round.catalog_version.has_value() ||
+        round.catalog_version.value_or(0) == service_.read_catalog_version();
+    for (const kv::Part& part : round.parts) {
       proto::PartResult& part_result = *result.add_parts();
       try {
-        for (const proto::Operation& operation : part.operations()) {
-          part_result.mutable_results()->Add(execute_operation(operation, rows_[part.site()]));
+        for (const kv::Operation& operation : part.operations) {
+          part_result.mutable_results()->Add(
+              execute_operation(operation.make_message(), rows_[part.site]));
         }
       } catch (const Error& error) {
         *part_result.mutable_error() = kv::encode_error(error);

@@ -33,8 +33,8 @@ class FakeTransactions final : public kv::TransactionService {
   void run_until_idle();
 
   std::function<void()> before_next_round;  // Runs once, before a round of a session.
-  std::vector<proto::Round> catalog_rounds;
-  std::vector<proto::Round> rounds;  // Of sessions, so without the reads of the catalog.
+  std::vector<kv::Round> catalog_rounds;
+  std::vector<kv::Round> rounds;  // Of sessions, so without the reads of the catalog.
   int confirmation_count = 0;
   int open_transaction_count = 0;
   ClusterVersion cluster_version = latest_cluster_version;

@@ -17,8 +17,8 @@ const std::string booking =
 TEST_F(SchedulingTest, PipelineCommitsInOneRound) {
   EXPECT_EQ(exchange(booking), "BEGIN, UPDATE 1, UPDATE 1, UPDATE 1, COMMIT, I");
   ASSERT_EQ(transactions.rounds.size(), 1);
-  EXPECT_TRUE(transactions.rounds[0].commit());
-  EXPECT_EQ(transactions.rounds[0].parts_size(), 2);
+  EXPECT_TRUE(transactions.rounds[0].commit);
+  EXPECT_EQ(transactions.rounds[0].parts.size(), 2);
 }
 
 TEST_F(SchedulingTest, PipelineSplitAtEveryByteIsStillOneRound) {
@@ -38,7 +38,7 @@ TEST_F(SchedulingTest, FlushRunsARoundUnlessSyncFollowsAtOnce) {
   exchange(flushed);
   advance_time(1ms);
   EXPECT_EQ(exchange(""), "UPDATE 1, ");
-  EXPECT_FALSE(transactions.rounds.back().commit());
+  EXPECT_FALSE(transactions.rounds.back().commit);
 }
 
 TEST_F(SchedulingTest, SimpleQueryCommitsInOneRound) {
@@ -55,7 +55,7 @@ TEST_F(SchedulingTest, ReadsThenWritesTakeTwoRounds) {
   EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), decrement_at(2), "COMMIT"})),
             "UPDATE 1, UPDATE 1, COMMIT, I");
   ASSERT_EQ(transactions.rounds.size(), 2);
-  EXPECT_EQ(transactions.rounds[0].lock_timeout_us(), 7000);
+  EXPECT_EQ(transactions.rounds[0].lock_timeout_us, 7000);
 }
 
 TEST_F(SchedulingTest, GatewayErrorPreventsTheCommit) {
@@ -97,7 +97,7 @@ TEST_F(SchedulingTest, FailedImplicitCommitReplacesTheLastTag) {
   transactions.commit_error = Error(error_code::serialization_failure, "lease lost");
   EXPECT_EQ(exchange(encode_pipeline({decrement_at(1), "SELECT pg_current_xact_id()"})),
             "UPDATE 1, 40001, I");
-  EXPECT_TRUE(transactions.rounds.back().record_outcome());
+  EXPECT_TRUE(transactions.rounds.back().record_outcome);
 }
 
 TEST_F(SchedulingTest, UnknownOutcomeLeavesNothingToRollBack) {

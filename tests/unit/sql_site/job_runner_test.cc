@@ -73,11 +73,12 @@ class JobRunnerTest : public testing::Test, public LeaderJobContext {
   Result<OperationResults> apply_operations(const SiteOperations& operations) {
     OperationResults results;
     for (const SiteOperation& entry : operations) {
-      for (const proto::VersionCheck& check : entry.operation.version_checks()) {
+      const proto::Operation operation = entry.operation.make_message();
+      for (const proto::VersionCheck& check : operation.version_checks()) {
         if (read_row(check.key()) != check.expected_value())
           return Error(error_code::stale_catalog, "a row has changed");
       }
-      results.push_back(run_raw_operation(entry.operation, view_));
+      results.push_back(run_raw_operation(operation, view_));
     }
     return results;
   }

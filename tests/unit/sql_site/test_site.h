@@ -75,9 +75,9 @@ struct TestSite {
   }
 
   proto::Operation build_operation(ProgramDefinition definition, const Arguments& arguments) {
-    proto::Operation operation;
+    kv::Operation operation;
     compile_program(std::move(definition)).build_operation(arguments, environment, operation);
-    return operation;
+    return operation.make_message();
   }
 
   proto::OperationResult run_program(ProgramDefinition definition, const Arguments& arguments) {

@@ -35,9 +35,9 @@ class GatewayTest : public testing::Test, public GatewayEnvironment {
   }
 
   void start_round(bool is_commit) {
-    proto::Round round;
-    round.set_commit(is_commit);
-    round.set_record_outcome(true);  // Otherwise an empty round would need no leader.
+    kv::Round round;
+    round.commit = is_commit;
+    round.record_outcome = true;  // Otherwise an empty round would need no leader.
     transaction->run_round(round, [this](Result<proto::RoundResult> result) {
       outcome = result.has_value() ? "ok" : result.error().code;
     });
@@ -119,10 +119,9 @@ TEST_F(GatewayTest, CommitSurvivesFailoverAndCancellation) {
 }
 
 TEST_F(GatewayTest, CancelUnderASavepointKeepsAnAttemptThatWaitsForItsId) {
-  proto::Round round;
-  round.set_has_savepoint(true);
-  round.add_parts()->set_site(1);
-  round.mutable_parts(0)->add_operations();
+  kv::Round round;
+  round.has_savepoint = true;
+  round.add_operation(1, {});
   transaction->run_round(round, [this](Result<proto::RoundResult> result) {
     outcome = result.has_value() ? "ok" : result.error().code;
   });
