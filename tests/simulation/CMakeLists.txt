@@ -61,6 +61,11 @@ add_test(NAME simulation_with_mirrors_and_job_clients
          COMMAND simulate --job-clients --mirrors --seeds 1:30 --require "jobs succeeded=25")
 add_test(NAME simulation_of_upgrades_with_job_clients
          COMMAND simulate --job-clients --upgrade --seeds 1:30 --require "jobs succeeded=25")
+add_test(NAME simulation_with_online_changes
+         COMMAND simulate --online-changes --seeds 1:60 --require "online changes succeeded=150"
+                 --require "online changes rolled back=30" --require "tables moved=20" --require "constraints refused=20")
+add_test(NAME simulation_with_mirrors_and_online_changes
+         COMMAND simulate --online-changes --mirrors --seeds 1:20 --require "online changes succeeded=40")
 add_test(NAME simulation_with_integrity_clients
          COMMAND simulate --integrity-clients --seeds 1:50 --require "constrained writes committed=400"
                  --require "constraint violations=200" --require "wagons moved=130" --require "integrity audits=180"

@@ -61,7 +61,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
                         std::bind_front(&Process::draw_disk_latency, this), context.random},
       log_store_(machine.disk.log, disk_environment_),
       row_store_(machine.disk.rows, disk_environment_),
-      executor_(sql::create_operation_executor(kv::get_unlimited_resources(), 0,
+      executor_(sql::create_operation_executor(kv::get_unlimited_resources(), machine.address.site,
                                                [this] { return get_wall_time(); })),
       views_(machine.address.site, SiteSet::from_count(scenario.get_site_count())) {
   if (scenario.has_mirrors) {

@@ -18,6 +18,7 @@
 #include "simulation/limit_client.h"
 #include "simulation/mirror_checker.h"
 #include "simulation/node_operator.h"
+#include "simulation/online_change_clients.h"
 #include "simulation/progress_clients.h"
 #include "simulation/region_fault_injector.h"
 #include "simulation/schema_client.h"
@@ -41,6 +42,12 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   if (options.has_integrity_clients) {
     // Their statements take several rounds each, so they get more time and most of the CPU.
     scenario.load_duration = std::max<Duration>(scenario.load_duration, 12s);
+    scenario.clients_per_site = 1;
+    scenario.mean_think_time = scenario.load_duration / 10;
+  }
+  if (options.has_online_changes) {
+    scenario.has_job_runner = true;
+    scenario.load_duration = std::max<Duration>(scenario.load_duration, 20s);
     scenario.clients_per_site = 1;
     scenario.mean_think_time = scenario.load_duration / 10;
   }
@@ -77,6 +84,7 @@ class Simulation {
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_catalog_clients) catalog_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
+    if (options.has_online_changes) online_change_clients_.emplace(context, scenario_, cluster_);
     if (options.has_sequence_clients) sequence_clients_.emplace(context, scenario_, cluster_);
     if (options.has_integrity_clients) integrity_clients_.emplace(context, scenario_, cluster_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
@@ -135,6 +143,10 @@ class Simulation {
     if (job_clients_) {
       for (Task<>& task : job_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
+    if (online_change_clients_) {
+      for (Task<>& task : online_change_clients_->create_tasks(end_time))
+        start_task(std::move(task));
+    }
     if (sequence_clients_) {
       for (Task<>& task : sequence_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
@@ -162,6 +174,7 @@ class Simulation {
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
     if (job_clients_) check_jobs();
+    if (online_change_clients_) check_online_changes();
     start_task(wait_for_idle_sites());
     wait_for_tasks("locks left: a site still has locks or transactions", 10s);
     for (TransactionClient& client : clients_) start_task(client.resolve_outcomes());
@@ -202,6 +215,16 @@ class Simulation {
     context_.loop.run_for(2s);  // Each site learns the decisions of the last steps.
     wait_for_convergence();
     job_clients_->check_stored_rows();
+  }
+
+  void check_online_changes() {
+    wait_until("stuck job: an online change is still unfinished", 120s,
+               [this] { return online_change_clients_->have_jobs_ended(); });
+    start_task(online_change_clients_->check_final_rows());
+    wait_for_tasks("unavailable: the changed table cannot be read", 30s);
+    context_.loop.run_for(2s);  // Each site learns the decisions of the last steps.
+    wait_for_convergence();
+    online_change_clients_->check_stored_rows();
   }
 
   // Rethrows the first exception of a task.
@@ -245,6 +268,10 @@ class Simulation {
     }
     if (job_clients_) {
       std::ranges::move(job_clients_->get_setup_statements(), std::back_inserter(statements));
+    }
+    if (online_change_clients_) {
+      std::ranges::move(online_change_clients_->get_setup_statements(),
+                        std::back_inserter(statements));
     }
     if (statement_clients_)
       std::ranges::move(statement_clients_->get_setup_statements(), std::back_inserter(statements));
@@ -321,6 +348,7 @@ class Simulation {
   std::optional<ProgressClients> progress_clients_;
   std::optional<CatalogClients> catalog_clients_;
   std::optional<JobClients> job_clients_;
+  std::optional<OnlineChangeClients> online_change_clients_;
   std::optional<SequenceClients> sequence_clients_;
   std::optional<IntegrityClients> integrity_clients_;
   std::optional<NodeOperator> node_operator_;

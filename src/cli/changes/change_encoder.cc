@@ -12,6 +12,7 @@
 #include "site/log_page.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/session/system_catalog.h"
 
 namespace interlock::cli {
@@ -23,7 +24,7 @@ constexpr std::size_t max_output_bytes = std::size_t{1} << 20;
 
 // A new table may take the name of a dropped one, so the drops come first.
 Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
-                          const ChangeEncoder::TablesById& tables) {
+                          const ChangeEncoder::TablesById& tables, FeedIdFinder find_feed_id) {
   Json changes = Json::array();
   for (const auto& [id, encoder] : previous_tables) {
     if (!tables.contains(id) && !encoder->get_table().is_internal())
@@ -35,7 +36,7 @@ Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
         found == previous_tables.end() ? nullptr : &found->second->get_table();
     const sql::Table& table = encoder->get_table();
     if (previous == &table || table.is_internal()) continue;
-    changes.push_back(describe_table(table, previous));
+    changes.push_back(describe_table(table, previous, find_feed_id));
     if (previous != nullptr &&
         previous->get_primary_key().key_space != table.get_primary_key().key_space) {
       changes.push_back(describe_table_operation("truncate", table));
@@ -58,19 +59,47 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
     if (kind == sql::CatalogRowKind::catalog_version) {
       catalog_version_ = load_big_endian(write.value);
     } else if (kind == sql::CatalogRowKind::table) {
-      const std::uint64_t id = load_big_endian(sql::get_catalog_key_suffix(write.key));
-      tables_.erase(id);
-      if (write.kind == kv::WriteKind::put) {
-        tables_[id] = std::make_shared<const TableEncoder>(sql::decode_table(write.value));
-      }
+      apply_table_write(write);
     }
   });
   if (!previous_tables) return nullptr;
   map_key_spaces(*previous_tables);
-  Json result = {{"changes", describe_differences(*previous_tables, tables_)}};
+  const auto find_feed_id = [this](std::uint64_t id) {
+    const auto found = feed_ids_.find(id);
+    return found != feed_ids_.end() ? found->second.front() : id;
+  };
+  Json result = {{"changes", describe_differences(*previous_tables, tables_, find_feed_id)}};
   if (Json definitions = describe_definitions(writes); !definitions.is_null())
     result["definitions"] = std::move(definitions);
   return result;
+}
+
+// A shadow table is a table of its own in the feed, and takes the name of the original at the
+// switch. So a reader has the converted rows by then, however far behind it is.
+void ChangeEncoder::apply_table_write(const kv::Write& write) {
+  const std::uint64_t id = load_big_endian(sql::get_catalog_key_suffix(write.key));
+  if (const auto old = feed_ids_.extract(id)) {
+    for (const std::uint64_t feed_id : old.mapped()) tables_.erase(feed_id);
+  }
+  if (write.kind != kv::WriteKind::put) return;
+  sql::Table table = sql::decode_table(write.value);
+  if (sql::is_shadow_table(table)) return;
+  const std::shared_ptr<const sql::PendingChange> pending = table.pending;
+  const auto add_table = [&](sql::Table shown) {
+    const std::uint64_t feed_id = feed_ids_[id].emplace_back(shown.id);
+    tables_[feed_id] = std::make_shared<const TableEncoder>(std::move(shown));
+  };
+  if (table.feed_id != 0) table.id = table.feed_id;
+  if (pending) table.foreign_keys.resize(pending->foreign_key_count);
+  add_table(std::move(table));
+  if (!pending || !pending->shadow) return;
+  sql::Table shadow = pending->shadow->table;
+  shadow.name = sql::make_shadow_name(shadow.id, false);
+  // The feed omits an unfinished index, and its writes.
+  if (pending->shadow->key_map != sql::KeySpace{})
+    shadow.indexes.push_back(
+        {.key_space = pending->shadow->key_map, .state = sql::IndexState::building});
+  add_table(std::move(shadow));
 }
 
 Json ChangeEncoder::describe_definitions(std::string_view writes) const {

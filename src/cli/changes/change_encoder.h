@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cli/changes/key_space_map.h"
 #include "cli/changes/table_encoder.h"
@@ -20,6 +21,7 @@ namespace interlock::cli {
 // thread-safe.
 class ChangeEncoder {
  public:
+  // By the id in the feed, which an online rewrite changes.
   using TablesById = absl::btree_map<std::uint64_t, std::shared_ptr<const TableEncoder>>;
 
   // `write_output` gets the text in parts of bounded size, however large a transaction is.
@@ -54,6 +56,7 @@ class ChangeEncoder {
   };
 
   nlohmann::ordered_json describe_definitions(std::string_view writes) const;
+  void apply_table_write(const kv::Write& write);
   void check_history(std::string_view writes);
   // A table whose key differs in `previous_tables` gets its hidden key.
   void map_key_spaces(const TablesById& previous_tables);
@@ -69,6 +72,8 @@ class ChangeEncoder {
   std::optional<std::uint64_t> rolled_back_version_;
   absl::btree_map<std::string, std::string> catalog_rows_;
   TablesById tables_;
+  // The keys of `tables_` for each table id of the catalog: its own, and that of any shadow table.
+  absl::btree_map<std::uint64_t, std::vector<std::uint64_t>> feed_ids_;
   KeySpaceMap<KeySpaceUse> key_spaces_;
 };
 

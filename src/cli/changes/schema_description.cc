@@ -82,10 +82,11 @@ Json describe_index(const sql::Table& table, const sql::Index& index) {
   return result;
 }
 
-Json describe_foreign_key(const sql::Table& table, const sql::ForeignKey& key) {
+Json describe_foreign_key(const sql::Table& table, const sql::ForeignKey& key,
+                          FeedIdFinder find_feed_id) {
   Json result = {{"name", key.name},
                  {"columns", list_column_names(table, key.columns)},
-                 {"parent_table_id", std::to_string(key.parent_id)}};
+                 {"parent_table_id", std::to_string(find_feed_id(key.parent_id))}};
   for (const std::uint32_t position : key.parent_columns) {
     result["parent_column_ids"].push_back(position + 1);
   }
@@ -136,7 +137,8 @@ Json describe_table_operation(const char* operation, const sql::Table& table) {
   return {{"operation", operation}, {"table", table.name}, {"table_id", std::to_string(table.id)}};
 }
 
-Json describe_table(const sql::Table& table, const sql::Table* previous) {
+Json describe_table(const sql::Table& table, const sql::Table* previous,
+                    FeedIdFinder find_feed_id) {
   Json result = describe_table_operation("define", table);
   result["previous_name"] = previous == nullptr ? Json() : Json(previous->name);
   result["columns"] = Json::array();
@@ -163,7 +165,7 @@ Json describe_table(const sql::Table& table, const sql::Table* previous) {
   }
   result["foreign_keys"] = Json::array();
   for (const sql::ForeignKey& foreign_key : table.foreign_keys) {
-    result["foreign_keys"].push_back(describe_foreign_key(table, foreign_key));
+    result["foreign_keys"].push_back(describe_foreign_key(table, foreign_key, find_feed_id));
   }
   if (table.is_replicated) {
     result["replicated"] = true;

@@ -11,6 +11,7 @@
 #include "kv/topology.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/parse/quoting.h"
 
 namespace interlock::sql {
@@ -43,7 +44,7 @@ void CatalogChange::put_table(const Table& table) {
 void CatalogChange::drop_table(const Table& table) {
   writes[make_table_key(table.id)] = std::nullopt;
   writes[make_table_version_key(table.id)] = std::nullopt;
-  for (const Index& index : table.indexes) drop_key_space(index.key_space);
+  for (const KeySpace key_space : list_key_spaces(table)) drop_key_space(key_space);
   dropped_ranges.push_back(get_sequence_range(table.id));
 }
 

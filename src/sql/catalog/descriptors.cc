@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "proto/catalog.pb.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/catalog/role_privileges.h"
 #include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
@@ -194,6 +195,49 @@ Index decode_index(const proto::Index& encoded) {
   return index;
 }
 
+void encode_pending_change(const PendingChange& pending, proto::PendingChange& encoded) {
+  encoded.set_job_id(static_cast<std::uint64_t>(pending.job_id));
+  encoded.set_index_count(pending.index_count);
+  encoded.set_foreign_key_count(pending.foreign_key_count);
+  for (const PendingCheck& check : pending.checks) {
+    proto::PendingCheck& encoded_check = *encoded.add_checks();
+    encode_check(check.check, *encoded_check.mutable_check());
+    encoded_check.set_column_name(check.column_name);
+    encoded_check.set_violation_message(check.violation_message);
+  }
+  encode_list(pending.validated_key_ids, *encoded.mutable_validated_key_ids());
+  if (!pending.shadow) return;
+  proto::ShadowTable& shadow = *encoded.mutable_shadow();
+  shadow.set_table(encode_table(pending.shadow->table));
+  shadow.set_moves_rows(pending.shadow->moves_rows);
+  for (const Expression& value : pending.shadow->values)
+    encode_expression(value, *shadow.add_values());
+  shadow.set_key_map(static_cast<std::uint64_t>(pending.shadow->key_map));
+  encode_list(pending.shadow->input_columns, *shadow.mutable_input_columns());
+  encode_environment(pending.shadow->environment, *shadow.mutable_environment());
+}
+
+PendingChange decode_pending_change(const proto::PendingChange& encoded) {
+  PendingChange pending{.job_id = JobId{encoded.job_id()},
+                        .index_count = encoded.index_count(),
+                        .foreign_key_count = encoded.foreign_key_count(),
+                        .validated_key_ids = decode_list(encoded.validated_key_ids())};
+  for (const proto::PendingCheck& check : encoded.checks()) {
+    pending.checks.push_back(
+        {decode_check(check.check()), check.column_name(), check.violation_message()});
+  }
+  if (!encoded.has_shadow()) return pending;
+  const proto::ShadowTable& shadow = encoded.shadow();
+  pending.shadow = {.table = decode_table(shadow.table()),
+                    .moves_rows = shadow.moves_rows(),
+                    .key_map = KeySpace{shadow.key_map()},
+                    .input_columns = decode_list(shadow.input_columns()),
+                    .environment = decode_environment(shadow.environment())};
+  for (const proto::Expression& value : shadow.values())
+    pending.shadow->values.push_back(decode_expression(value));
+  return pending;
+}
+
 // Throws Error if a key or a trigger of `table` names a column that it lacks.
 void check_column_positions(const Table& table) {
   const auto check_list = [&](std::span<const std::uint32_t> positions,
@@ -345,6 +389,8 @@ std::string encode_table(const Table& table) {
   encoded.set_is_mirrored(table.is_mirrored);
   encoded.set_is_replicated(table.is_replicated);
   encoded.set_original_key_space(static_cast<std::uint64_t>(table.original_key_space));
+  if (table.pending) encode_pending_change(*table.pending, *encoded.mutable_pending());
+  encoded.set_feed_id(table.feed_id);
   return serialize_descriptor(encoded);
 }
 
@@ -369,6 +415,9 @@ Table decode_table(std::string_view row) {
   table.referenced_columns = decode_list(encoded.referenced_columns());
   table.indexed_table_name = encoded.indexed_table_name();
   for (const auto& trigger : encoded.triggers()) table.triggers.push_back(decode_trigger(trigger));
+  if (encoded.has_pending())
+    table.pending = std::make_shared<const PendingChange>(decode_pending_change(encoded.pending()));
+  table.feed_id = encoded.feed_id();
   check_column_positions(table);
   return table;
 }

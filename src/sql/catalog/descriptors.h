@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -76,6 +77,7 @@ struct IndexOrder {
   std::uint32_t nulls_first_mask = 0;
 };
 
+struct PendingChange;
 struct Table;
 
 // In Index::columns, this number plus i stands for Index::expressions[i].
@@ -195,7 +197,9 @@ struct Table {
   std::vector<std::uint32_t> referenced_columns;
   std::vector<Trigger> triggers;  // Sorted by name, which is the order in which they fire.
   std::string
-      indexed_table_name;  // Set for the entry table of a global key, which clients do not see.
+      indexed_table_name;  // Set for an entry table or a shadow table, which clients do not see.
+  std::shared_ptr<const PendingChange> pending;  // Null unless an online change is in progress.
+  std::uint64_t feed_id = 0;  // If not 0, the change feed shows it instead of `id`.
 };
 
 // Visits each expression that `table` stores, with its SQL.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sql/catalog/keys.h"
+#include "sql/catalog/pending_change.h"
 
 namespace interlock::sql {
 namespace {
@@ -45,12 +46,17 @@ void append_table(const Table& table, QualifiedName name, std::vector<CatalogObj
                [](const Column& column) { return !column.default_text.empty(); });
   append_parts(ObjectClass::check_constraint, table.checks,
                [](const CheckConstraint& check) { return check.domain_name.empty(); });
-  append_parts(ObjectClass::index, table.indexes, [&](const Index& index) {
+  const std::span indexes(table.indexes.data(),
+                          table.pending ? table.pending->index_count : table.indexes.size());
+  const std::span foreign_keys(table.foreign_keys.data(), table.pending
+                                                              ? table.pending->foreign_key_count
+                                                              : table.foreign_keys.size());
+  append_parts(ObjectClass::index, indexes, [&](const Index& index) {
     return &index != &table.get_primary_key() || index.is_primary;
   });
-  append_parts(ObjectClass::key_constraint, table.indexes,
+  append_parts(ObjectClass::key_constraint, indexes,
                [](const Index& index) { return index.is_constraint; });
-  append_parts(ObjectClass::foreign_key, table.foreign_keys, is_any);
+  append_parts(ObjectClass::foreign_key, foreign_keys, is_any);
   append_parts(ObjectClass::trigger, table.triggers, is_any);
 }
 

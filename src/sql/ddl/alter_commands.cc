@@ -3,6 +3,7 @@
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/mirrored_option.h"
+#include "sql/ddl/online_change.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
@@ -125,6 +126,7 @@ Task<> alter_table(SchemaContext& context) {
   refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "ALTER of this kind of object");
   const auto table = find_altered_table(context, *node.relation, node.missing_ok != 0);
   if (table == nullptr) co_return;
+  if (table->pending) co_await wait_for_pending_change(context, table);
   // An unfinished key must not count as existing, nor its columns as NOT NULL.
   const auto is_awaited = [&](const Table& owner, const Index& index) {
     return owner.id == table->id && index.is_constraint;

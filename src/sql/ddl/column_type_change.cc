@@ -145,7 +145,12 @@ void TableEditor::change_type(std::uint32_t position, const PgQuery__ColumnDef& 
   const bool is_plain_cast =
       value == old_value || (value.kind == ExpressionKind::cast && value.type == column.type &&
                              value.arguments[0] == old_value);
-  if (!is_plain_cast || !keeps_stored_values(old_value.type, column.type)) request_rewrite();
+  if (is_plain_cast && keeps_stored_values(old_value.type, column.type)) return;
+  request_rewrite();
+  const Scope scope;
+  edit_.converted_values[position] = convert_literals(
+      ExpressionBinder(context_.get_bind_context(), scope, {}).cast_for_column(value, column),
+      context_.get_session().get_environment());
 }
 
 void TableEditor::finish_type_changes() {

@@ -13,6 +13,7 @@
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/mirrored_option.h"
+#include "sql/ddl/online_change.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expression/expression_builder.h"
@@ -254,7 +255,10 @@ Task<> create_index(SchemaContext& context) {
     throw_error(error_code::active_sql_transaction,
                 "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
-  const std::string table_name = context.get_bind_context().get_table(*node.relation)->name;
+  const std::shared_ptr<const Table> original =
+      context.get_bind_context().get_table(*node.relation);
+  if (original->pending) co_await wait_for_pending_change(context, original);
+  const std::string& table_name = original->name;
   // Without a name, any unfinished index of the table may be an earlier attempt of this statement.
   const auto is_awaited = [&](const Table& table, const Index& index) {
     return is_set(node.idxname) ? index.name == node.idxname : table.name == table_name;

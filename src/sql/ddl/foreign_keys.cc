@@ -156,8 +156,9 @@ ForeignKey bind_foreign_key(SchemaContext& context, const Table& child,
   return key;
 }
 
-Task<> validate_foreign_key(SchemaContext& context, const Table& child, const ForeignKey& key) {
-  const std::shared_ptr<const Table> parent = context.get_catalog().find_table_by_id(key.parent_id);
+std::string format_orphan_search(const Catalog& catalog, const Table& child, const ForeignKey& key,
+                                 std::string_view condition) {
+  const std::shared_ptr<const Table> parent = catalog.find_table_by_id(key.parent_id);
   std::vector<std::string> columns;
   std::vector<std::string> equalities;
   for (std::size_t index = 0; index < key.columns.size(); ++index) {
@@ -166,29 +167,38 @@ Task<> validate_foreign_key(SchemaContext& context, const Table& child, const Fo
         "parent.{} = {}", quote_identifier(parent->columns[key.parent_columns[index]].name),
         columns.back()));
   }
-  std::string query = fmt::format(
-      "SELECT {0} FROM {1} child WHERE num_nulls({0}) < {2} AND NOT EXISTS (SELECT FROM {3} parent "
-      "WHERE {4}) LIMIT 1",
-      fmt::join(columns, ", "), context.get_catalog().format_qualified_name(child.name),
-      key.is_match_full ? columns.size() : 1,
-      context.get_catalog().format_qualified_name(parent->name), fmt::join(equalities, " AND "));
-  Task<StatementResult> search = context.run_query(std::move(query), {child.name, parent->name});
-  const StatementResult result = co_await search;
-  if (result.row_count == 0) co_return;
+  return fmt::format(
+      "SELECT {0} FROM {1} child WHERE {5} AND num_nulls({0}) < {2} AND NOT EXISTS (SELECT FROM "
+      "{3} parent WHERE {4}) LIMIT 1",
+      fmt::join(columns, ", "), catalog.format_qualified_name(child.name),
+      key.is_match_full ? columns.size() : 1, catalog.format_qualified_name(parent->name),
+      fmt::join(equalities, " AND "), condition);
+}
 
-  Row values;
-  std::string_view bytes = result.rows.get_bytes();
-  consume_row(bytes, values);
+Error make_orphan_error(const Catalog& catalog, const Table& child, const ForeignKey& key,
+                        const Row& values, const TimeZone& time_zone) {
   Error error(error_code::foreign_key_violation,
               fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
                           child.name, key.name));
   error.detail = fmt::format("{} is not present in table \"{}\".",
-                             describe_key_values(child, key.columns, values,
-                                                 context.get_session().get_environment().time_zone),
-                             parent->name);
+                             describe_key_values(child, key.columns, values, time_zone),
+                             catalog.find_table_by_id(key.parent_id)->name);
   error.table_name = child.name;
   error.constraint_name = key.name;
-  throw std::move(error);
+  return error;
+}
+
+Task<> validate_foreign_key(SchemaContext& context, const Table& child, const ForeignKey& key) {
+  const std::shared_ptr<const Table> parent = context.get_catalog().find_table_by_id(key.parent_id);
+  Task<StatementResult> search = context.run_query(
+      format_orphan_search(context.get_catalog(), child, key, "true"), {child.name, parent->name});
+  const StatementResult result = co_await search;
+  if (result.row_count == 0) co_return;
+  Row values;
+  std::string_view bytes = result.rows.get_bytes();
+  consume_row(bytes, values);
+  throw make_orphan_error(context.get_catalog(), child, key, values,
+                          context.get_session().get_environment().time_zone);
 }
 
 Task<> run_checks_of_removed_keys(SchemaContext& context, const Catalog& after) {

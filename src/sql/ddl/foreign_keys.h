@@ -15,6 +15,11 @@ ForeignKey bind_foreign_key(SchemaContext& context, const Table& child,
                             const PgQuery__Constraint& constraint,
                             std::vector<std::uint32_t> columns);
 
+// Returns a query for the values of `key` in one row that meets `condition` and lacks its parent.
+std::string format_orphan_search(const Catalog& catalog, const Table& child, const ForeignKey& key,
+                                 std::string_view condition);
+Error make_orphan_error(const Catalog& catalog, const Table& child, const ForeignKey& key,
+                        const Row& values, const TimeZone& time_zone);
 // Throws unless every row of `child`, which is in the catalog of `context`, satisfies `key`.
 Task<> validate_foreign_key(SchemaContext& context, const Table& child, const ForeignKey& key);
 

@@ -11,6 +11,7 @@
 
 #include "sql/catalog/expression_text.h"
 #include "sql/catalog/global_keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/expression/key_site.h"
 #include "sql/parse/quoting.h"
 
@@ -23,7 +24,7 @@ Table define_entry_table(const Table& table, const Index& index) {
   Table entries{.id = get_entry_table_id(index),
                 .name = fmt::format("pg_global_key_{:050x}", get_entry_table_id(index)),
                 .is_mirrored = table.is_mirrored};
-  entries.indexed_table_name = table.name;
+  entries.indexed_table_name = table.is_internal() ? table.indexed_table_name : table.name;
   entries.columns.push_back({"key_site", TypeId::integer, true});
   for (const std::uint32_t column : index.columns) {
     if (column < first_expression_column) {
@@ -45,6 +46,11 @@ void update_entry_tables(SchemaContext& context, CatalogChange& change) {
   const Catalog after = context.get_catalog().apply_change(change);
   std::set<std::uint64_t> used_ids;
   for (const auto& [name, table] : after.get_tables()) {
+    if (const ShadowTable* shadow = find_shadow_table(*table, /*moves_rows=*/true))
+      used_ids.insert(shadow->table.id);
+  }
+  for (const auto& [name, table] : after.get_tables()) {
+    if (table->is_internal() && !used_ids.contains(table->id)) continue;
     for (const Index& index : table->indexes) {
       if (!index.is_global()) continue;
       Table entries = define_entry_table(*table, index);

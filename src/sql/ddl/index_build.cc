@@ -11,6 +11,8 @@
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
+#include "sql/catalog/pending_change.h"
+#include "sql/ddl/online_change_job.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_store.h"
 #include "sql/types/row_encoding.h"
@@ -319,20 +321,29 @@ JobDefinition define_index_build(const Table& table, KeySpace key_space, const S
           .progress = serialize_message(job)};
 }
 
-Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context, const Table& table,
-                                                            KeySpace key_space) {
-  // Every leader may find the index, so all put its job at the same site.
+Task<std::optional<SiteId>> find_adopting_site(JobContext& context, const Table& table, JobId id) {
+  // Every leader may find the table, so all put its job at the same site.
   const SiteMap sites = co_await context.read_site_map();
   const SiteId adopting_site = sites.get_sites(SiteRole::inserts).get_min();
-  const std::optional<UnfinishedJob> job =
-      co_await find_unfinished_job(context, static_cast<JobId>(key_space));
+  const std::optional<UnfinishedJob> job = co_await find_unfinished_job(context, id);
   if (job) co_return std::nullopt;
   // The job may have ended since the caller read `table`.
   SiteOperations check;
   check.push_back({adopting_site, make_table_check_operation(table)});
   co_await context.run_transaction(std::move(check));
+  co_return adopting_site;
+}
+
+Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context, const Table& table,
+                                                            KeySpace key_space) {
+  if (table.pending && find_index_position(table, key_space) >= table.pending->index_count)
+    co_return co_await find_missing_online_change(context, table);
+  const std::optional<SiteId> site =
+      co_await find_adopting_site(context, table, static_cast<JobId>(key_space));
+  if (!site) co_return std::nullopt;
+  const SiteMap sites = co_await context.read_site_map();
   JobDefinition definition = define_index_build(table, key_space, sites, std::nullopt);
-  definition.site = adopting_site;
+  definition.site = *site;
   co_return definition;
 }
 

@@ -58,6 +58,9 @@ class IndexBuild final : public Job {
 JobDefinition define_index_build(const Table& table, KeySpace key_space, const SiteMap& sites,
                                  std::optional<std::vector<std::uint32_t>> nullable_columns);
 
+// Returns the site at which to create the job `id` that `table` needs, or nullopt if it exists.
+Task<std::optional<SiteId>> find_adopting_site(JobContext& context, const Table& table, JobId id);
+
 // Returns the job to create if the unfinished index `key_space` of `table` has none at any site.
 // Such indexes come from release 0.1, from a repair, or from a job that a site has lost.
 Task<std::optional<JobDefinition>> find_missing_index_build(JobContext& context, const Table& table,

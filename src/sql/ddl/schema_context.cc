@@ -8,11 +8,13 @@
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/catalog/role_privileges.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/global_keys.h"
+#include "sql/ddl/online_change.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/execute/advisory_lock.h"
@@ -106,6 +108,19 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
     bind_context_.binder_version = BinderVersion::v0;
 }
 
+std::uint64_t SchemaContext::draw_id() {
+  const std::size_t index = drawn_ids_.size();
+  return drawn_ids_.emplace_back(index < replayed_ids_.size()
+                                     ? replayed_ids_[index]
+                                     : session_.get_environment().draw_random_bits());
+}
+
+void SchemaContext::start_replay(std::vector<std::uint64_t> ids,
+                                 std::function<void(TableEdit&&)> receive_edit) {
+  replayed_ids_ = std::move(ids);
+  receive_edit_ = std::move(receive_edit);
+}
+
 KeySpace SchemaContext::draw_key_space() { return make_key_space(draw_id()); }
 
 const Table& SchemaContext::get_current_table(std::string_view name) const {
@@ -177,7 +192,7 @@ PrepareEnvironment SchemaContext::make_environment() const {
           .checks_function_bodies = checks_function_bodies_};
 }
 
-Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& change) {
+void SchemaContext::complete_change(CatalogChange& change) {
   check_change_permitted(*this, change);
   update_sequences(*this, change);
   update_foreign_keys(*this, change);
@@ -190,6 +205,12 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
   update_access(*this, change);
   update_relation_names(*catalog_, session_.get_cluster_version(), change);
   catalog_->check_size(change);
+}
+
+Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& change) {
+  complete_change(change);
+  if (const std::shared_ptr<const Table> busy_table = find_busy_table(*catalog_, change))
+    co_await wait_for_pending_change(*this, busy_table);
   change.version = catalog_->make_next_version(draw_id());
   add_history_row(*catalog_, change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;

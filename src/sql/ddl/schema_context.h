@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <set>
 #include <string>
@@ -12,6 +13,8 @@
 #include "sql/plan/statement.h"
 
 namespace interlock::sql {
+
+struct TableEdit;
 
 // The state of one execution of a DDL statement. Its methods throw Error.
 class SchemaContext {
@@ -33,8 +36,17 @@ class SchemaContext {
   BindContext& get_bind_context() { return bind_context_; }
 
   // Returns a new id or version.
-  std::uint64_t draw_id() { return session_.get_environment().draw_random_bits(); }
+  std::uint64_t draw_id();
   KeySpace draw_key_space();
+  const std::vector<std::uint64_t>& get_drawn_ids() const { return drawn_ids_; }
+  // Of the catalog with which the statement began.
+  const SearchPath& get_search_path() const { return bind_context_.catalog.get_search_path(); }
+
+  // Makes the statement repeat an earlier execution that drew `ids`, and pass its edit of a table
+  // to `receive_edit` instead of applying it.
+  void start_replay(std::vector<std::uint64_t> ids, std::function<void(TableEdit&&)> receive_edit);
+  void end_replay() { replayed_ids_.clear(); }
+  const std::function<void(TableEdit&&)>& get_edit_receiver() const { return receive_edit_; }
 
   // These return stored names: of a relation that the statement creates, and of what a name refers
   // to.
@@ -54,6 +66,7 @@ class SchemaContext {
   // The next change stores `sequence` too.
   void put_sequence(Sequence sequence) { pending_sequences_.push_back(std::move(sequence)); }
   bool has_pending_sequence(std::uint64_t id) const;
+  bool has_pending_sequences() const { return !pending_sequences_.empty(); }
   std::vector<Sequence> take_pending_sequences() { return std::exchange(pending_sequences_, {}); }
 
   // Applies `change` at every site through `runner`. Fails with stale_catalog if another statement
@@ -66,6 +79,8 @@ class SchemaContext {
                                   std::shared_ptr<const Catalog> catalog = nullptr);
   Task<> run_access_statement(ParsedStatement parsed);
   PrepareEnvironment make_environment() const;
+  // Adds to `change` what it implies for other objects, and checks that it is permitted.
+  void complete_change(CatalogChange& change);
   // The two halves of apply_change(), for a statement that runs its own transactions. The first
   // completes `change`, and waits until no read-only transaction has locked one of its tables.
   Task<SiteOperations> build_change_operations(CatalogChange& change);
@@ -89,6 +104,9 @@ class SchemaContext {
   const decltype(PrepareEnvironment::run_access_statement) run_access_statement_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;
+  std::vector<std::uint64_t> drawn_ids_;
+  std::vector<std::uint64_t> replayed_ids_;
+  std::function<void(TableEdit&&)> receive_edit_;
   BindBudget budget_;
   BindContext bind_context_;
 };

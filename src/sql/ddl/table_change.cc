@@ -9,6 +9,8 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/global_keys.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/online_change.h"
+#include "sql/ddl/online_plan.h"
 #include "sql/ddl/table_rewrite.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_driver.h"
@@ -70,7 +72,8 @@ class IndexAddition {
     IndexBuild build(context_, catalog);
     JobDriver driver(context_, build, definition.id, JobDriver::Role::statement);
     operations.push_back({definition.site, driver.make_creation_operation(definition)});
-    co_await start_build(std::move(operations));
+    const Error unknown_outcome = make_unknown_outcome_error(index_.name);
+    co_await commit_job_creation(context_, std::move(operations), unknown_outcome);
     schema_.get_session().release_schema_lock();
     // This makes the session reload its shared catalog after the statement.
     schema_.set_catalog(catalog);
@@ -78,7 +81,7 @@ class IndexAddition {
     const JobDriver::Outcome outcome = co_await driver.drive_job();
     if (outcome == JobDriver::Outcome::succeeded) co_return;
     if (outcome == JobDriver::Outcome::failed) throw driver.get_error();
-    if (outcome == JobDriver::Outcome::unknown) throw make_unknown_outcome_error(index_.name);
+    if (outcome == JobDriver::Outcome::unknown) throw Error(unknown_outcome);
     // The job never existed, or it has ended and its record has expired.
     const Catalog final_catalog = co_await wait_for_index_build(context_, index_.key_space);
     if (find_indexed_table(final_catalog, index_.key_space) == nullptr)
@@ -101,26 +104,6 @@ class IndexAddition {
     return definition;
   }
 
-  // `operations` add the index in the state `building`, and its job. Returns once they have
-  // committed, or can no longer commit.
-  Task<> start_build(SiteOperations operations) {
-    bool may_have_committed = false;
-    for (std::uint32_t attempt_count = 1;; ++attempt_count) {
-      try {
-        if (attempt_count > 1) co_await context_.sleep_for(poll_interval);
-        co_await context_.run_transaction(operations);
-        co_return;
-      } catch (const Error& error) {
-        if (error.code == error_code::statement_completion_unknown) may_have_committed = true;
-        if (error.code == error_code::stale_catalog && may_have_committed) co_return;
-        if (error.code == error_code::stale_catalog) throw;
-        if (!is_transient_failure(error) || attempt_count == max_attempt_count) {
-          throw may_have_committed ? make_unknown_outcome_error(index_.name) : error;
-        }
-      }
-    }
-  }
-
   SchemaContext& schema_;
   StatementJobContext context_;
   Table table_;
@@ -137,9 +120,7 @@ std::optional<Index> find_awaited_index(
   return std::nullopt;
 }
 
-}  // namespace
-
-Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
+Task<> apply_in_transaction(SchemaContext& context, TableEdit edit) {
   if (edit.needs_rewrite) {
     co_await rewrite_table(context, std::move(edit));
     co_return;
@@ -180,6 +161,41 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
   }
 }
 
+// Returns true if a job has applied `edit`, or is to apply it.
+Task<bool> apply_in_job(SchemaContext& context, TableEdit& edit) {
+  skip_constant_validations(context, edit);
+  if (!context.get_edit_receiver()) co_return co_await try_online_change(context, edit);
+  context.get_edit_receiver()(std::move(edit));
+  co_return true;
+}
+
+}  // namespace
+
+Task<> commit_job_creation(JobContext& context, SiteOperations operations,
+                           const Error& unknown_outcome) {
+  bool may_have_committed = false;
+  for (std::uint32_t attempt_count = 1;; ++attempt_count) {
+    try {
+      if (attempt_count > 1) co_await context.sleep_for(poll_interval);
+      co_await context.run_transaction(operations);
+      co_return;
+    } catch (const Error& error) {
+      if (error.code == error_code::statement_completion_unknown) may_have_committed = true;
+      if (error.code == error_code::stale_catalog && may_have_committed) co_return;
+      if (error.code == error_code::stale_catalog) throw;
+      if (!is_transient_failure(error) || attempt_count == max_attempt_count)
+        throw may_have_committed ? unknown_outcome : error;
+    }
+  }
+}
+
+Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
+  const bool is_applied = co_await apply_in_job(context, edit);
+  if (is_applied) co_return;
+  Task<> change = apply_in_transaction(context, std::move(edit));
+  co_await change;
+}
+
 Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
   // During an online build, a write to a unique index depends on how far the backfill of its own
   // copy has come, which would make the copies diverge.
@@ -187,6 +203,11 @@ Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
       (edit.table.is_replicated && edit.table.indexes.back().is_unique)) {
     co_await apply_table_edit(context, std::move(edit));
     co_return;
+  }
+  // An index build validates NOT NULL in one transaction.
+  if (!edit.validations.empty()) {
+    const bool is_applied = co_await apply_in_job(context, edit);
+    if (is_applied) co_return;
   }
   IndexAddition addition(context, std::move(edit));
   co_await addition.add_index();

@@ -26,6 +26,8 @@ struct TableEdit {
   // Every row is copied to new key spaces, which also validates and indexes it.
   bool needs_rewrite = false;
   std::map<std::uint32_t, StoredExpression> conversions;  // By column: its new value.
+  // Those of `conversions` that may change a stored value, cast to the new type.
+  std::map<std::uint32_t, Expression> converted_values;
   // By position: each added column with the default that existing rows get, which a later action of
   // the statement may have replaced in `table`.
   std::map<std::uint32_t, Column> added_columns;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "sql/catalog/keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/table_change.h"
 #include "sql/expression/expression_builder.h"
@@ -138,6 +139,8 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
     const Table& child = stored->id == table.id ? table : *stored;
     for (const ForeignKey& key : child.foreign_keys) {
       const bool is_converted = has_converted_column(edit, child, key);
+      // A job may have validated some of the old values.
+      if (is_converted && child.pending && key.is_not_valid) throw make_busy_table_error(child);
       if (is_converted && key.is_deferrable) context.converted_key_ids.insert(key.id);
       if (!key.is_not_valid &&
           (is_converted || std::ranges::count(edit.unvalidated_key_ids, key.id) != 0))

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/execute/program_run.h"
+#include "sql/execute/shadow_writer.h"
 #include "sql/execute/table_writer.h"
 #include "sql/types/row_encoding.h"
 
@@ -21,6 +22,47 @@ void split_remainder(ProgramRun& run, const std::string& end) {
     append_bytes(list, key);
   }
   run.result.set_data(std::move(list));
+}
+
+void validate_row(ProgramRun& run, const PendingCheck& pending, const Row& row) {
+  try {
+    const Value outcome = evaluate_expression(pending.check.condition, run.make_context(row));
+    if (outcome.is_null() || outcome.is_true()) return;
+    Error error(
+        pending.column_name.empty() ? error_code::check_violation : error_code::not_null_violation,
+        pending.violation_message);
+    error.column_name = pending.column_name;
+    error.constraint_name = pending.check.name;
+    throw std::move(error);
+  } catch (Error& error) {
+    add_row_detail(error, run.table, row, get_used_columns(pending.check.condition),
+                   run.arguments.environment.time_zone);
+    throw;
+  }
+}
+
+void backfill_rows(ProgramRun& run, std::span<const Index> indexes,
+                   std::span<const PendingCheck> checks, std::span<const KeyValue> rows) {
+  if (indexes.empty() && checks.empty()) return;
+  TableWriter writer(run);
+  Row row(run.table.columns.size());
+  for (const auto& [key, encoded_row] : rows) {
+    run.codec.decode_row(key, encoded_row, row);
+    for (const PendingCheck& check : checks) validate_row(run, check, row);
+    for (const Index& index : indexes) {
+      if (!writer.add_index_entry(index, key, row)) writer.throw_unique_violation(index, row, true);
+    }
+  }
+}
+
+void apply_pending_change(ProgramRun& run, const kv::KeyRange& range,
+                          std::span<const KeyValue> rows) {
+  if (!run.table.pending) throw_malformed_encoding();
+  const PendingChange& pending = *run.table.pending;
+  backfill_rows(run, std::span(run.table.indexes).subspan(pending.index_count), pending.checks,
+                rows);
+  if (const ShadowTable* shadow = find_shadow_table(run.table, /*moves_rows=*/false))
+    ShadowWriter(run, *shadow).copy_rows(range, rows);
 }
 
 }  // namespace
@@ -47,12 +89,10 @@ void run_backfill(ProgramRun& run) {
                        return true;
                      });
 
-  const Index& index = run.table.indexes.at(run.definition.index_position);
-  TableWriter writer(run);
-  Row row(run.table.columns.size());
-  for (const auto& [key, encoded_row] : chunk) {
-    run.codec.decode_row(key, encoded_row, row);
-    if (!writer.add_index_entry(index, key, row)) writer.throw_unique_violation(index, row, true);
+  if (run.definition.index_position == 0) {
+    apply_pending_change(run, {span.begin, end}, chunk);
+  } else {
+    backfill_rows(run, {&run.table.indexes.at(run.definition.index_position), 1}, {}, chunk);
   }
   run.result.set_row_count(chunk.size());
   // A run that lacks its range lock has no rows. Wide rows make the search too long.

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "sql/catalog/pending_change.h"
 #include "sql/types/row_encoding.h"
 #include "sql/types/text_format.h"
 
@@ -27,8 +28,13 @@ ChangeReporter::ChangeReporter(const Table& table, const ProgramDefinition& defi
       return assignment.column == column || is_generated(column);
     });
   };
+  // A row whose key changes may pass from the rows that a job has yet to visit to the others.
+  const bool may_evade_job =
+      table.pending && std::ranges::any_of(table.get_primary_key().columns, may_change);
   for (const ForeignKey& key : table.foreign_keys) {
-    if (inserts || std::ranges::any_of(key.columns, may_change)) report_columns(key.columns);
+    if (inserts || (may_evade_job && key.is_not_valid) ||
+        std::ranges::any_of(key.columns, may_change))
+      report_columns(key.columns);
   }
   if (erases || std::ranges::any_of(table.referenced_columns, may_change)) {
     report_columns(table.referenced_columns);
@@ -43,7 +49,14 @@ ChangeReporter::ChangeReporter(const Table& table, const ProgramDefinition& defi
     if (!index.is_global()) continue;
     std::vector<std::uint32_t> columns = index.list_used_columns();
     columns.push_back(site_column);
-    if (inserts || erases || std::ranges::any_of(columns, may_change)) report_columns(columns);
+    if (inserts || erases || (may_evade_job && index.state == IndexState::building) ||
+        std::ranges::any_of(columns, may_change))
+      report_columns(columns);
+  }
+  if (may_evade_job && is_needed()) report_columns(table.get_primary_key().columns);
+  if (find_shadow_table(table, /*moves_rows=*/true) != nullptr &&
+      definition.kind != ProgramKind::backfill) {
+    is_reported_.assign(table.columns.size(), true);
   }
 
   runs_at_site_ = is_needed() && (definition.kind != ProgramKind::insert ||
@@ -77,6 +90,13 @@ bool is_moved(const Table& table, std::span<const Value> old_row, std::span<cons
   const std::uint32_t column = table.get_primary_key().columns.front();
   return table.fixed_site == 0 && !old_row.empty() && !new_row.empty() &&
          compare_values(old_row[column], new_row[column]) != 0;
+}
+
+bool has_other_row_key(const Table& table, const ChangedRow& change) {
+  return change.old_row.empty() || change.new_row.empty() ||
+         std::ranges::any_of(table.get_primary_key().columns, [&](std::uint32_t column) {
+           return !are_identical(change.old_row[column], change.new_row[column]);
+         });
 }
 
 void consume_changed_row(std::string_view& input, ChangedRow& change) {

@@ -51,6 +51,9 @@ class ChangeReporter {
 // True if an update has changed the site column. The old site then only erases the row.
 bool is_moved(const Table& table, std::span<const Value> old_row, std::span<const Value> new_row);
 
+// False if `change` updates a row without changing its key. The table must have a pending change.
+bool has_other_row_key(const Table& table, const ChangedRow& change);
+
 // Removes the first change from `input`. Throws Error.
 void consume_changed_row(std::string_view& input, ChangedRow& change);
 

@@ -26,6 +26,7 @@ enum class Opcode : char {
   put = 16,
   scan_unlocked = 17,
   advisory_lock = 40,
+  split_range = 50,
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

@@ -140,6 +140,7 @@ Program::Program(std::shared_ptr<const Table> table, ProgramDefinition definitio
   visit_expressions(definition_, note_environment);
   if (definition_.kind != ProgramKind::select) {
     for (const CheckConstraint& check : table_->checks) note_environment(check.condition);
+    uses_environment_ = uses_environment_ || table_->pending;
   }
 }
 

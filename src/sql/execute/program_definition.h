@@ -27,7 +27,8 @@ enum class ProgramKind : std::uint8_t {
   // Inserts `series_columns` for each number of Arguments::series.
   insert_series = 4,
   // Adds the first Arguments::limit rows of one span of the primary key to the index at
-  // `index_position`. See get_backfill_remainders().
+  // `index_position`. See get_backfill_remainders(). With position 0, it applies the table's
+  // pending change to those rows instead.
   backfill = 5,
 };
 

@@ -9,6 +9,7 @@
 #include "sql/catalog/keys.h"
 #include "sql/execute/advisory_lock.h"
 #include "sql/execute/operation_format.h"
+#include "sql/execute/range_split.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -249,6 +250,8 @@ proto::OperationResult run_raw_operation(const kv::OperationView& operation,
       return {};
     case Opcode::advisory_lock:
       return run_advisory_lock_operation(arguments, view);
+    case Opcode::split_range:
+      return run_range_split(arguments, view);
     case Opcode::check_only:
       return {};
     default:

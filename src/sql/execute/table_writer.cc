@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "sql/execute/column_value.h"
+#include "sql/execute/shadow_writer.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
@@ -27,6 +28,13 @@ void check_key_size(const Index& index, std::string_view key) {
               index.name);
 }
 
+TableWriter::TableWriter(ProgramRun& run) : run_(run), reporter_(run.table, run.definition) {
+  if (const ShadowTable* shadow = find_shadow_table(run.table, /*moves_rows=*/false))
+    shadow_writer_ = std::make_unique<ShadowWriter>(run, *shadow);
+}
+
+TableWriter::~TableWriter() = default;
+
 void TableWriter::compute_generated_columns(std::span<Value> row) {
   for (std::size_t position = 0; position < row.size(); ++position) {
     const std::optional<Expression>& value = run_.table.columns[position].generated_value;
@@ -41,8 +49,12 @@ void TableWriter::check_row(std::span<const Value> row) {
     if (!column.is_hidden) check_column_value(run_.table, column, row[position]);
     check_not_null(row, position);
   }
+  std::size_t position = 0;
   for (const CheckConstraint& check : run_.table.checks)
-    check_condition(check, check.condition, row);
+    check_condition(position++, check.condition, row);
+  if (!run_.table.pending) return;
+  for (const PendingCheck& pending : run_.table.pending->checks)
+    check_condition(position++, pending.check.condition, row);
 }
 
 void TableWriter::check_site(std::span<const Value> row) const {
@@ -74,11 +86,17 @@ void TableWriter::throw_null_violation(std::span<const Value> row, std::size_t p
   throw std::move(error);
 }
 
-void TableWriter::check_condition(const CheckConstraint& check, const Expression& condition,
+void TableWriter::check_condition(std::size_t position, const Expression& condition,
                                   std::span<const Value> row) {
   const Table& table = run_.table;
   const Value outcome = evaluate_expression(condition, run_.make_context(row));
   if (outcome.is_null() || outcome.is_true()) return;
+  const PendingCheck* pending = position < table.checks.size()
+                                    ? nullptr
+                                    : &table.pending->checks[position - table.checks.size()];
+  if (pending != nullptr && !pending->column_name.empty())
+    throw_null_violation(row, get_used_columns(condition).front());
+  const CheckConstraint& check = pending != nullptr ? pending->check : table.checks[position];
   Error error(error_code::check_violation,
               fmt::format(R"(new row for relation "{}" violates check constraint "{}")", table.name,
                           check.name));
@@ -118,12 +136,12 @@ void TableWriter::compute_new_row(std::span<const Value> row,
   for (std::size_t position = 0; position < new_row_.size(); ++position)
     check_not_null(new_row_, position);
   for (const auto& [position, condition] : checks) {
-    check_condition(run_.table.checks[position], condition, new_row_);
+    check_condition(position, condition, new_row_);
   }
 }
 
 void TableWriter::write_columns(std::string_view key, std::string_view encoded_row,
-                                std::span<const Assignment> assignments) {
+                                std::span<const Assignment> assignments, kv::Access access) {
   CHECK(!run_.table.is_replicated);
   if (assignments.empty()) return;
   std::string update;
@@ -136,6 +154,7 @@ void TableWriter::write_columns(std::string_view key, std::string_view encoded_r
     run_.codec.append_assignment(generated.column, new_row_[generated.column], update);
   }
   run_.view.update_row(key, encoded_row, update);
+  if (shadow_writer_) shadow_writer_->update_columns(key, update, access);
 }
 
 std::optional<bool> TableWriter::reserve_row(std::string_view key, std::string_view encoded_row,
@@ -158,7 +177,8 @@ std::optional<bool> TableWriter::reserve_row(std::string_view key, std::string_v
   }
   const std::optional<kv::Reservation> reservation = update.rule.compute_reservation(context);
   if (!reservation || !run_.view.reserve_row(key, *reservation)) return std::nullopt;
-  write_columns(key, encoded_row, update.assignments);
+  write_columns(key, encoded_row, update.assignments, update.access);
+  if (shadow_writer_) shadow_writer_->reserve_row(key, *reservation, update.access);
   run_.add_result_row(new_row_);
   return true;
 }
@@ -200,7 +220,7 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
     if (plan.changes_index.front()) {
       put_row(key, new_row_);
     } else {
-      write_columns(key, encoded_row, run_.definition.assignments);
+      write_columns(key, encoded_row, run_.definition.assignments, plan.access);
     }
     for (std::size_t position = 1; position < run_.table.indexes.size(); ++position) {
       const Index& index = run_.table.indexes[position];
@@ -223,6 +243,7 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
 
 void TableWriter::erase_row(std::string_view key, std::span<const Value> row) {
   apply_write({kv::WriteKind::erase, key});
+  if (shadow_writer_) shadow_writer_->erase_row(key);
   for (const Index& index : get_secondary_indexes()) remove_index_entry(index, key, row);
 }
 
@@ -300,6 +321,7 @@ void TableWriter::put_row(std::string_view key, std::span<const Value> row) {
   check_key_size(run_.table.get_primary_key(), key);
   run_.codec.encode_row(row, buffer_);
   apply_write({kv::WriteKind::put, key, buffer_});
+  if (shadow_writer_) shadow_writer_->put_row(key, row);
 }
 
 void TableWriter::apply_write(const kv::Write& write) {

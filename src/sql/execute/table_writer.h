@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -14,10 +15,13 @@ namespace interlock::sql {
 // Throws Error (54000) if `key` is too long for `index`.
 void check_key_size(const Index& index, std::string_view key);
 
+class ShadowWriter;
+
 // Writes the rows of a run's table, and keeps its constraints and indexes. Methods throw Error.
 class TableWriter {
  public:
-  explicit TableWriter(ProgramRun& run) : run_(run), reporter_(run.table, run.definition) {}
+  explicit TableWriter(ProgramRun& run);
+  ~TableWriter();
 
   void compute_generated_columns(std::span<Value> row);
   // Checks the types of the values, NOT NULL and CHECK.
@@ -54,13 +58,14 @@ class TableWriter {
   void check_site(std::span<const Value> row) const;
   [[noreturn]] void throw_null_violation(std::span<const Value> row, std::size_t position) const;
   void check_not_null(std::span<const Value> row, std::size_t position) const;
-  void check_condition(const CheckConstraint& check, const Expression& condition,
+  // `position` is as in CheckedCondition.
+  void check_condition(std::size_t position, const Expression& condition,
                        std::span<const Value> row);
   // Sets `new_row_`, and checks its constraints.
   void compute_new_row(std::span<const Value> row, std::span<const Assignment> assignments,
                        std::span<const CheckedCondition> checks);
   void write_columns(std::string_view key, std::string_view encoded_row,
-                     std::span<const Assignment> assignments);
+                     std::span<const Assignment> assignments, kv::Access access);
   // Returns whether the row passes the filter, or nullopt if only its counters can tell.
   std::optional<bool> reserve_row(std::string_view key, std::string_view encoded_row,
                                   std::span<const Value> row);
@@ -71,6 +76,7 @@ class TableWriter {
 
   ProgramRun& run_;
   ChangeReporter reporter_;
+  std::unique_ptr<ShadowWriter> shadow_writer_;  // Null unless the table is being rewritten.
   Row new_row_;
   std::string new_key_;
   std::string buffer_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/pending_change.h"
 #include "sql/execute/access_path.h"
 #include "sql/execute/changed_rows.h"
 #include "sql/expression/expression_builder.h"
@@ -111,6 +112,17 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
       }
     }
   }
+  // A row whose key changes may pass from the rows that a job has yet to validate to the others.
+  const bool may_change_key =
+      std::ranges::any_of(table.get_primary_key().columns,
+                          [&](std::uint32_t column) { return assigned.contains(column); });
+  for (std::size_t index = 0; table.pending && index < table.pending->checks.size(); ++index) {
+    const Expression& condition = table.pending->checks[index].check.condition;
+    for (const Expression* conjunct : split_conjuncts(condition)) {
+      if (may_change_key || assigned.is_used_by(*conjunct))
+        checks.push_back({table.checks.size() + index, *conjunct});
+    }
+  }
   TableColumnSet reads(table);
   for (const Index& index : table.indexes) {
     const std::vector<std::uint32_t> columns = index.list_used_columns();
@@ -121,6 +133,12 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
   }
   // The other copies get whole rows, as if the key had changed.
   if (table.is_replicated) changes_index.front() = true;
+  const ShadowTable* shadow = find_shadow_table(table, /*moves_rows=*/false);
+  if (shadow != nullptr && std::ranges::any_of(shadow->input_columns, [&](std::uint32_t column) {
+        return assigned.contains(column);
+      })) {
+    changes_index.front() = true;
+  }
   if (changes_index.front()) {
     access = kv::Access::exclusive;
     return;
@@ -141,9 +159,10 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
       reserving->access.conflicts_with_own_reservation()) {
     reserving.reset();
   }
-  is_pure_reservation_ =
-      reserving && reserving->access.omit_reservation() == kv::Access::existence &&
-      reserving->conditions.empty() && reserving->checks.empty() && definition.outputs.empty();
+  is_pure_reservation_ = reserving &&
+                         reserving->access.omit_reservation() == kv::Access::existence &&
+                         reserving->conditions.empty() && reserving->checks.empty() &&
+                         definition.outputs.empty() && shadow == nullptr;
 
   for (const CheckedCondition& check : checks) reads.add_columns(check.condition, &assigned);
   for (const Assignment& assignment : definition.assignments) reads.add_columns(assignment.value);

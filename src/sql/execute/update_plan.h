@@ -15,7 +15,8 @@ namespace interlock::sql {
 // the site log whole rows, which costs less.
 inline constexpr std::size_t max_column_locked_row_count = 1024;
 
-// One conjunct of the CHECK constraint at `check_position` in Table::checks.
+// One conjunct of the CHECK constraint at `check_position` in Table::checks. The checks of a
+// pending change follow those.
 struct CheckedCondition {
   std::size_t check_position;
   Expression condition;

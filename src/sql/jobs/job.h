@@ -26,6 +26,7 @@ enum class JobKind : std::uint32_t {
   foreign_key_check = 2,
   global_key_rebuild = 3,
   topology_change = 4,
+  online_change = 10,
   definition_check = 20,  // It only writes to the log, so no job of this kind is stored.
 };
 

@@ -31,6 +31,12 @@ bool is_caused_by_data(const Error& error) {
 }  // namespace
 
 JobDriver::JobDriver(JobContext& context, Job& job, JobId id, Role role)
+    : JobDriver(context, &job, id, role) {}
+
+JobDriver::JobDriver(JobContext& context, JobId id)
+    : JobDriver(context, nullptr, id, Role::statement) {}
+
+JobDriver::JobDriver(JobContext& context, Job* job, JobId id, Role role)
     : context_(context),
       job_(job),
       id_(id),
@@ -41,20 +47,20 @@ JobDriver::JobDriver(JobContext& context, Job& job, JobId id, Role role)
 proto::Operation JobDriver::make_creation_operation(const JobDefinition& definition) {
   CHECK(definition.id == id_);
   CHECK(definition.site == context_.get_home_site());
-  rows_ = make_job_rows(definition, driver_id_, context_.read_clock());
+  rows_ = make_job_rows(definition, job_ != nullptr ? driver_id_ : 0, context_.read_clock());
   return make_job_update_operation(id_, {}, rows_);
 }
 
 Task<JobDriver::Outcome> JobDriver::drive_job() {
   Duration delay{};
   // A creation that has not committed fails the first step.
-  for (bool is_owner = !rows_.is_empty();; is_owner = false) {
+  for (bool is_owner = job_ != nullptr && !rows_.is_empty();; is_owner = false) {
     try {
       if (delay > 0s) co_await context_.sleep_for(delay);
       if (!is_owner) is_owner = co_await refresh_ownership();
       if (is_owner) {
         step_start_time_ = context_.read_clock();
-        Task<> work = is_rolling_back() ? job_.roll_back(*this) : job_.run(*this);
+        Task<> work = is_rolling_back() ? job_->roll_back(*this) : job_->run(*this);
         co_await work;
         CHECK(rows_.is_finished());
       }
@@ -92,6 +98,7 @@ Task<bool> JobDriver::refresh_ownership() {
     co_await record_job_rollback(context_, site, id_, rows_, *rollback_reason_);
     co_return co_await refresh_ownership();
   }
+  if (job_ == nullptr) co_return false;
   const proto::JobOwner owner = rows_.decode_owner();
   if (owner.driver_id() != 0 && owner.driver_id() != driver_id_ && rows_ != silent_rows_)
     co_return false;

@@ -38,6 +38,8 @@ class JobDriver final : private JobSteps {
 
   // The job's rows are at the home site of `context`. `context` and `job` must outlive this object.
   JobDriver(JobContext& context, Job& job, JobId id, Role role);
+  // Creates a statement's driver that never owns the job, which its site's leader drives at once.
+  JobDriver(JobContext& context, JobId id);
 
   // Returns the operation that creates the job, with this driver as its owner. Call drive_job()
   // once it has committed, or can no longer commit.
@@ -52,6 +54,8 @@ class JobDriver final : private JobSteps {
   bool has_claimed_job() const { return has_claimed_job_; }
 
  private:
+  JobDriver(JobContext& context, Job* job, JobId id, Role role);
+
   JobId get_job_id() const override { return id_; }
   std::uint32_t get_step_row_count() const override;
   const std::string& get_progress() const override { return rows_.progress; }
@@ -81,7 +85,7 @@ class JobDriver final : private JobSteps {
   Task<> commit_rows(JobTransaction& transaction, JobRows rows);
 
   JobContext& context_;
-  Job& job_;
+  Job* const job_;  // Null if this driver only observes.
   const JobId id_;
   const Role role_;
   const std::uint64_t driver_id_;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "sql/catalog/global_keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/execute/row_codec.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/expression/key_site.h"
@@ -26,15 +27,25 @@ ProgramDefinition define_locking_read(const Table& entries) {
   return definition;
 }
 
+// With `has_row_site`, that column comes first, so that entries can share an operation.
+std::vector<std::uint32_t> list_erasure_columns(const Table& entries, bool has_row_site) {
+  std::vector<std::uint32_t> columns = entries.get_primary_key().columns;
+  if (has_row_site) columns.insert(columns.begin(), entries.columns.size() - 1);
+  return columns;
+}
+
 }  // namespace
 
 GlobalKeyPlan::GlobalKeyPlan(const Catalog& catalog, const Table& table,
                              std::uint32_t index_position)
     : table_(table),
       index_position_(index_position),
+      may_lack_entries_(table.indexes[index_position].state == IndexState::building ||
+                        is_shadow_table(table)),
       entries_(get_entry_table(catalog, table.indexes[index_position])),
       insert_program_(entries_, {.kind = ProgramKind::insert}),
-      erase_program_(entries_, entries_->get_primary_key().columns, {.kind = ProgramKind::erase}),
+      erase_program_(entries_, list_erasure_columns(*entries_, may_lack_entries_),
+                     {.kind = ProgramKind::erase}),
       lock_program_(entries_, entries_->get_primary_key().columns, define_locking_read(*entries_)) {
 }
 
@@ -53,7 +64,11 @@ void GlobalKeyPlan::add_change(const ChangedRow& change, EntryChanges& changes) 
     entry->push_back((*row)[table_.get_primary_key().columns.front()]);
     EntryChange& net_change = changes[encode_key_values(*entry)];
     net_change.entry = std::move(*entry);
-    net_change.count += row == &change.new_row ? 1 : -1;
+    if (may_lack_entries_ && row == &change.old_row) {
+      net_change.is_replaced = true;
+    } else {
+      net_change.count += row == &change.new_row ? 1 : -1;
+    }
   }
 }
 
@@ -77,6 +92,10 @@ void GlobalKeyPlan::submit_changes(Execution& execution, const EntryChanges& cha
   KeySet erased_keys;
   for (const auto& [encoded, change] : changes) {
     if (change.count < 0) add_key(erased_keys, {change.entry.begin(), change.entry.end() - 1});
+    if (!change.is_replaced) continue;
+    Row key = change.entry;
+    std::ranges::rotate(key, key.end() - 1);
+    add_key(erased_keys, std::move(key));
   }
   erase_program_.submit(execution, erased_keys);
   SiteOperations insertions = build_insertions(changes, execution.get_context().environment);
@@ -84,7 +103,8 @@ void GlobalKeyPlan::submit_changes(Execution& execution, const EntryChanges& cha
   if (execution.trace && !insertions.empty()) {
     step = describe_program(insert_program_);
     step->owner = this;
-    step->key_count = changes.size() - erased_keys.size();
+    step->key_count =
+        std::ranges::count_if(changes, [](const auto& change) { return change.second.count >= 0; });
     for (const SiteOperation& insertion : insertions) step->sites.insert(insertion.site);
   }
   execution.submit_secondary(std::move(insertions), std::move(step));

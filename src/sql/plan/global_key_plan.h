@@ -20,7 +20,8 @@ class GlobalKeyPlan {
  public:
   struct EntryChange {
     Row entry;
-    int count = 0;  // Insertions minus deletions.
+    int count = 0;  // Insertions minus deletions, but see `may_lack_entries_`.
+    bool is_replaced = false;
   };
   using EntryChanges = absl::btree_map<std::string, EntryChange>;  // By the entry's encoding.
 
@@ -46,6 +47,9 @@ class GlobalKeyPlan {
 
   const Table& table_;
   std::uint32_t index_position_;
+  // A job has yet to add the entries of some rows. So a deletion does not cancel an insertion, and
+  // must spare the entry of a duplicate at another site.
+  bool may_lack_entries_;
   std::shared_ptr<const Table> entries_;
   Program insert_program_;
   KeyedProgram erase_program_;

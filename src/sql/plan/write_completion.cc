@@ -122,8 +122,20 @@ class CompletionRun {
       key.add_change(change, changes);
       reserve_memory(std::max(byte_count, estimate_row_bytes(change.old_row)));
     }
+    if (plan.shadow) {
+      auto& [shadow_plan, changes] = shadow_changes_[plan.table->id];
+      shadow_plan = &*plan.shadow;
+      shadow_plan->add_change(change, execution_.home_site, execution_.sites, changes);
+      reserve_memory(2 * std::max(byte_count, estimate_row_bytes(change.old_row)));
+    }
     for (const ForeignKeyPlan* key : plan.own_keys) {
-      if (change.new_row.empty() || keeps_columns(change, key->definition.columns, are_equal))
+      const PendingChange* pending = plan.table->pending.get();
+      const bool may_evade_job =
+          pending != nullptr &&
+          std::ranges::count(pending->validated_key_ids, key->definition.id) != 0 &&
+          has_other_row_key(*plan.table, change);
+      if (change.new_row.empty() ||
+          (!may_evade_job && keeps_columns(change, key->definition.columns, are_equal)))
         continue;
       if (auto values = key->find_required_key(change.new_row))
         keep_key(get_work(*key).required_keys, std::move(*values));
@@ -145,6 +157,8 @@ class CompletionRun {
     }
     for (const auto& [index, entry] : std::exchange(entry_changes_, {}))
       entry.first->submit_changes(execution_, entry.second);
+    for (const auto& [table_id, shadow] : std::exchange(shadow_changes_, {}))
+      shadow.first->submit_changes(execution_, shadow.second);
   }
 
   // The actions share a round, unless one follows an update of its table whose changes are not
@@ -306,6 +320,7 @@ class CompletionRun {
   std::map<std::pair<std::uint64_t, std::uint32_t>,
            std::pair<const GlobalKeyPlan*, GlobalKeyPlan::EntryChanges>>
       entry_changes_;
+  std::map<std::uint64_t, std::pair<const ShadowPlan*, ShadowPlan::Changes>> shadow_changes_;
   std::vector<Action> actions_;        // In the order of their writes.
   std::size_t first_open_action_ = 0;  // The first of the write that is being completed.
   std::vector<std::function<void()>> triggers_;
@@ -437,6 +452,8 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
     }
     for (const ForeignKey& key : table->foreign_keys)
       plan.own_keys.push_back(get_key_plan(table, key));
+    if (const ShadowTable* shadow = find_shadow_table(*table, /*moves_rows=*/true))
+      plan.shadow.emplace(catalog, *shadow);
   }
   if (!may_remove_keys || plan.insert_program) return plan;
   plan.insert_program.emplace(table, ProgramDefinition{.kind = ProgramKind::insert});
@@ -458,6 +475,12 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
     GlobalKeyPlan::EntryChanges changes;
     key.add_change({.new_row = row}, changes);
     std::ranges::move(key.build_insertions(changes, environment), std::back_inserter(operations));
+  }
+  if (plan.shadow) {
+    ShadowPlan::Changes changes;
+    plan.shadow->add_change({.new_row = row}, home_site, sites, changes);
+    std::ranges::move(plan.shadow->build_insertions(changes, environment),
+                      std::back_inserter(operations));
   }
   for (const ForeignKeyPlan* key : plan.own_keys) {
     if (const std::optional<Row> values = key->find_required_key(row)) {

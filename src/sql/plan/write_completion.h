@@ -11,6 +11,7 @@
 #include "sql/operators/operator.h"
 #include "sql/plan/foreign_key_plan.h"
 #include "sql/plan/global_key_plan.h"
+#include "sql/plan/shadow_plan.h"
 #include "sql/plan/written_keys.h"
 
 namespace interlock::sql {
@@ -33,6 +34,7 @@ class WriteCompletion {
     std::vector<const ForeignKeyPlan*> own_keys;
     std::vector<const ForeignKeyPlan*> referencing_keys;
     std::list<GlobalKeyPlan> global_keys;
+    std::optional<ShadowPlan> shadow;
     std::optional<Program> insert_program;  // For the rows that move.
   };
 

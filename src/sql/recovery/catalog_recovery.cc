@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/big_endian.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/recovery/phases.h"
@@ -134,6 +135,22 @@ void keep_dropped_rows(RecoveryStep& step, const Catalog& newest, const StaleTab
                    stale.site, stale.definition->name, name)});
 }
 
+// A site that has lost the switch of an online rewrite has only some of the copies, and the entries
+// of all its old rows in the indexes that both forms share.
+void drop_partial_rewrite(const StaleTable& stale, const Catalog& recovered,
+                          CatalogChange& change) {
+  const std::shared_ptr<const Table> table = recovered.find_table_by_id(stale.definition->id);
+  if (stale.successor || !table) return;
+  // After a change of the site column, its copies are the only ones of other sites' rows.
+  const auto get_placement = [](const Table& definition) {
+    return std::pair(definition.fixed_site,
+                     definition.fixed_site == 0 ? definition.get_primary_key().columns.front() : 0);
+  };
+  if (get_placement(*table) != get_placement(*stale.definition)) return;
+  for (const KeySpace key_space : list_key_spaces(*table))
+    change.dropped_ranges.push_back(get_key_range(key_space));
+}
+
 // A site that serves must not read an index before it has the entries. An index build
 // publishes it again.
 void unpublish_incomplete_indexes(const StaleTable& stale, Environment& environment,
@@ -161,11 +178,11 @@ CatalogChange compute_catalog_difference(const StoredCatalog& stored, const Stor
 
   std::set<KeySpace> key_spaces;
   for (const auto& [name, table] : recovered.get_tables()) {
-    for (const Index& index : table->indexes) key_spaces.insert(index.key_space);
+    for (const KeySpace key_space : list_key_spaces(*table)) key_spaces.insert(key_space);
   }
   for (const auto& [name, table] : stored.catalog.get_tables()) {
-    for (const Index& index : table->indexes) {
-      if (!key_spaces.contains(index.key_space)) change.drop_key_space(index.key_space);
+    for (const KeySpace key_space : list_key_spaces(*table)) {
+      if (!key_spaces.contains(key_space)) change.drop_key_space(key_space);
     }
   }
   return change;
@@ -245,6 +262,9 @@ Task<bool> install_newest_catalog(RecoveryStep& step) {
   for (const auto& [site, version] : catalogs.versions) {
     CatalogChange change = compute_catalog_difference(catalogs.get_stored(site), newest, recovered);
     for (const auto& [key, row] : additions.writes) change.writes[key] = row;
+    for (const StaleTable& stale : tables) {
+      if (stale.site == site) drop_partial_rewrite(stale, recovered, change);
+    }
     change.version = additions.version;
     step.add_operation(site, make_catalog_change_operation(version, change));
   }

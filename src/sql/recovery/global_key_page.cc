@@ -134,7 +134,10 @@ std::optional<GlobalKey> find_next_global_key(const Catalog& catalog, std::uint6
   std::optional<GlobalKey> next;
   for (const auto& [name, table] : catalog.get_tables()) {
     for (const Index& index : table->indexes) {
-      if (index.is_global() && get_entry_table_id(index) >= min_id &&
+      // The job that adds any other key rolls back after a recovery.
+      const bool is_published = index.state != IndexState::building || !table->pending;
+      if (index.is_global() && is_published && !table->is_internal() &&
+          get_entry_table_id(index) >= min_id &&
           (!next || get_entry_table_id(index) < get_entry_table_id(*next->index)))
         next = {table, &index};
     }

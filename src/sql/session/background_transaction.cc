@@ -41,7 +41,7 @@ class BackgroundTransaction final : public JobTransaction {
 
   Task<StatementResult> run_query(std::string text,
                                   std::shared_ptr<const Catalog> catalog) override {
-    site_map_ = catalog->get_site_map(transactions_.get_founding_site_count());
+    set_transaction_catalog(catalog);
     PrepareEnvironment environment = make_prepare_environment(std::move(catalog));
     environment.is_nested = true;
     const std::shared_ptr<const Statement> statement =
@@ -91,8 +91,8 @@ class BackgroundTransaction final : public JobTransaction {
   Task<std::vector<Row>> read_virtual_table(const VirtualTable&) override {
     throw_session_required();
   }
-  void set_transaction_catalog(std::shared_ptr<const Catalog>) override {
-    throw_session_required();
+  void set_transaction_catalog(std::shared_ptr<const Catalog> catalog) override {
+    site_map_ = catalog->get_site_map(transactions_.get_founding_site_count());
   }
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations>) override {
     throw_session_required();

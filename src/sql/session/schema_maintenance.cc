@@ -8,6 +8,7 @@
 #include "base/future.h"
 #include "sql/bind/inferred_bindings.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/online_change_job.h"
 #include "sql/ddl/topology_job.h"
 #include "sql/recovery/foreign_key_check.h"
 #include "sql/recovery/global_key_rebuild.h"
@@ -42,6 +43,8 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
       make_foreign_key_check_type(context), make_global_key_rebuild_type(context),
       make_index_build_type(context)};
   types.push_back(make_topology_job_type(context));
+  types.push_back(
+      make_online_change_type(context, *make_prepare_environment(nullptr).system_objects));
   if (list_other_types) std::ranges::move(list_other_types(context), std::back_inserter(types));
   types.push_back({.kind = JobKind::definition_check, .list_required_jobs = [&context] {
                      return log_unresolved_definitions(context);

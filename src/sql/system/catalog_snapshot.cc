@@ -9,13 +9,14 @@
 #include <utility>
 
 #include "sql/bind/bind_context.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/types/time_unit.h"
 
 namespace interlock::sql {
 
 CatalogSnapshot::CatalogSnapshot(std::shared_ptr<const Catalog> catalog,
                                  const SystemObjects& system_objects, std::string database_name)
-    : catalog_(std::move(catalog)),
+    : catalog_(hide_pending_changes(std::move(catalog))),
       system_objects_(system_objects),
       database_name_(std::move(database_name)),
       objects_(list_objects(*catalog_)) {

@@ -1,0 +1,335 @@
+#include "sql/ddl/online_change_job.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "base/serialization.h"
+#include "proto/online_change.pb.h"
+#include "sql/catalog/catalog_history.h"
+#include "sql/ddl/index_build.h"
+#include "sql/ddl/online_passes.h"
+#include "sql/ddl/online_plan.h"
+#include "sql/ddl/schema_statement.h"
+#include "sql/execute/advisory_lock.h"
+#include "sql/execute/range_split.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/jobs/job_store.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::uint64_t max_chunk_byte_count = std::uint64_t{2} << 20;
+constexpr std::size_t local_chunk_count = 8;  // In one step, at each site.
+// In one step, at all sites together. The rows of these chunks pass through the job's node.
+constexpr std::size_t query_chunk_count = 16;
+constexpr Duration table_lease_poll_interval = 500ms;
+
+using SiteSpans = std::vector<SiteSpan>;
+
+// Awaits a task that has been started.
+struct StartedChunk {
+  bool await_ready() const { return task.is_done(); }
+  void await_suspend(std::coroutine_handle<> caller) const { task.await_suspend(caller); }
+  SiteSpans await_resume() const { return task.take_result(); }
+
+  Task<SiteSpans>& task;
+};
+
+[[noreturn]] void fail_online_change(std::string message) {
+  throw JobFailure{Error(error_code::object_not_in_prerequisite_state, std::move(message))};
+}
+
+// The parts of a table that its pending change has added.
+std::string encode_pending_parts(const Table& table) {
+  return encode_table(
+      {.indexes = table.indexes, .foreign_keys = table.foreign_keys, .pending = table.pending});
+}
+
+class OnlineChangeJob final : public Job {
+ public:
+  OnlineChangeJob(LeaderJobContext& context, const SystemObjects& system_objects)
+      : context_(context), system_objects_(system_objects) {}
+
+  Task<> run(JobSteps& steps) override {
+    if (!parse_message(steps.get_progress(), job_)) throw_malformed_encoding();
+    if (job_.statement().text().empty()) fail_online_change("its site has lost the job");
+    co_await load_table(steps);
+    if (table_ == nullptr) fail_online_change("the table was dropped while it was being changed");
+    const std::vector<OnlinePass> passes = list_online_passes(*table_);
+    while (!job_.spans().empty() || job_.started_pass_count() < passes.size()) {
+      if (job_.spans().empty()) start_pass(passes[job_.started_pass_count()]);
+      const OnlinePass pass = passes.at(job_.started_pass_count() - 1);
+      PassRunner runner(context_, *catalog_, table_, pass, make_row_environment());
+      while (!job_.spans().empty()) co_await run_step(steps, runner, pass, passes.size());
+    }
+    co_await wait_for_table_leases(steps);
+    co_await switch_table(steps);
+  }
+
+  Task<> roll_back(JobSteps& steps) override {
+    const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
+    co_await load_table(steps);
+    if (table_ == nullptr) co_return co_await steps.commit_last_step(SiteOperations());
+    const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction();
+    const ParsedStatement parsed = parse_stored_text("NULL");
+    const PrepareEnvironment environment{catalog_, &system_objects_};
+    SchemaContext schema(*transaction, parsed, environment);
+    Task<> commit = commit_change(steps, *transaction, make_rollback_change(schema, *table_), {});
+    co_await commit;
+  }
+
+ private:
+  Task<> load_table(JobSteps& steps) {
+    Catalog catalog = co_await context_.read_home_catalog();
+    // Another schema change has failed the step, which is no reason to give up.
+    if (catalog_ && catalog.get_version() != catalog_->get_version()) steps.reset_failure_count();
+    catalog_ = std::make_shared<const Catalog>(std::move(catalog));
+    table_ = find_changing_table(*catalog_, steps.get_job_id());
+  }
+
+  Environment make_row_environment() {
+    Environment& own = context_.get_environment();
+    Environment environment{.random_state = {own.draw_random_bits(), own.draw_random_bits() | 1}};
+    decode_environment(job_.statement().environment()).apply_to(environment);
+    environment.elapsed_microseconds = 0;
+    job_.secret_key().copy(environment.secret_key.data(), environment.secret_key.size());
+    return environment;
+  }
+
+  void start_pass(OnlinePass pass) {
+    SiteSpans spans = get_row_spans(*table_, context_.get_site_map(*catalog_));
+    // A query reads the local copy.
+    if (table_->is_replicated && pass.kind != OnlinePass::Kind::local)
+      std::erase_if(spans, [&](const auto& span) { return span.site != context_.get_home_site(); });
+    store_spans(spans);
+    job_.set_started_pass_count(job_.started_pass_count() + 1);
+    job_.set_visited_chunk_count(0);
+  }
+
+  void store_spans(const SiteSpans& spans) {
+    job_.clear_spans();
+    for (const SiteSpan& span : spans) {
+      proto::IndexJob::Span& encoded = *job_.add_spans();
+      encoded.set_site(span.site);
+      encoded.set_begin(span.span.begin);
+      encoded.set_end(span.span.end);
+      encoded.set_is_chunk(span.is_chunk);
+    }
+  }
+
+  Task<SiteSpans> split_span(SiteSpan span, ChunkLimits limits) {
+    SiteOperations operations;
+    operations.push_back(
+        {span.site, make_range_split_operation({span.span.begin, span.span.end}, limits)});
+    const OperationResults results = co_await context_.run_transaction(std::move(operations));
+    const std::vector<std::string> keys = decode_range_split(results.front()).keys;
+    SiteSpans parts;
+    for (const std::string& key : keys)
+      parts.push_back({span.site, {std::exchange(span.span.begin, key), key}, true});
+    span.is_chunk = keys.size() < limits.chunk_count;
+    parts.push_back(std::move(span));
+    co_return parts;
+  }
+
+  Task<SiteSpans> run_chunk(PassRunner& runner, SiteSpan chunk) {
+    std::vector<KeySpan> remainders = co_await runner.run_chunk(chunk);
+    job_.set_visited_chunk_count(job_.visited_chunk_count() + 1);
+    SiteSpans parts;
+    for (KeySpan& span : remainders) parts.push_back({chunk.site, std::move(span), true});
+    co_return parts;
+  }
+
+  // Runs the first chunks of each site, and meanwhile splits off those of the next step.
+  Task<> run_step(JobSteps& steps, PassRunner& runner, OnlinePass pass, std::size_t pass_count) {
+    std::map<SiteId, SiteSpans> spans_by_site;
+    for (const proto::IndexJob::Span& span : job_.spans())
+      spans_by_site[span.site()].push_back(
+          {span.site(), {span.begin(), span.end()}, span.is_chunk()});
+    const std::size_t chunk_count =
+        pass.kind == OnlinePass::Kind::local
+            ? local_chunk_count
+            : std::clamp<std::size_t>(query_chunk_count / spans_by_site.size(), 1,
+                                      local_chunk_count);
+    const ChunkLimits limits{steps.get_step_row_count(), max_chunk_byte_count, chunk_count};
+    std::vector<std::pair<SiteSpan, Task<SiteSpans>>> work;  // A span without a task waits.
+    for (const auto& [site, spans] : spans_by_site) {
+      for (std::size_t index = 0; index < spans.size(); ++index) {
+        Task<SiteSpans> task;
+        if (spans[index].is_chunk && index < chunk_count) task = run_chunk(runner, spans[index]);
+        if (!spans[index].is_chunk && index < 2 * chunk_count)
+          task = split_span(spans[index], limits);
+        if (task) task.start();
+        work.emplace_back(spans[index], std::move(task));
+      }
+    }
+
+    SiteSpans remainders;
+    std::optional<Error> failure;
+    bool has_advanced = false;
+    for (auto& [span, task] : work) {
+      SiteSpans parts = {span};
+      try {
+        if (task) parts = co_await StartedChunk{task};
+        has_advanced = has_advanced || task;
+      } catch (const Error& error) {
+        if (!failure || is_transient_failure(*failure)) failure = error;
+      }
+      remainders.insert(remainders.end(), parts.begin(), parts.end());
+    }
+    store_spans(remainders);
+    JobCheckpoint checkpoint{serialize_message(job_), estimate_fraction(steps, pass_count),
+                             /*is_heartbeat=*/!has_advanced};
+    co_await steps.commit_step(SiteOperations(), std::move(checkpoint));
+    if (failure) throw *failure;
+  }
+
+  double estimate_fraction(JobSteps& steps, std::size_t pass_count) {
+    constexpr double max_fraction = 0.99;  // The estimate may be too low.
+    const double row_count = context_.estimate_row_count(*table_);
+    const auto visited_row_count =
+        static_cast<double>(job_.visited_chunk_count() * steps.get_step_row_count());
+    const double fraction = row_count == 0 ? 0 : visited_row_count / row_count;
+    return (job_.started_pass_count() - 1 + std::min(fraction, max_fraction)) /
+           static_cast<double>(pass_count);
+  }
+
+  SiteOperations make_lease_operations(AdvisoryLockRequest::Action action) const {
+    SiteOperations operations;
+    for (const SiteId site : context_.get_site_map(*catalog_).get_catalog_sites())
+      operations.push_back({site, make_table_lease_operation(action, table_->id, 0)});
+    return operations;
+  }
+
+  // A dump that has locked the table must not end the job.
+  Task<> wait_for_table_leases(JobSteps& steps) {
+    const auto has_holder = [](const proto::OperationResult& result) {
+      return decode_advisory_lock_result(result).blocker_count != 0;
+    };
+    while (true) {
+      const OperationResults results = co_await context_.run_transaction(
+          make_lease_operations(AdvisoryLockRequest::Action::inspect));
+      if (std::ranges::none_of(results, has_holder)) co_return;
+      JobCheckpoint checkpoint{serialize_message(job_), 0.99};
+      co_await steps.commit_step(SiteOperations(), std::move(checkpoint));
+      co_await context_.sleep_for(table_lease_poll_interval);
+    }
+  }
+
+  Task<> switch_table(JobSteps& steps) {
+    const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
+    co_await load_table(steps);
+    if (table_ == nullptr) fail_online_change("the table was dropped while it was being changed");
+    const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction();
+    Task<> commit =
+        commit_change(steps, *transaction, plan_switch(*transaction, steps.get_job_id()),
+                      make_lease_operations(AdvisoryLockRequest::Action::exclude));
+    co_await commit;
+  }
+
+  // Plans the statement again, on the present catalog. So every change that has committed since the
+  // start counts as earlier, such as a new view or a REVOKE. The rows are prepared for the result
+  // only if it has the same pending change.
+  CatalogChange plan_switch(JobTransaction& transaction, JobId job_id) {
+    const proto::OnlineChangeJob::Statement& statement = job_.statement();
+    CatalogChange removal{.version = catalog_->get_version()};
+    removal.put_table(remove_pending_change(*table_));
+    const auto catalog = std::make_shared<Catalog>(catalog_->apply_change(removal));
+    catalog->set_search_path({statement.search_path().begin(), statement.search_path().end()});
+    const ParsedStatement parsed = parse_query(statement.text()).front();
+    const PrepareEnvironment environment{
+        .catalog = catalog, .system_objects = &system_objects_, .role = statement.role()};
+
+    // Nothing below suspends, so no other job sees this environment.
+    Environment& shared = context_.get_environment();
+    const absl::Cleanup restore = [&, own = FixedEnvironment::copy_from(shared)] {
+      own.apply_to(shared);
+    };
+    decode_environment(statement.environment()).apply_to(shared);
+    SchemaContext schema(transaction, parsed, environment);
+    std::optional<TableEdit> edit;
+    schema.start_replay({statement.drawn_ids().begin(), statement.drawn_ids().end()},
+                        [&](TableEdit&& result) { edit = std::move(result); });
+    Task<> execution = execute_schema_statement(schema);
+    execution.start();
+    if (execution.is_done()) execution.take_result();
+    std::optional<OnlinePlan> plan;
+    if (edit && edit->table.id == table_->id) plan = plan_online_change(schema, *edit, job_id);
+    if (!plan || encode_pending_parts(plan->pending_table) != encode_pending_parts(*table_))
+      fail_online_change("another schema change has altered the meaning of the statement");
+    schema.end_replay();
+    CatalogChange change = make_switch_change(schema, *plan);
+    schema.complete_change(change);
+    return change;
+  }
+
+  std::unique_ptr<JobTransaction> begin_schema_transaction() {
+    std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+    transaction->set_transaction_catalog(catalog_);
+    return transaction;
+  }
+
+  Task<> commit_change(JobSteps& steps, JobTransaction& transaction, CatalogChange change,
+                       SiteOperations operations) {
+    change.version = catalog_->make_next_version(context_.get_environment().draw_random_bits());
+    add_history_row(*catalog_, change);
+    const proto::Operation operation =
+        make_catalog_change_operation(catalog_->get_version(), change);
+    for (const SiteId site : transaction.get_site_map().get_catalog_sites())
+      operations.push_back({site, operation});
+    co_await steps.commit_last_step(std::move(operations));
+  }
+
+  LeaderJobContext& context_;
+  const SystemObjects& system_objects_;
+  proto::OnlineChangeJob job_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const Table> table_;  // In `catalog_`. Null once its pending change is gone.
+};
+
+Task<std::vector<JobDefinition>> list_missing_online_changes(JobContext& context) {
+  const Catalog catalog = co_await context.read_home_catalog();
+  std::vector<JobDefinition> definitions;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (!table->pending) continue;
+    std::optional<JobDefinition> definition = co_await find_missing_online_change(context, *table);
+    if (definition) definitions.push_back(std::move(*definition));
+  }
+  co_return definitions;
+}
+
+}  // namespace
+
+JobType make_online_change_type(LeaderJobContext& context, const SystemObjects& system_objects) {
+  return {.kind = JobKind::online_change,
+          .create_job = [&]() -> std::unique_ptr<Job> {
+            return std::make_unique<OnlineChangeJob>(context, system_objects);
+          },
+          .list_required_jobs = [&context] { return list_missing_online_changes(context); }};
+}
+
+std::shared_ptr<const Table> find_changing_table(const Catalog& catalog, JobId id) {
+  for (const auto& [name, table] : catalog.get_tables()) {
+    if (table->pending && table->pending->job_id == id) return table;
+  }
+  return nullptr;
+}
+
+Task<std::optional<JobDefinition>> find_missing_online_change(JobContext& context,
+                                                              const Table& table) {
+  const std::optional<SiteId> site =
+      co_await find_adopting_site(context, table, table.pending->job_id);
+  if (!site) co_return std::nullopt;
+  co_return JobDefinition{
+      .id = table.pending->job_id,
+      .kind = JobKind::online_change,
+      .site = *site,
+      .description = fmt::format(R"(undo a lost change of table "{}")", table.name)};
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,192 @@
+"""A job changes a large table as one transaction would, while the table stays in use."""
+import psycopg
+import pytest
+
+from local_cluster import poll_until, wait_until
+from log_readers import create_backup
+from support import (BY_SITE, SUCCESS, fetch_value, format_result, run_replica, start_call,
+                     try_statement)
+
+SCHEMA = f"""
+    CREATE TABLE depots (id integer PRIMARY KEY); INSERT INTO depots VALUES (1), (2);
+    CREATE TABLE tickets (site integer, id integer, hub integer, code integer, price text,
+                          sold_at timestamp, stock integer CHECK (stock >= 0), old text,
+                          PRIMARY KEY (site, id)) {BY_SITE};
+    CREATE INDEX ON tickets (price); CREATE INDEX ON tickets (hub);
+    INSERT INTO tickets SELECT site, id, 1 + id % 2, 100000 * site + id, id, '2025-06-01', 10
+      FROM generate_series(1, 2) site, generate_series(1, {{row_count}}) id;
+    ALTER TABLE tickets DROP old, ADD class text DEFAULT 'second'"""
+RUNNING_JOB = "SELECT job_id FROM interlock_jobs WHERE state = 'running' AND fraction_completed > 0"
+CONVERSION = "ALTER TABLE tickets ALTER price TYPE integer USING price::integer"
+PRICE_TYPE = "SELECT pg_typeof(price)::text FROM tickets LIMIT 1"
+
+# The actions of each list run in order. Each has its SQLSTATE, or None if it needs no job.
+CHANGES = {
+    "validations": [
+        ("ALTER price SET NOT NULL, ADD CHECK (code > 0)", SUCCESS),
+        ("ADD CHECK (id < 12)", "23514"),
+        ("ADD note text, ADD CHECK (note IS NOT NULL OR id < 12)", "23514"),
+        ("ADD FOREIGN KEY (hub) REFERENCES depots ON DELETE CASCADE", SUCCESS),
+        ("ADD FOREIGN KEY (id) REFERENCES depots", "23503"),
+        ("ADD UNIQUE (code)", SUCCESS),
+        ("ADD UNIQUE (id)", "23505"),
+        ("ALTER code TYPE numeric(8, 1) USING code, ALTER hub TYPE bigint", None),
+        ("ALTER id TYPE numeric", SUCCESS)],
+    "columns": [
+        ("ALTER sold_at TYPE timestamptz, ALTER price TYPE numeric(6, 2) USING price::numeric / 3",
+         SUCCESS),
+        ("ALTER price TYPE numeric(2, 2)", "22003"),
+        ("ALTER stock TYPE bigint USING stock - id", "23514"),
+        ("ALTER id TYPE bigint USING id / 2", "23505"),
+        ("ALTER id TYPE text, DROP hub", SUCCESS),
+        ("ADD total integer GENERATED ALWAYS AS (stock + code) STORED", SUCCESS),
+        ("ADD zero float DEFAULT floor(random()), ADD one integer DEFAULT 1", SUCCESS),
+        ("ADD serial_number text, ADD UNIQUE (site, serial_number)", SUCCESS)],
+    "keys": [
+        ("SET (site_column = 'code')", "23514"),
+        ("SET (site_column = 'hub')", SUCCESS),
+        ("RESET (site_column)", SUCCESS),
+        ("SET (site_column = 'site')", SUCCESS),
+        ("DROP CONSTRAINT tickets_pkey, ADD PRIMARY KEY (code)", SUCCESS),
+        ("DROP CONSTRAINT tickets_pkey", None),
+        ("ADD PRIMARY KEY (site, price)", SUCCESS)],
+}
+
+
+def create_tickets(start_cluster, row_count, rtt_ms="2"):
+    cluster = start_cluster(2, rtt_ms=rtt_ms)
+    connection = cluster.connect()
+    connection.execute(SCHEMA.format(row_count=row_count))
+    connection.execute("SET interlock.job_step_rows = 1")
+    return cluster, connection
+
+
+def start_slow_change(cluster, connection, statement=CONVERSION):
+    """Returns the future SQLSTATE and the job id."""
+    change = start_call(try_statement, connection, statement)
+    return change, wait_until(lambda: cluster.execute(RUNNING_JOB, site=2))[0][0]
+
+
+def read_tickets(connection, table="tickets"):
+    return sorted(format_result(connection.pgconn.exec_(f"TABLE {table}".encode())).split(" / "))
+
+
+def describe_tickets(cluster, schema):
+    dump = cluster.run_client("pg_dump", "--schema-only", "--table", f"{schema}.tickets").stdout
+    return [line.replace(schema, "") for line in dump.splitlines() if not line.startswith("\\")]
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_job_has_the_result_of_one_transaction(start_cluster, name):
+    cluster, connection = create_tickets(start_cluster, 12)
+    connection.execute("CREATE SCHEMA blocking; SET search_path = blocking;"
+                       + SCHEMA.format(row_count=12))
+    connection.execute("SET TIME ZONE 'Asia/Tokyo'")
+    job_count = 0
+    for actions, sqlstate in CHANGES[name]:
+        statement = f"ALTER TABLE tickets {actions}"
+        expected = sqlstate or SUCCESS
+        connection.execute("SET search_path = blocking")
+        assert try_statement(connection, f"SELECT 1; {statement}") == expected, actions
+        connection.execute("SET search_path = public")
+        assert try_statement(connection, statement) == expected, actions
+        job_count += sqlstate is not None
+        assert fetch_value(connection, "SELECT count(*) FROM interlock_jobs") == job_count, actions
+        assert read_tickets(connection) == read_tickets(connection, "blocking.tickets"), actions
+    assert describe_tickets(cluster, "public") == describe_tickets(cluster, "blocking")
+
+
+def test_failure_names_the_row(start_cluster):
+    _, connection = create_tickets(start_cluster, 12)
+    connection.execute("UPDATE tickets SET price = 'free', hub = NULL WHERE site = 2 AND id = 7")
+    for statement, value in [(CONVERSION, "(price)=(free)"),
+                             ("ALTER TABLE tickets ALTER hub SET NOT NULL", "(hub)=(null)")]:
+        with pytest.raises(psycopg.Error) as error:
+            connection.execute(statement)
+        assert error.value.diag.message_detail == (
+            f"The row with the key (site, id)=(2, 7) has {value}.")
+
+
+def test_table_is_used_while_it_changes(start_cluster):
+    cluster, connection = create_tickets(start_cluster, 5000, "40")
+    other = cluster.connect(2)
+    dump = describe_tickets(cluster, "public")
+    change, job_id = start_slow_change(
+        cluster, connection, CONVERSION + ", ADD FOREIGN KEY (hub) REFERENCES depots")
+    assert try_statement(other, "UPDATE tickets SET stock = stock - 1 WHERE id = 4000") == SUCCESS
+    assert try_statement(other, "UPDATE tickets SET price = 'free' WHERE id = 4000") == "22P02"
+    assert try_statement(other, "UPDATE tickets SET hub = 3 WHERE id = 4000") == "23503"
+    assert describe_tickets(cluster, "public") == dump
+    with pytest.raises(psycopg.errors.SerializationFailure, match=f"changed by job {job_id}"):
+        other.execute("SELECT 1; ALTER TABLE tickets RENAME TO passes")
+    renaming = start_call(try_statement, cluster.connect(),
+                          "ALTER TABLE tickets RENAME hub TO yard")
+
+    assert fetch_value(other, f"SELECT interlock_cancel_job({job_id})")
+    assert (change.result(), renaming.result()) == ("57014", SUCCESS)
+    assert try_statement(other, "UPDATE tickets SET price = 'free', yard = 3") == SUCCESS
+
+    change, _ = start_slow_change(cluster, connection, "ALTER TABLE tickets RESET (site_column)")
+    other.execute("DROP TABLE tickets")
+    assert change.result() == "55000"
+
+
+def test_switch_follows_changes_that_committed_during_the_job(start_cluster):
+    cluster, connection = create_tickets(start_cluster, 100, "20")
+    reader = cluster.connect(2)
+
+    def start_blocked_change():
+        """Returns the future SQLSTATE of a job whose switch waits for the reader, or None."""
+        change = start_call(try_statement, connection,
+                            "ALTER TABLE tickets ALTER price TYPE text USING price || ''")
+        wait_until(lambda: change.done() or cluster.execute(RUNNING_JOB))
+        is_locked = try_statement(
+            reader, "BEGIN READ ONLY; LOCK TABLE tickets IN ACCESS SHARE MODE") == SUCCESS
+        if is_locked and cluster.execute(RUNNING_JOB, site=1):
+            return change
+        reader.execute("ROLLBACK")
+        assert change.result() == SUCCESS
+        return None
+
+    for statement, expected in [("CREATE TABLE routes (id integer)", SUCCESS),
+                                ("CREATE VIEW prices AS SELECT price FROM tickets", "0A000")]:
+        change = wait_until(start_blocked_change)
+        cluster.execute(statement)
+        reader.execute("COMMIT")
+        assert change.result() == expected
+
+
+def test_replica_follows_rewrites_from_any_moment(start_cluster, postgresql):
+    cluster, connection = create_tickets(start_cluster, 300, "20")
+    writer = cluster.connect(2)
+    change, _ = start_slow_change(cluster, connection)
+    with run_replica(cluster, postgresql) as replica:
+        for actions in ["ALTER id TYPE numeric", "SET (site_column = 'hub')", None]:
+            number = 0
+            while not change.done():
+                number += 1
+                try_statement(writer, f"UPDATE tickets SET stock = stock + 1 WHERE id = {number}")
+                try_statement(writer, f"UPDATE tickets SET id = -id WHERE id = {number % 7}")
+            assert change.result() == SUCCESS
+            poll_until(lambda: read_tickets(replica) == read_tickets(connection), 30)
+            assert read_tickets(replica) == read_tickets(connection)
+            if actions:
+                connection.execute("SET interlock.job_step_rows = 10")
+                change = start_call(try_statement, connection, f"ALTER TABLE tickets {actions}")
+        assert fetch_value(replica, PRICE_TYPE) == "integer"
+        assert not replica.execute("SELECT FROM pg_tables WHERE tablename ~ '_rewrite_'").rowcount
+
+
+def test_restored_backup_finishes_the_change(start_cluster, tmp_path):
+    cluster, connection = create_tickets(start_cluster, 600, "200")
+    rows = read_tickets(connection)
+    change, job_id = start_slow_change(cluster, connection)
+    create_backup(cluster, tmp_path)
+    assert cluster.execute("SELECT interlock_cancel_job(%s)", [job_id]) == [(True,)]
+    assert change.result() == "57014"
+    restored = start_cluster(2, rtt_ms="2", is_started=False)
+    restored.run_command("up", "--restore", tmp_path / "backup", "--base-port", restored.base_port,
+                         "--rtt-ms", restored.rtt_ms, "--nodes-per-site", 1)
+    wait_until(lambda: restored.execute("SELECT state FROM interlock_jobs") == [("succeeded",)], 60)
+    assert restored.execute(PRICE_TYPE) == [("integer",)]
+    assert read_tickets(restored.connect()) == rows
