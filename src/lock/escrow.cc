@@ -32,9 +32,9 @@ Escrow::ChangeRange Escrow::Holder::compute_range(const kv::LinearExpression& ex
 LockStatus Escrow::add_reservation(TransactionId id, std::string_view key,
                                    const kv::Reservation& reservation,
                                    const CounterReader& read_counter) {
-  const auto previous = holders_.find(id);
-  const bool is_holder = previous != holders_.end();
-  Holder holder = is_holder ? previous->second : Holder();
+  const Holder* previous = holders_.find(id);
+  const bool is_holder = previous != nullptr;
+  Holder holder = is_holder ? *previous : Holder();
   for (const kv::CounterBound& bound : reservation.bounds) {
     const std::optional<std::size_t> index = track_expression(bound.expression, holder);
     if (!index) return LockStatus::refused;
@@ -48,14 +48,14 @@ LockStatus Escrow::add_reservation(TransactionId id, std::string_view key,
   }
   holder.deltas.push_back(reservation.deltas);
 
-  if (is_holder) count_holder(previous->second, -1);
+  if (is_holder) count_holder(*previous, -1);
   count_holder(holder, 1);
   const LockStatus status = test_claims(holder, key, read_counter);
   if (status == LockStatus::granted) {
-    holders_.insert_or_assign(id, std::move(holder));
+    holders_[id] = std::move(holder);
   } else {
     count_holder(holder, -1);
-    if (is_holder) count_holder(previous->second, 1);
+    if (is_holder) count_holder(*previous, 1);
   }
   return status;
 }
@@ -113,10 +113,8 @@ void Escrow::invert_deltas(TransactionId id) {
 }
 
 void Escrow::remove_holder(TransactionId id) {
-  const auto holder = holders_.find(id);
-  CHECK(holder != holders_.end());
-  count_holder(holder->second, -1);
-  holders_.erase(holder);
+  count_holder(holders_.at(id), -1);
+  holders_.erase(id);
 }
 
 std::optional<std::size_t> Escrow::track_expression(const kv::LinearExpression& expression,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <boost/container/flat_map.hpp>
@@ -9,6 +8,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/id_map.h"
 #include "kv/reservation.h"
 #include "lock/lock_table.h"
 
@@ -86,7 +86,7 @@ class Escrow {
                          const CounterReader& read_counter) const;
 
   absl::InlinedVector<TrackedExpression, 1> expressions_;
-  absl::flat_hash_map<TransactionId, Holder> holders_;
+  IdMap<Holder> holders_;
 };
 
 }  // namespace interlock::lock

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
@@ -13,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/id_map.h"
 #include "lock/escrow.h"
 #include "lock/interval_tree.h"
 #include "lock/lock_table.h"
@@ -70,8 +70,8 @@ class HolderMap {
   Holder get_holder(TransactionId id) const {
     if (is_first(id)) return first_;
     if (!others_) return {};
-    const auto position = others_->holders.find(id);
-    return position == others_->holders.end() ? Holder() : position->second;
+    const Holder* holder = others_->holders.find(id);
+    return holder == nullptr ? Holder() : *holder;
   }
   bool contains(TransactionId id) const { return !get_holder(id).mode.empty(); }
 
@@ -80,17 +80,15 @@ class HolderMap {
     if (is_first(id)) return std::exchange(first_, holder);
     Holder previous;
     if (others_) {
-      if (const auto node = others_->holders.extract(id)) {
-        previous = node.mapped();
-        others_->modes.remove_mode(previous.mode);
-      }
+      previous = others_->holders.extract(id);
+      if (!previous.mode.empty()) others_->modes.remove_mode(previous.mode);
     }
     if (first_.mode.empty()) {
       first_id_ = id;
       first_ = holder;
     } else if (!holder.mode.empty()) {
       if (!others_) others_ = std::make_unique<Others>();
-      others_->holders.emplace(id, holder);
+      others_->holders[id] = holder;
       others_->modes.add_mode(holder.mode);
     }
     return previous;
@@ -107,9 +105,9 @@ class HolderMap {
   // Tests the holders, in no particular order, until `predicate` is true.
   bool has_holder(absl::FunctionRef<bool(TransactionId, const LockMode&)> predicate) const {
     if (!first_.mode.empty() && predicate(first_id_, first_.mode)) return true;
-    return others_ && std::ranges::any_of(others_->holders, [&](const auto& holder) {
-             return predicate(holder.first, holder.second.mode);
-           });
+    return others_ &&
+           std::any_of(others_->holders.begin(), others_->holders.end(),
+                       [&](const auto& holder) { return predicate(holder.id, holder.value.mode); });
   }
 
   // Returns the columns that other holders than `id` may assign.
@@ -122,7 +120,7 @@ class HolderMap {
 
  private:
   struct Others {
-    absl::flat_hash_map<TransactionId, Holder> holders;
+    IdMap<Holder> holders;
     ModeCounts modes;
   };
 

@@ -2,20 +2,20 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
 #include "base/check.h"
+#include "base/id_map.h"
 #include "base/prefetch.h"
 #include "lock/entry_index.h"
 
 namespace interlock::lock {
 namespace {
 
-using EntryList = absl::InlinedVector<LockEntry*, 8>;
+using EntryList = absl::InlinedVector<LockEntry*, 12>;
 
 // Bounds the work of find_cycle(). Timeouts break the cycles that it misses.
 constexpr std::size_t max_searched_edge_count = 512;
@@ -58,13 +58,13 @@ class LockTable::Implementation {
   explicit Implementation(CounterReader read_counter) : read_counter_(std::move(read_counter)) {}
 
   void set_priority(TransactionId id, Priority priority) {
-    Transaction& transaction = transactions_[id];
+    Transaction& transaction = find_or_create_transaction(id);
     CHECK(!transaction.waiting_entry);
     transaction.priority = priority;
   }
 
   LockStatus acquire_entry(std::string_view key, std::string_view end_key, Waiter request) {
-    Transaction& transaction = transactions_[request.transaction];
+    Transaction& transaction = find_or_create_transaction(request.transaction);
     CHECK(!transaction.waiting_entry);
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
     const LockMode held = entry.holders.get_holder(request.transaction).mode;
@@ -84,7 +84,7 @@ class LockTable::Implementation {
 
   void restore_entry(std::string_view key, std::string_view end_key, const Waiter& request) {
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
-    add_holder(entry, request, transactions_[request.transaction]);
+    add_holder(entry, request, find_or_create_transaction(request.transaction));
     if (!request.reservation) return;
     if (!entry.escrow) entry.escrow = std::make_unique<Escrow>();
     entry.escrow->restore_deltas(request.transaction, request.reservation->deltas);
@@ -124,9 +124,9 @@ class LockTable::Implementation {
   }
 
   std::vector<Wakeup> release_locks(TransactionId id) {
-    auto node = transactions_.extract(id);
-    if (!node) return {};
-    Transaction& transaction = node.mapped();
+    const std::unique_ptr<Transaction> owner = transactions_.extract(id);
+    if (!owner) return {};
+    Transaction& transaction = *owner;
     EntryList& entries = transaction.held_entries;
     total_lock_count_ -= entries.size();
     LockEntry* waiting_entry = transaction.waiting_entry;
@@ -206,8 +206,8 @@ class LockTable::Implementation {
   }
 
   Transaction* find_transaction(TransactionId id) {
-    const auto position = transactions_.find(id);
-    return position == transactions_.end() ? nullptr : &position->second;
+    const std::unique_ptr<Transaction>* found = transactions_.find(id);
+    return found == nullptr ? nullptr : found->get();
   }
 
   // Tests the waiters of `entry` that `request` may not overtake, until `predicate` is true.
@@ -252,6 +252,12 @@ class LockTable::Implementation {
   std::size_t get_total_lock_count() const { return total_lock_count_; }
 
  private:
+  Transaction& find_or_create_transaction(TransactionId id) {
+    std::unique_ptr<Transaction>& transaction = transactions_[id];
+    if (!transaction) transaction = std::make_unique<Transaction>();
+    return *transaction;
+  }
+
   // Returns the union of the transaction's locks that overlap `entry`.
   static LockMode get_overlapping_mode(const LockEntry& entry, TransactionId id,
                                        const Transaction& transaction) {
@@ -365,7 +371,7 @@ class LockTable::Implementation {
     bool has_woken_reservation = false;
     for (auto next = entry.waiters.begin(); next != entry.waiters.end();) {
       const Waiter& waiter = *next++;
-      Transaction& transaction = transactions_.at(waiter.transaction);
+      Transaction& transaction = *transactions_.at(waiter.transaction);
       const LockStatus status = try_grant(entry, waiter, transaction);
       if (status != LockStatus::waiting) {
         wakeups.push_back({waiter.transaction, status});
@@ -382,7 +388,7 @@ class LockTable::Implementation {
 
   CounterReader read_counter_;
   EntryIndex index_;
-  absl::node_hash_map<TransactionId, Transaction> transactions_;
+  IdMap<std::unique_ptr<Transaction>> transactions_;
   std::uint64_t last_sequence_ = 0;
   std::size_t total_lock_count_ = 0;
 };

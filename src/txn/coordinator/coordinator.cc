@@ -66,10 +66,10 @@ Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
       ids_(context.site, context.term) {}
 
 Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const {
-  const auto found = transactions_.find(id);
-  if (found == transactions_.end()) return nullptr;
-  prefetch_object(*found->second);
-  return found->second.get();
+  const std::unique_ptr<Transaction>* found = transactions_.find(id);
+  if (found == nullptr) return nullptr;
+  prefetch_object(**found);
+  return found->get();
 }
 
 void Coordinator::receive_gateway_request(proto::GatewayRequest request) {

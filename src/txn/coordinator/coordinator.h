@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/id_map.h"
 #include "proto/gateway.pb.h"
 #include "proto/site.pb.h"
 #include "tuner/tuner.h"
@@ -210,7 +211,7 @@ class Coordinator {
 
   IdAllocator ids_;
   AssignerClocks assigner_clocks_{context_};
-  absl::btree_map<TransactionId, std::unique_ptr<Transaction>> transactions_;
+  IdMap<std::unique_ptr<Transaction>> transactions_;
   RetryTracker retries_;
   // By session hash. A retry's operations differ once one of its tables has changed, so retries_
   // does not recognize it beside other schema changes.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstddef>
@@ -11,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/id_map.h"
 #include "base/ids.h"
 #include "base/prefetch.h"
 #include "base/time.h"
@@ -175,13 +175,11 @@ struct Branch {
   TimePoint next_inquiry_time;
 };
 
-using BranchMap = absl::btree_map<TransactionId, std::unique_ptr<Branch>>;
+using BranchMap = IdMap<std::unique_ptr<Branch>>;
 
 inline Branch* find_branch(const BranchMap& branches, TransactionId id) {
-  const auto found = branches.find(id);
-  if (found == branches.end()) return nullptr;
-  prefetch_object(*found->second);
-  return found->second.get();
+  const std::unique_ptr<Branch>* found = branches.find(id);
+  return found == nullptr ? nullptr : found->get();
 }
 
 }  // namespace interlock::txn

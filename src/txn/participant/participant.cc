@@ -519,14 +519,22 @@ void Participant::send_inquiry(Branch& branch) {
   }
 }
 
+std::vector<TransactionId> Participant::get_transaction_ids() const {
+  std::vector<TransactionId> ids;
+  for (const auto& [id, branch] : branches_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
 std::size_t Participant::get_prepared_count() const {
-  return std::ranges::count_if(
-      branches_, [](const auto& entry) { return entry.second->state == State::prepared; });
+  return std::count_if(branches_.begin(), branches_.end(),
+                       [](const auto& entry) { return entry.value->state == State::prepared; });
 }
 
 proto::TextTable Participant::get_in_doubt_rows() const {
   proto::TextTable table;
-  for (const auto& [id, branch] : branches_) {
+  for (const TransactionId id : get_transaction_ids()) {
+    const Branch* branch = find_branch(branches_, id);
     const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
     const Duration age = context_.now - branch->prepare_time;
     if (branch->state != State::prepared || sealed == nullptr || age < probe_delay) continue;

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <deque>
 #include <optional>
-#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
@@ -75,7 +74,7 @@ class Participant final : private RoundExecutor::Listener {
   const RoundExecutor& get_round_executor() const { return rounds_; }
   std::size_t get_lock_count() const { return lock_table_.get_total_lock_count(); }
   bool has_branch(TransactionId id) const { return branches_.contains(id); }
-  auto get_transaction_ids() const { return std::views::keys(branches_); }
+  std::vector<TransactionId> get_transaction_ids() const;  // In ascending order.
   std::size_t get_prepared_count() const;
   proto::TextTable get_in_doubt_rows() const;
 
