@@ -1,19 +1,23 @@
 #include "lock/entry_index.h"
 
+#include <string>
+
 #include "base/check.h"
 #include "kv/key_range.h"
 
 namespace interlock::lock {
 namespace {
 
-// Debian's Abseil has a string_view type of its own.
-absl::string_view get_key_space_prefix(std::string_view key) {
-  return absl::string_view(key.data(), key.size()).substr(0, kv::key_space_size);
+std::uint64_t get_key_space_number(std::string_view key) {
+  std::uint64_t number = 0;
+  static_assert(sizeof(number) == kv::key_space_size);
+  key.copy(reinterpret_cast<char*>(&number), sizeof(number));
+  return number;
 }
 
 // Returns whether every key in [key, end_key) has the key space prefix of `key`.
 bool is_within_key_space(std::string_view key, std::string_view end_key) {
-  std::string prefix(get_key_space_prefix(key));
+  std::string prefix(key.substr(0, kv::key_space_size));
   if (end_key.starts_with(prefix)) return true;
   // Otherwise `end_key` may be the successor of the prefix, with or without trailing zeros.
   for (auto byte = prefix.rbegin(); byte != prefix.rend(); ++byte) {
@@ -48,8 +52,9 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
   if (end_key.size() == key.size() + 1 && end_key.back() == 0 && end_key.starts_with(key)) {
     end_key = {};
   }
-  KeySpace& space = key_spaces_[get_key_space_prefix(key)];
-  const KeySpace::Target target{key, end_key, absl::HashOf(key, end_key)};
+  KeySpace& space = key_spaces_[get_key_space_number(key)];
+  const KeySpace::Target target{key, end_key,
+                                end_key.empty() ? absl::HashOf(key) : absl::HashOf(key, end_key)};
   const std::size_t earlier_count = space.entries.size();
   LockEntry& entry = **space.entries.lazy_emplace(target, [&](const auto& construct) {
     construct(std::make_unique<LockEntry>(space, key, end_key, target.hash));
@@ -69,7 +74,7 @@ void EntryIndex::erase_if_unused(LockEntry& entry) {
   if (!entry.holders.empty() || !entry.waiters.empty()) return;
   KeySpace& space = entry.key_space;
   if (space.entries.size() == 1) {
-    key_spaces_.erase(key_spaces_.find(get_key_space_prefix(entry.get_key())));
+    key_spaces_.erase(key_spaces_.find(get_key_space_number(entry.get_key())));
     return;
   }
   if (space.has_tree) space.tree.erase(entry.get_interval());

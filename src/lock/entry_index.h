@@ -4,9 +4,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
-#include <string>
 #include <string_view>
 #include <utility>
 
@@ -53,7 +53,7 @@ class EntryIndex {
   void erase_if_unused(LockEntry& entry);
 
  private:
-  absl::node_hash_map<std::string, KeySpace> key_spaces_;
+  absl::node_hash_map<std::uint64_t, KeySpace> key_spaces_;
 };
 
 // Tests the entries that overlap `entry`, itself included, in key order, until `predicate` is true.

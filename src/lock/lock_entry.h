@@ -7,12 +7,12 @@
 #include <list>
 #include <memory>
 #include <optional>
-#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "base/id_map.h"
+#include "base/inline_string.h"
 #include "lock/escrow.h"
 #include "lock/interval_tree.h"
 #include "lock/lock_table.h"
@@ -156,9 +156,12 @@ struct LockEntry {
   // An empty `end_key` makes the entry of a single key.
   LockEntry(KeySpace& space, std::string_view key, std::string_view end_key,
             std::size_t bounds_hash)
-      : key_space(space), hash(bounds_hash), key_size(key.size()), is_range(!end_key.empty()) {
-    bounds.reserve(key.size() + end_key.size() + 1);
-    bounds.append(key).append(is_range ? end_key : std::string_view("\0", 1));
+      : key_space(space),
+        hash(bounds_hash),
+        bounds(key),
+        key_size(key.size()),
+        is_range(!end_key.empty()) {
+    bounds.append(is_range ? end_key : std::string_view("\0", 1));
   }
 
   std::string_view get_key() const { return std::string_view(bounds).substr(0, key_size); }
@@ -166,11 +169,13 @@ struct LockEntry {
     return is_range ? std::string_view(bounds).substr(key_size) : std::string_view();
   }
   // The interval of a single key ends at its successor, the key followed by a zero byte.
-  Interval get_interval() const { return {get_key(), is_range ? get_end_key() : bounds}; }
+  Interval get_interval() const {
+    return {get_key(), is_range ? get_end_key() : std::string_view(bounds)};
+  }
 
   KeySpace& key_space;
-  std::size_t hash;    // Of the key and the end key.
-  std::string bounds;  // The key, followed by the end key or a zero byte.
+  std::size_t hash;  // Of the key and the end key.
+  InlineKey bounds;  // The key, followed by the end key or a zero byte.
   std::size_t key_size;
   bool is_range;
   bool is_marked = false;  // Scratch space for visiting each entry once.

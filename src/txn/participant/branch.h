@@ -101,7 +101,7 @@ struct RoundProgress {
   bool is_part_predicted = false;  // It has only an earlier attempt's locks, which may be skipped.
   TimePoint deadline;
   std::vector<proto::Lock> owned_locks;  // Those of `steps` that `part` does not declare.
-  absl::InlinedVector<LockStep, 4> steps;
+  absl::InlinedVector<LockStep, 12> steps;
   std::size_t next_step = 0;
   // For a part that may be declined: the rows in its ranges, and whether the next step's count.
   std::size_t counted_row_count = 0;
@@ -110,7 +110,7 @@ struct RoundProgress {
   bool has_stalled = false;  // The wait has lasted max_priority_timeout_with_locks.
   bool is_deadlock_victim = false;
   std::uint32_t differing_result_number = 0;                         // As in proto::ExecuteReply.
-  absl::InlinedVector<PlannedReservation, 2> declared_reservations;  // By operation.
+  absl::InlinedVector<PlannedReservation, 4> declared_reservations;  // By operation.
   // A run of the next operation that waits for its missing locks.
   std::unique_ptr<OperationRun> unvalidated_run;
   std::uint32_t earlier_lock_wait_count = 0;  // That of `result` when this run ended.
@@ -154,7 +154,7 @@ struct Branch {
   std::unique_ptr<RoundProgress> round;
   std::shared_ptr<Workspace> workspace;  // Null once the writes are sealed.
   kv::SealedWrites home_writes;  // At the home site, after the last round. Other sites log theirs.
-  absl::InlinedVector<std::string, 4> version_keys;
+  absl::InlinedVector<InlineString<24>, 4> version_keys;
   WriteCharge write_charge;
   std::vector<UpgradeCandidate> upgrade_candidates;
   std::vector<std::string> claimed_keys;  // Some rows that it has locked with SKIP LOCKED.

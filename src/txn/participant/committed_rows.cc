@@ -2,17 +2,16 @@
 
 #include <algorithm>
 
-#include "base/ascii.h"
 #include "base/check.h"
 #include "kv/write_batch.h"
 
 namespace interlock::txn {
 
 bool CommittedRows::read_row(std::string_view key, std::string& row) const {
-  const auto found = unapplied_rows_.find(to_absl(key));
-  if (found == unapplied_rows_.end()) return store_.read_row(key, row);
-  if (found->second.row) row = *found->second.row;
-  return found->second.row.has_value();
+  const auto slot = last_writes_.find(HashedKey{key, absl::HashOf(key)});
+  if (slot == last_writes_.end()) return store_.read_row(key, row);
+  if (slot->write->row) row = *slot->write->row;
+  return slot->write->row.has_value();
 }
 
 void CommittedRows::add_writes(std::string_view batch, std::uint64_t record_number) {
@@ -26,18 +25,17 @@ void CommittedRows::add_writes(std::string_view batch, std::uint64_t record_numb
 
 void CommittedRows::add_row(std::string_view key, std::optional<std::string_view> row,
                             kv::ColumnMask changed_columns, std::uint64_t record_number) {
-  writes_.push_back({record_number, std::string(key), changed_columns});
-  UnappliedRow& entry = unapplied_rows_[writes_.back().key];
-  entry.record_number = record_number;
-  entry.row = row;
+  const HashedKey hashed{key, absl::HashOf(key)};
+  UnappliedWrite& write = writes_.emplace_back(
+      UnappliedWrite{record_number, hashed.hash, changed_columns, InlineKey(key)});
+  if (row) write.row.emplace(*row);
+  last_writes_.lazy_emplace(hashed, [&](const auto& construct) { construct(Slot{&write}); })
+      ->write = &write;
 }
 
 void CommittedRows::remove_applied_writes(std::uint64_t record_number) {
   while (!writes_.empty() && writes_.front().record_number <= record_number) {
-    const auto found = unapplied_rows_.find(writes_.front().key);
-    if (found != unapplied_rows_.end() && found->second.record_number <= record_number) {
-      unapplied_rows_.erase(found);
-    }
+    last_writes_.erase(Slot{&writes_.front()});  // Unless the key has a later write.
     writes_.pop_front();
   }
 }

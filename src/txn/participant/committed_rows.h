@@ -1,13 +1,15 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <boost/container/deque.hpp>
+#include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/inline_string.h"
 #include "kv/row_store.h"
 #include "txn/participant/held_locks.h"
 
@@ -36,20 +38,41 @@ class CommittedRows {
   const kv::RowReader& get_store() const { return store_; }
 
  private:
-  struct UnappliedRow {
-    std::optional<std::string> row;
-    std::uint64_t record_number = 0;
-  };
-
   struct UnappliedWrite {
     std::uint64_t record_number;
-    std::string key;
+    std::size_t key_hash;
     kv::ColumnMask changed_columns;
+    InlineKey key;
+    std::optional<InlineString<88>> row;
+  };
+
+  struct HashedKey {
+    std::string_view key;
+    std::size_t hash;
+  };
+  // The last write of a key.
+  struct Slot {
+    mutable const UnappliedWrite* write;
+  };
+  struct SlotHash {
+    using is_transparent = void;
+    std::size_t operator()(const HashedKey& key) const { return key.hash; }
+    std::size_t operator()(const Slot& slot) const { return slot.write->key_hash; }
+  };
+  struct SlotEqual {
+    using is_transparent = void;
+    bool operator()(const Slot& slot, const HashedKey& key) const {
+      return slot.write->key == key.key;
+    }
+    bool operator()(const Slot& left, const Slot& right) const { return left.write == right.write; }
   };
 
   const kv::RowReader& store_;
-  absl::flat_hash_map<std::string, UnappliedRow> unapplied_rows_;
-  std::deque<UnappliedWrite> writes_;  // In the order of their records.
+  absl::flat_hash_set<Slot, SlotHash, SlotEqual> last_writes_;
+  // In the order of their records.
+  boost::container::deque<UnappliedWrite, void,
+                          boost::container::deque_options_t<boost::container::block_size<64>>>
+      writes_;
 };
 
 }  // namespace interlock::txn

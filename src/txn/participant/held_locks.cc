@@ -29,10 +29,24 @@ void widen_range(proto::Lock& range, std::size_t suffix_size) {
 
 }  // namespace
 
+const kv::Access* HeldLocks::find_key(std::string_view key) const {
+  for (const KeyLock& lock : first_keys_) {
+    if (lock.key == key) return &lock.access;
+  }
+  if (later_keys_.empty()) return nullptr;
+  const auto found = later_keys_.find(to_absl(key));
+  return found == later_keys_.end() ? nullptr : &found->second;
+}
+
 void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Access access) {
   if (end_key.empty()) {
-    kv::Access& held = keys_[to_absl(key)];
-    held |= access;
+    if (auto* held = const_cast<kv::Access*>(find_key(key))) {
+      *held |= access;
+    } else if (first_keys_.size() < max_first_key_count) {
+      first_keys_.push_back({InlineKey(key), access});
+    } else {
+      later_keys_.emplace(key, access);
+    }
   } else {
     ++range_count_;
     const auto found = std::ranges::find(ranges_, access, &Ranges::access);
@@ -42,7 +56,7 @@ void HeldLocks::add_lock(std::string_view key, std::string_view end_key, kv::Acc
 }
 
 void HeldLocks::remove_assignments(std::string_view key, std::string_view end_key) {
-  if (const auto found = keys_.find(to_absl(key)); found != keys_.end()) found->second.assigns = {};
+  if (auto* held = const_cast<kv::Access*>(find_key(key))) held->assigns = {};
   for (auto& [access, ranges] : ranges_) {
     if (!access.covers(kv::Access::for_update) &&
         (end_key.empty() ? ranges.contains_key(key) : ranges.contains_range(key, end_key))) {
@@ -52,8 +66,8 @@ void HeldLocks::remove_assignments(std::string_view key, std::string_view end_ke
 }
 
 kv::Access HeldLocks::get_access(std::string_view key) const {
-  const auto found = keys_.find(to_absl(key));
-  kv::Access held = found == keys_.end() ? kv::Access() : found->second;
+  const kv::Access* found = find_key(key);
+  kv::Access held = found == nullptr ? kv::Access() : *found;
   for (const auto& [access, ranges] : ranges_) {
     if (!held.covers(access) && ranges.contains_key(key)) held |= access;
   }

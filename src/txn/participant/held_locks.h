@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstddef>
@@ -8,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/inline_string.h"
 #include "kv/key_range.h"
 #include "kv/operation_executor.h"
 #include "proto/operation.pb.h"
@@ -34,7 +36,7 @@ class HeldLocks {
   }
   bool covers_range(std::string_view begin, std::string_view end, kv::Access access) const;
 
-  std::size_t size() const { return keys_.size() + range_count_; }
+  std::size_t size() const { return first_keys_.size() + later_keys_.size() + range_count_; }
 
  private:
   struct Ranges {
@@ -42,7 +44,17 @@ class HeldLocks {
     RangeSet ranges;
   };
 
-  absl::flat_hash_map<std::string, kv::Access> keys_;
+  struct KeyLock {
+    InlineKey key;
+    kv::Access access;
+  };
+
+  static constexpr std::size_t max_first_key_count = 10;
+
+  const kv::Access* find_key(std::string_view key) const;
+
+  absl::InlinedVector<KeyLock, max_first_key_count> first_keys_;
+  absl::flat_hash_map<std::string, kv::Access> later_keys_;
   std::vector<Ranges> ranges_;  // One element for each kind of access, of which there are few.
   std::size_t range_count_ = 0;
 };

@@ -76,12 +76,13 @@ void plan_declared_locks(Branch& branch) {
   for (int index = 0; index < std::ssize(operations); ++index) {
     const kv::OperationView& operation = operations[index];
     for (const kv::VersionCheckView& check : operation.version_checks) {
-      if (std::ranges::find(branch.version_keys, check.key) != branch.version_keys.end()) continue;
+      if (std::count(branch.version_keys.begin(), branch.version_keys.end(), check.key) != 0)
+        continue;
       round.steps.push_back({{check.key, {}, LockMode::shared, true}, index});
     }
     if (operation.reservation && reservation_count++ < max_reservation_count) {
       round.declared_reservations.push_back(
-          {std::string(operation.reservation->key), operation.reservation->changes, index});
+          {InlineKey(operation.reservation->key), operation.reservation->changes, index});
     }
     // An escalation, here or by the gateway, would include skipped rows. The run finds its locks.
     if (branch.workspace->has_claimed_rows && !operation.arguments.empty() &&

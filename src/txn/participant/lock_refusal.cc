@@ -52,8 +52,9 @@ void await_writers(Branch& branch, const OperationRun& run, const BranchMap& bra
   std::vector<std::pair<TimePoint, TransactionId>> writers;
   for (const auto& [id, other] : branches) {
     if (may_be_acknowledged(other.get(), context) &&
-        std::ranges::find_first_of(checks, other->version_keys, {}, &kv::VersionCheckView::key) !=
-            checks.end()) {
+        std::ranges::any_of(checks, [&keys = other->version_keys](const auto& check) {
+          return std::count(keys.begin(), keys.end(), check.key) != 0;
+        })) {
       writers.emplace_back(other->prepare_time, id);
     }
   }

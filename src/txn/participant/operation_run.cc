@@ -28,17 +28,19 @@ class View final : public kv::TransactionView {
  public:
   // `inline_rows` is null on a worker thread, where `budget` does not apply.
   View(const kv::OperationView& operation, const Workspace& workspace, const kv::RowReader& store,
-       const CommittedRows* inline_rows, kv::OperationExecutor& executor, kv::Work budget = {})
+       const CommittedRows* inline_rows, kv::OperationExecutor& executor, OperationRun& run,
+       kv::Work budget = {})
       : operation_(operation),
         workspace_(workspace),
         store_(store),
         inline_rows_(inline_rows),
         executor_(executor),
-        budget_(budget) {}
+        budget_(budget),
+        run_(run) {}
 
   kv::Work get_charged_work() const { return charged_work_; }
 
-  OperationRun run_operation() {
+  void run_operation() {
     if (const auto* tracker = inline_rows_ == nullptr ? store_.get_write_tracker() : nullptr) {
       run_.initial_batch_count = tracker->get_batch_count();
     }
@@ -66,7 +68,6 @@ class View final : public kv::TransactionView {
     }
     // Frees the rows of a discarded run on this thread.
     if (run_.error || (run_.has_missing_locks() && !run_.can_be_validated)) run_.writes = {};
-    return std::move(run_);
   }
 
   void charge_work(kv::Work work) override {
@@ -206,7 +207,7 @@ class View final : public kv::TransactionView {
             .intersects(reservation.get_access().get_reserved_columns())) {
       return false;
     }
-    run_.reservations.push_back({std::string(key), reservation});
+    run_.reservations.push_back({InlineKey(key), reservation});
     run_.writes.add_update(key, reservation.encode_update());
     return true;
   }
@@ -461,7 +462,7 @@ class View final : public kv::TransactionView {
   kv::Work charged_work_{};
   std::size_t unlocked_read_bytes_ = 0;
   kv::KeyRange empty_store_range_;  // Locked, and without committed rows.
-  OperationRun run_;
+  OperationRun& run_;
 };
 
 }  // namespace
@@ -499,16 +500,19 @@ bool are_reads_current(const OperationRun& run, const HeldLocks& locks, const Co
 OperationRun run_operation_inline(const kv::OperationView& operation, const Workspace& workspace,
                                   const CommittedRows& rows, kv::OperationExecutor& executor,
                                   kv::Work& turn_budget) {
-  View view(operation, workspace, rows.get_store(), &rows, executor,
+  OperationRun run;
+  View view(operation, workspace, rows.get_store(), &rows, executor, run,
             std::min(turn_budget, max_inline_work_per_run));
-  OperationRun run = view.run_operation();
+  view.run_operation();
   turn_budget -= view.get_charged_work();
   return run;
 }
 
 OperationRun run_operation_on_store(const kv::OperationView& operation, const Workspace& workspace,
                                     const kv::RowReader& store, kv::OperationExecutor& executor) {
-  return View(operation, workspace, store, nullptr, executor).run_operation();
+  OperationRun run;
+  View(operation, workspace, store, nullptr, executor, run).run_operation();
+  return run;
 }
 
 }  // namespace interlock::txn

@@ -29,13 +29,13 @@ using KeySet = absl::btree_set<std::string, std::less<>>;
 // replica thread touches only `is_aborted`.
 struct Workspace {
   // `later` has the writes of `operation`.
-  void merge_writes(WriteBuffer later, const kv::OperationView& operation) {
+  void merge_writes(WriteBuffer&& later, const kv::OperationView& operation) {
     undo_log.record_merge(writes, later);
     history.record_merge(writes, later, operation);
     writes.merge_buffer(std::move(later));
   }
   // A granted reservation on `key` takes effect.
-  void record_reservation(const std::string& key) {
+  void record_reservation(std::string_view key) {
     undo_log.record_reservation(key);
     ++reservation_count;
   }
@@ -71,7 +71,7 @@ struct UnlockedRead {
 
 // A reservation that a round requests from the lock table.
 struct PlannedReservation {
-  std::string key;
+  InlineKey key;
   kv::Reservation reservation;
   int operation_index = 0;
   bool is_granted = false;  // And it has neither taken effect nor been revoked.

@@ -7,6 +7,7 @@
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "kv/text_table.h"
+#include "kv/wire_format.h"
 #include "kv/write_batch.h"
 #include "txn/errors.h"
 #include "txn/participant/lock_report.h"
@@ -33,11 +34,6 @@ bool allows_early_release(std::string_view writes) {
     erases_range = erases_range || write.kind == kv::WriteKind::erase_range;
   });
   return !erases_range;
-}
-
-const proto::LoggedLocks& parse_locks(const kv::SealedWrites& sealed, proto::LoggedLocks& locks) {
-  CHECK(parse_message(sealed.locks, locks));
-  return locks;
 }
 
 bool is_admitted(const proto::Execute& request, kv::RecoveryState state, SiteId site) {
@@ -85,7 +81,8 @@ void Participant::restore_prepared(const std::vector<TransactionId>& ids) {
 
 void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
   const kv::SealedWrites& sealed = *context_.log.find_prepared_writes(id);
-  const proto::LoggedLocks& locks = parse_locks(sealed, scratch_locks_);
+  proto::LoggedLocks locks;
+  CHECK(parse_message(sealed.locks, locks));
   Branch& branch = *(branches_[id] = std::make_unique<Branch>());
   branch.id = id;
   branch.state = State::prepared;
@@ -96,7 +93,7 @@ void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
     context_.catalog.record_prepare(id, *version);
   for (const std::string& key : locks.version_keys()) {
     lock_table_.restore_lock(id, {key, {}, lock::LockMode::shared, true});
-    branch.version_keys.push_back(key);
+    branch.version_keys.emplace_back(key);
   }
   visit_write_locks(sealed.writes, max_lock_count,
                     [&](std::string_view key, std::string_view end_key) {
@@ -194,10 +191,12 @@ void Participant::send_abort_to_participants(const Branch& branch) {
 
 kv::SealedWrites Participant::seal_writes(Branch& branch) {
   const std::shared_ptr<Workspace> workspace = std::move(branch.workspace);
-  scratch_locks_.Clear();
-  std::string writes = workspace->writes.take_write_batch();
-  for (const std::string& key : branch.version_keys) scratch_locks_.add_version_keys(key);
-  return {std::move(writes), serialize_message(scratch_locks_)};
+  kv::SealedWrites sealed{workspace->writes.take_write_batch()};
+  constexpr std::size_t typical_version_key_bytes = 20;
+  sealed.locks.reserve(typical_version_key_bytes * branch.version_keys.size());
+  for (const std::string_view key : branch.version_keys)
+    kv::append_bytes_field(sealed.locks, proto::LoggedLocks::kVersionKeysFieldNumber, key);
+  return sealed;
 }
 
 void Participant::prepare_branch(Branch& branch) {
@@ -384,12 +383,13 @@ void Participant::acknowledge_commit(TransactionId id) {
 // Applies the updates of `sealed` to the leader's rows, and returns the results as a write batch
 // for the next record. Only the leader decides which assignment wins: other replicas store its
 // rows.
-std::string Participant::commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
-                                        LogicalTime timestamp) {
+const std::string& Participant::commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
+                                               LogicalTime timestamp) {
   // Otherwise it has always excluded the other assigners of its columns.
   const bool may_share_columns = branch.has_blind_assignments || branch.has_lost_locks;
   const std::string converted = kv::convert_reservations(sealed.locks);
-  std::string batch;
+  std::string& batch = scratch_batch_;
+  batch.clear();
   std::string& row = scratch_updated_row_;
   const auto commit_update = [&](const kv::Write& update) {
     const kv::ChangedColumns changed = kv::get_changed_columns(update.value);
@@ -418,7 +418,7 @@ std::string Participant::begin_home_commit(TransactionId id, LogicalTime timesta
   kv::SealedWrites sealed = std::move(branch->home_writes);
   if (const auto version = executor_.find_catalog_version(sealed.writes))
     context_.catalog.record_commit(*version);
-  if (const std::string rows = commit_updates(*branch, sealed, timestamp); !rows.empty()) {
+  if (const std::string& rows = commit_updates(*branch, sealed, timestamp); !rows.empty()) {
     sealed.writes.insert(kv::get_leading_updates(sealed.writes).size(), rows);
     lock_table_.begin_commit(id);
   }

@@ -95,8 +95,8 @@ class Participant final : private RoundExecutor::Listener {
 
   void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp);
   void acknowledge_commit(TransactionId id);
-  std::string commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
-                             LogicalTime timestamp);
+  const std::string& commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
+                                    LogicalTime timestamp);
   void end_branch(Branch& branch);
 
   void downgrade_additive_locks(Branch& branch);
@@ -112,9 +112,9 @@ class Participant final : private RoundExecutor::Listener {
   AssignerTracker assigners_;
   std::string scratch_row_;
   std::string scratch_updated_row_;
+  std::string scratch_batch_;
   // Until the next sweep it takes no reservation, which only costs an exclusive lock.
   std::optional<std::string> oversized_row_key_;
-  proto::LoggedLocks scratch_locks_;                // Reused, with its allocations.
   std::vector<DuplicateFilter> duplicate_filters_;  // By home site.
   std::vector<Term> recovery_terms_;                // By home site.
   struct RecentDecision {

@@ -70,7 +70,7 @@ bool confirm_run_reservations(Branch& branch, lock::LockTable& lock_table, Wakeu
   OperationRun& run = *branch.round->reserving_run;
   const bool is_confirmed = std::ranges::all_of(run.reservations, &PlannedReservation::is_granted);
   for (PlannedReservation& planned : run.reservations) {
-    if (!planned.is_granted) branch.workspace->refused_keys.insert(planned.key);
+    if (!planned.is_granted) branch.workspace->refused_keys.emplace(planned.key);
     if (is_confirmed && !run.error) {
       branch.workspace->record_reservation(planned.key);
     } else {

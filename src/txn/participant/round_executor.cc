@@ -696,7 +696,7 @@ void RoundExecutor::resume_delayed_rounds() {
   }
 }
 
-bool RoundExecutor::accept_run(Branch& branch, OperationRun run) {
+bool RoundExecutor::accept_run(Branch& branch, OperationRun&& run) {
   RoundProgress& round = *branch.round;
   if (run.needs_pending_rows) {
     await_writers(branch, run, branches_, context_);

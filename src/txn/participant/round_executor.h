@@ -105,7 +105,7 @@ class RoundExecutor {
   // These return false if the round must not continue now: it waits, or it has been aborted.
   bool acquire_locks(Branch& branch);
   bool run_next_operation(Branch& branch);
-  bool accept_run(Branch& branch, OperationRun run);
+  bool accept_run(Branch& branch, OperationRun&& run);
 
   // Returns false if the round has been declined, or is suspended.
   bool check_small_read(Branch& branch);

@@ -59,10 +59,10 @@ std::vector<std::string> UndoLog::begin_part(const kv::PartView& part, WriteBuff
 
 void UndoLog::undo_entry(Entry& entry, WriteBuffer& writes) {
   writes.rows_.erase(entry.key);
-  writes.updates_.erase(entry.key);
+  writes.erase_update(entry.key);
   auto& [has_row, row, update] = entry.state;
   if (has_row) writes.rows_.emplace(entry.key, std::move(row));
-  if (!update.empty()) writes.updates_.emplace(entry.key, std::move(update));
+  if (!update.empty()) writes.updates_.emplace(InlineKey(entry.key), std::move(update));
 }
 
 void UndoLog::record_merge(const WriteBuffer& writes, const WriteBuffer& later) {
@@ -71,12 +71,12 @@ void UndoLog::record_merge(const WriteBuffer& writes, const WriteBuffer& later) 
   for (const auto& [key, update] : later.updates_) record_write(writes, key);
 }
 
-void UndoLog::record_write(const WriteBuffer& writes, const std::string& key) {
-  if (!marks_.empty()) entries_.push_back({key, writes.copy_state(key)});
+void UndoLog::record_write(const WriteBuffer& writes, std::string_view key) {
+  if (!marks_.empty()) entries_.push_back({std::string(key), writes.copy_state(key)});
 }
 
-void UndoLog::record_reservation(const std::string& key) {
-  if (!marks_.empty()) reserved_keys_.push_back(key);
+void UndoLog::record_reservation(std::string_view key) {
+  if (!marks_.empty()) reserved_keys_.emplace_back(key);
 }
 
 }  // namespace interlock::txn

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "kv/operation_view.h"
@@ -24,8 +25,8 @@ class UndoLog {
 
   // Call these before the corresponding changes to `writes`.
   void record_merge(const WriteBuffer& writes, const WriteBuffer& later);
-  void record_write(const WriteBuffer& writes, const std::string& key);
-  void record_reservation(const std::string& key);
+  void record_write(const WriteBuffer& writes, std::string_view key);
+  void record_reservation(std::string_view key);
 
  private:
   struct Entry {

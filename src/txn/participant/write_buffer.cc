@@ -10,12 +10,16 @@ namespace interlock::txn {
 void WriteBuffer::set_row(std::string_view key, std::optional<std::string> row) {
   byte_count_ += key.size() + (row ? row->size() : 0);
   rows_.insert_or_assign(rows_.end(), std::string(key), std::move(row));
-  if (!updates_.empty()) updates_.erase(key);
+  erase_update(key);
+}
+
+void WriteBuffer::erase_update(std::string_view key) {
+  if (const auto update = updates_.find(key); update != updates_.end()) updates_.erase(update);
 }
 
 void WriteBuffer::add_update(std::string_view key, std::string update) {
   byte_count_ += key.size() + update.size();
-  std::string& merged = updates_[std::string(key)];
+  std::string& merged = updates_[InlineKey(key)];
   merged = merged.empty() ? std::move(update) : kv::merge_updates(merged, update);
 }
 
@@ -35,19 +39,17 @@ kv::ColumnMask WriteBuffer::get_assigned_columns(std::string_view key) const {
 bool WriteBuffer::has_write(std::string_view key, std::string_view end_key) const {
   const auto has_key = [&](const auto& map) {
     const auto next = map.lower_bound(key);
-    return next != map.end() && (next->first == key || next->first < end_key);
+    return next != map.end() && (next->first == key || std::string_view(next->first) < end_key);
   };
   return has_key(rows_) || has_key(updates_);
 }
 
-void WriteBuffer::merge_buffer(WriteBuffer later) {
+void WriteBuffer::merge_buffer(WriteBuffer&& later) {
   const std::size_t byte_count = byte_count_ + later.byte_count_;
   if (!updates_.empty()) {
-    for (const auto& [key, row] : later.rows_) updates_.erase(key);
-    for (auto& [key, update] : later.updates_) add_update(key, std::move(update));
-  } else {
-    updates_ = std::move(later.updates_);
+    for (const auto& [key, row] : later.rows_) erase_update(key);
   }
+  for (auto& [key, update] : later.updates_) add_update(key, std::move(update));
   if (rows_.empty()) {
     rows_ = std::move(later.rows_);
   } else {
@@ -61,9 +63,10 @@ void WriteBuffer::merge_buffer(WriteBuffer later) {
 void WriteBuffer::encode_writes() {
   if (encoded_writes_.empty())
     encoded_writes_.reserve(byte_count_ + 4 * (rows_.size() + updates_.size()));
-  for (const auto& [key, update] : std::exchange(updates_, {})) {
+  for (const auto& [key, update] : updates_) {
     kv::append_write(encoded_writes_, {kv::WriteKind::update, key, update});
   }
+  updates_.clear();
   for (const auto& [key, row] : std::exchange(rows_, {})) {
     kv::append_write(encoded_writes_, row ? kv::Write{kv::WriteKind::put, key, *row}
                                           : kv::Write{kv::WriteKind::erase, key, {}});

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <cstddef>
 #include <functional>
 #include <optional>
@@ -9,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/inline_string.h"
 #include "kv/column_mask.h"
 #include "kv/key_range.h"
 
@@ -20,7 +23,8 @@ class WriteBuffer {
   // Whole rows. nullopt is an erased row.
   using RowMap = absl::btree_map<std::string, std::optional<std::string>, std::less<>>;
   // Changes to some columns of committed rows (kv/column_update.h). No key is also in the RowMap.
-  using UpdateMap = absl::btree_map<std::string, std::string, std::less<>>;
+  // There are few: a large transaction writes whole rows.
+  using UpdateMap = boost::container::small_flat_map<InlineKey, std::string, 4, BytesLess>;
 
   // What the buffer has for one key: a row, an update or nothing.
   struct KeyState {
@@ -35,7 +39,7 @@ class WriteBuffer {
   void drop_range(const kv::KeyRange& range) { dropped_ranges_.push_back(range); }
 
   // Applies `later` on top of this buffer.
-  void merge_buffer(WriteBuffer later);
+  void merge_buffer(WriteBuffer&& later);
 
   const RowMap& get_rows() const { return rows_; }
   const UpdateMap& get_updates() const { return updates_; }
@@ -67,6 +71,8 @@ class WriteBuffer {
 
  private:
   friend class UndoLog;
+
+  void erase_update(std::string_view key);
 
   RowMap rows_;
   UpdateMap updates_;

@@ -11,11 +11,11 @@ void WriteHistory::record_merge(const WriteBuffer& writes, const WriteBuffer& la
   for (const auto& [key, update] : later.get_updates()) record_write(writes, key, operation);
 }
 
-void WriteHistory::record_write(const WriteBuffer& writes, const std::string& key,
+void WriteHistory::record_write(const WriteBuffer& writes, std::string_view key,
                                 const kv::OperationView& operation) {
   const std::uint64_t statement_number = operation.statement_number;
   if (statement_number == 0) return;
-  auto& versions = versions_[key];
+  auto& versions = versions_[std::string(key)];
   if (!versions.empty() && versions.back().statement_number >= statement_number) return;
   const WriteBuffer::KeyState& state =
       versions.emplace_back(Version{statement_number, writes.copy_state(key)}).state;

@@ -25,7 +25,7 @@ class WriteHistory {
   // Call these before the corresponding changes to `writes`, which `operation` makes.
   void record_merge(const WriteBuffer& writes, const WriteBuffer& later,
                     const kv::OperationView& operation);
-  void record_write(const WriteBuffer& writes, const std::string& key,
+  void record_write(const WriteBuffer& writes, std::string_view key,
                     const kv::OperationView& operation);
 
   // Returns the state of `key` when the statement `read_statement_number` began. Returns null if
