@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -42,6 +43,12 @@ class RowReader {
       const bool is_present = read_row(key, row);
       if (!visitor(key, is_present ? std::optional<std::string_view>(row) : std::nullopt)) return;
     }
+  }
+  // Loads the cached rows of `keys` into the processor's cache. Unless `is_cached` is empty, it
+  // sets each element to whether a read of that key would need no file. Only a hint.
+  virtual void prefetch_rows(std::span<const std::string_view> /*keys*/,
+                             std::span<bool> is_cached) const {
+    std::ranges::fill(is_cached, false);
   }
   // True if reads of uncached rows currently take too long for the replica thread. A read on
   // another thread caches its row. Only a hint; called on the replica thread.

@@ -70,6 +70,12 @@ LockEntry& EntryIndex::find_or_create_entry(std::string_view key, std::string_vi
   return entry;
 }
 
+void EntryIndex::prefetch_key(std::string_view key) const {
+  const auto space = key_spaces_.find(get_key_space_number(key));
+  if (space != key_spaces_.end())
+    space->second.entries.prefetch(KeySpace::Target{.hash = absl::HashOf(key)});
+}
+
 void EntryIndex::erase_if_unused(LockEntry& entry) {
   if (!entry.holders.empty() || !entry.waiters.empty()) return;
   KeySpace& space = entry.key_space;

@@ -52,6 +52,12 @@ class EntryIndex {
   // Destroys `entry` if it has neither holders nor waiters.
   void erase_if_unused(LockEntry& entry);
 
+  // These load the part of the hash table that has the entry.
+  void prefetch_key(std::string_view key) const;
+  static void prefetch_slot(const LockEntry& entry) {
+    entry.key_space.entries.prefetch(KeySpace::Target{.hash = entry.hash});
+  }
+
  private:
   absl::node_hash_map<std::uint64_t, KeySpace> key_spaces_;
 };

@@ -75,6 +75,10 @@ class HolderMap {
   }
   bool contains(TransactionId id) const { return !get_holder(id).mode.empty(); }
 
+  void prefetch_holder(TransactionId id) const {
+    if (others_) others_->holders.prefetch_slot(id);
+  }
+
   // An empty mode removes `id`. Returns what it held before.
   Holder exchange_holder(TransactionId id, const Holder& holder) {
     if (is_first(id)) return std::exchange(first_, holder);

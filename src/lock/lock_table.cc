@@ -17,6 +17,7 @@ namespace {
 
 using EntryList = absl::InlinedVector<LockEntry*, 12>;
 
+constexpr std::ptrdiff_t max_prefetched_entry_count = 32;
 // Bounds the work of find_cycle(). Timeouts break the cycles that it misses.
 constexpr std::size_t max_searched_edge_count = 512;
 
@@ -247,6 +248,25 @@ class LockTable::Implementation {
     return transaction.held_entries.size() > max_searched_edge_count ||
            has_other_waiter(transaction.waiting_entry) ||
            std::ranges::any_of(transaction.held_entries, has_other_waiter);
+  }
+
+  void prefetch_key(std::string_view key) const { index_.prefetch_key(key); }
+
+  void prefetch_locks(TransactionId id, int depth) {
+    if (depth == 0) return transactions_.prefetch_slot(id);
+    const Transaction* transaction = find_transaction(id);
+    if (transaction == nullptr) return;
+    if (depth == 1) return prefetch_object(*transaction);
+    for (const LockEntry* entry :
+         transaction->held_entries | std::views::take(max_prefetched_entry_count)) {
+      if (depth == 2) {
+        prefetch_object(*entry);
+        continue;
+      }
+      entry->holders.prefetch_holder(id);
+      if (entry->escrow) prefetch_object(*entry->escrow);
+      EntryIndex::prefetch_slot(*entry);
+    }
   }
 
   std::size_t get_total_lock_count() const { return total_lock_count_; }
@@ -564,6 +584,12 @@ std::vector<TransactionId> LockTable::find_cycle(TransactionId waiter) const {
     }
   }
   return {};
+}
+
+void LockTable::prefetch_key(std::string_view key) const { implementation_->prefetch_key(key); }
+
+void LockTable::prefetch_locks(TransactionId id, int depth) const {
+  implementation_->prefetch_locks(id, depth);
 }
 
 std::optional<LockRequest> LockTable::get_waiting_request(TransactionId id) const {

@@ -138,6 +138,11 @@ class LockTable {
   bool visit_concurrent_assigners(TransactionId transaction,
                                   absl::FunctionRef<bool(TransactionId)> visitor) const;
 
+  // These load memory for later calls; see base/prefetch.h. The first two depths of
+  // prefetch_locks() are the transaction's own state, and the next two are its locks.
+  void prefetch_key(std::string_view key) const;
+  void prefetch_locks(TransactionId id, int depth) const;
+
   std::optional<LockRequest> get_waiting_request(TransactionId transaction) const;
   // Returns one element for each key or range, in order of first acquisition.
   std::vector<LockRequest> get_held_locks(TransactionId transaction) const;

@@ -181,6 +181,8 @@ void Leader::dispatch_message(SiteId source, proto::SiteMessage& message) {
   const auto is_from_home = [&](const auto& body) {
     return get_home_site(TransactionId{body.transaction_id()}) == source;
   };
+  participant_.prefetch_decisions(message);
+  coordinator_.prefetch_replies(message);
   participant_.receive_watermark(source, message.term(), message.watermark());
   for (const proto::Decision& decision : message.decisions()) receive_decision(source, decision);
   if (message.lists_earlier_commits()) participant_.abort_earlier_terms(source, message.term());

@@ -7,6 +7,7 @@
 #include <shared_mutex>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "kv/query_meter.h"
 #include "storage/rows/batch_layer.h"
 
@@ -57,6 +58,14 @@ LayerStack::LayerStack(std::shared_ptr<Database> database, std::size_t memory_by
       version_(std::make_shared<Version>(Version{std::move(database), {active_buffer_}})) {}
 
 bool LayerStack::read_row(std::string_view key, std::string& row) {
+  {
+    // Sharing the version would cost as much as this lookup.
+    Lookup lookup(key);
+    const std::shared_lock lock(mutex_);
+    active_buffer_->find_rows({&lookup, 1});
+    if (lookup.row) row = *lookup.row;
+    if (lookup.is_resolved) return lookup.row.has_value();
+  }
   bool is_present = false;
   read_rows({&key, 1}, [&](std::string_view, std::optional<std::string_view> found_row) {
     is_present = found_row.has_value();
@@ -102,6 +111,19 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
   if (miss_count == 0) return;
   read_load_.record_read(start_time);
   cache_rows(*version, std::span(misses).first(cached_count), start_time);
+}
+
+void LayerStack::prefetch_rows(std::span<const std::string_view> keys,
+                               std::span<bool> is_cached) const {
+  absl::InlinedVector<Lookup, 64> lookups(keys.begin(), keys.end());
+  const std::shared_lock lock(mutex_);
+  for (const auto& layer : version_->layers | std::views::take(1 + cached_buffer_count)) {
+    if (layer->is_cache()) layer->find_rows(lookups);
+  }
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    prefetch_bytes(lookups[index].row.value_or(""));
+    if (!is_cached.empty()) is_cached[index] = lookups[index].is_resolved;
+  }
 }
 
 void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor) {
@@ -158,7 +180,7 @@ void LayerStack::apply_as_layer(std::shared_ptr<const std::string> batch, bool i
 }
 
 void LayerStack::apply_writes(std::string batch) {
-  absl::InlinedVector<kv::Write, 32> writes;
+  absl::InlinedVector<kv::Write, 128> writes;
   const bool is_large = batch.size() > max_hashed_batch_bytes;
   bool erases_range = false;
   if (!is_large) {

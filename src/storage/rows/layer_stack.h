@@ -47,6 +47,7 @@ class LayerStack {
 
   bool read_row(std::string_view key, std::string& row);
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
+  void prefetch_rows(std::span<const std::string_view> keys, std::span<bool> is_cached) const;
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor);
   int get_read_load_percent() const { return read_load_.get_percent(); }
   bool has_slow_reads() const { return read_load_.is_slow(); }

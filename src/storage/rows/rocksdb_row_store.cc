@@ -107,6 +107,11 @@ class RocksdbRowStore final : public kv::RowStore {
     layers_.read_rows(keys, visitor);
   }
 
+  void prefetch_rows(std::span<const std::string_view> keys,
+                     std::span<bool> is_cached) const override {
+    layers_.prefetch_rows(keys, is_cached);
+  }
+
   bool needs_prefetch() const override {
     return layers_.get_read_load_percent() > options_.prefetch_threshold_percent;
   }

@@ -43,11 +43,9 @@ WriteBuffer::WriteBuffer(std::size_t capacity)
 
 void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write> writes) {
   CHECK(batch.size() <= get_free_bytes());
-  absl::InlinedVector<HashedKey, 32> keys;
-  for (const kv::Write& write : writes) {
-    const HashedKey& key = keys.emplace_back(write.key);
-    get_shard(key).prefetch(key);
-  }
+  absl::InlinedVector<Lookup, 128> lookups;
+  for (const kv::Write& write : writes) lookups.emplace_back(write.key);
+  prefetch_rows(lookups, /*includes_rows=*/false);
   const std::size_t batch_offset = written_bytes_;
   std::memcpy(arena_.get() + batch_offset, batch.data(), batch.size());
   const auto get_offset = [&](std::string_view field) {
@@ -55,7 +53,7 @@ void WriteBuffer::append_batch(std::string_view batch, std::span<const kv::Write
   };
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const kv::Write& write = writes[index];
-    const HashedKey& key = keys[index];
+    const HashedKey& key = lookups[index].key;
     bool is_new = false;
     const Slot& slot = *get_shard(key).lazy_emplace(key, [&](const Shard::constructor& construct) {
       is_new = true;
@@ -113,7 +111,7 @@ std::uint32_t WriteBuffer::copy_to_cache(std::string_view bytes) {
 }
 
 void WriteBuffer::find_rows(std::span<Lookup> lookups) {
-  if (lookups.size() > 1) prefetch_rows(lookups);
+  if (lookups.size() > 1) prefetch_rows(lookups, /*includes_rows=*/true);
   for (Lookup& lookup : lookups) {
     if (lookup.is_resolved) continue;
     const Shard& shard = get_shard(lookup.key);
@@ -127,7 +125,7 @@ void WriteBuffer::find_rows(std::span<Lookup> lookups) {
 }
 
 // A lookup misses the CPU caches in the index and then in the arena. Each pass overlaps one kind.
-void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups) {
+void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups, bool includes_rows) {
   for (const Lookup& lookup : lookups) {
     if (!lookup.is_resolved) get_shard(lookup.key).prefetch(lookup.key);
   }
@@ -137,7 +135,7 @@ void WriteBuffer::prefetch_rows(std::span<const Lookup> lookups) {
     const auto slot = shard.find(AnyKeyWithHash{lookup.key.hash});
     if (slot == shard.end()) continue;
     __builtin_prefetch(arena_.get() + slot->key_offset);
-    __builtin_prefetch(arena_.get() + slot->row_offset);
+    if (includes_rows) __builtin_prefetch(arena_.get() + slot->row_offset);
   }
 }
 

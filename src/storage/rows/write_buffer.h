@@ -96,7 +96,7 @@ class WriteBuffer final : public Layer {
   static constexpr int shard_bits = 6;
 
   Shard& get_shard(const HashedKey& key) { return shards_[key.hash >> (32 - shard_bits)]; }
-  void prefetch_rows(std::span<const Lookup> lookups);
+  void prefetch_rows(std::span<const Lookup> lookups, bool includes_rows);
   std::uint32_t copy_to_cache(std::string_view bytes);
   void sort_new_writes();
   void publish_runs();

@@ -436,6 +436,8 @@ void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_
   const TimePoint start_time =
       find_next_multiple(context_.now + longest_round_trip / 2, context_.tick_interval);
   home->is_reply_pending = true;
+  if (home->part_index >= 0)
+    home_participant_.load_rows(transaction.request.parts(home->part_index).part());
   deferred_home_parts_.emplace(start_time, transaction.id);
 }
 
@@ -527,6 +529,13 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   if (round.lock_timeout_us() != 0) return add_timeout(Duration(round.lock_timeout_us()));
   execute.mutable_timeouts_us()->Reserve(tuner::timeout_table_size);
   std::ranges::for_each(tuner_.get_timeouts(), add_timeout);
+}
+
+void Coordinator::prefetch_replies(const proto::SiteMessage& message) const {
+  for (const proto::ExecuteReply& reply : message.execute_replies())
+    transactions_.prefetch_slot(TransactionId{reply.transaction_id()});
+  for (const proto::ExecuteReply& reply : message.execute_replies())
+    find_transaction(TransactionId{reply.transaction_id()});
 }
 
 void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& reply) {

@@ -60,6 +60,8 @@ class Coordinator {
 
   // Handles every body but a call.
   void receive_gateway_request(proto::GatewayRequest request);
+  // Loads what the replies of `message` will need; see base/prefetch.h.
+  void prefetch_replies(const proto::SiteMessage& message) const;
   void receive_execute_reply(SiteId source, proto::ExecuteReply& reply);
   void receive_lease_reply(SiteId source, const proto::LeaseReply& reply);
   // Call it for each message from another site, after its bodies.

@@ -12,7 +12,6 @@
 
 #include "base/id_map.h"
 #include "base/ids.h"
-#include "base/prefetch.h"
 #include "base/time.h"
 #include "kv/sealed_writes.h"
 #include "lock/lock_table.h"

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "kv/text_table.h"
@@ -106,6 +107,37 @@ void Participant::restore_branch(TransactionId id, std::size_t max_lock_count) {
   };
   kv::visit_writes(kv::convert_reservations(sealed.locks), restore_update);
   kv::visit_writes(kv::get_leading_updates(sealed.writes), restore_update);
+}
+
+void Participant::prefetch_decisions(const proto::SiteMessage& message) const {
+  absl::InlinedVector<TransactionId, 32> ids;
+  for (const proto::Decision& decision : message.decisions())
+    ids.push_back(TransactionId{decision.transaction_id()});
+  prefetch_commits(ids);
+}
+
+void Participant::prefetch_commits(std::span<const TransactionId> ids) const {
+  constexpr std::size_t max_key_count = 64;
+  absl::InlinedVector<std::string_view, max_key_count> keys;
+  prefetch_by_depth(ids, 4, [&](TransactionId id, int depth) {
+    lock_table_.prefetch_locks(id, depth);
+    if (depth == 0) return branches_.prefetch_slot(id);
+    const Branch* branch = find_branch(branches_, id);
+    if (branch == nullptr) return;
+    if (depth == 1) prefetch_object(*branch);
+    const kv::SealedWrites* sealed = get_home_site(id) == context_.site
+                                         ? &branch->home_writes
+                                         : context_.log.find_prepared_writes(id);
+    if (sealed == nullptr) return;
+    if (depth == 1) prefetch_object(*sealed);
+    if (depth == 2) prefetch_bytes(sealed->writes);
+    if (depth < 3 || sealed->writes.size() > max_early_release_bytes) return;
+    kv::visit_writes(sealed->writes, [&](const kv::Write& write) {
+      if (write.kind == kv::WriteKind::update && keys.size() < max_key_count)
+        keys.push_back(write.key);
+    });
+  });
+  if (!keys.empty()) rows_.get_store().prefetch_rows(keys, {});
 }
 
 void Participant::receive_watermark(SiteId source, Term term, std::uint64_t watermark) {
@@ -412,6 +444,7 @@ const std::string& Participant::commit_updates(const Branch& branch, const kv::S
 }
 
 std::string Participant::begin_home_commit(TransactionId id, LogicalTime timestamp) {
+  prefetch_commits({&id, 1});
   Branch* branch = find_branch(branches_, id);
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;

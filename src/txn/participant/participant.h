@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <deque>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -29,6 +30,13 @@ class Participant final : private RoundExecutor::Listener {
 
   // Reinstates the locks of the transactions that earlier leaders prepared.
   void restore_prepared(const std::vector<TransactionId>& ids);
+
+  // Loads what the decisions of `message` will need; see base/prefetch.h.
+  void prefetch_decisions(const proto::SiteMessage& message) const;
+  // As RowPrefetcher::add_future_part().
+  void load_rows(std::string_view encoded_part) {
+    rounds_.get_prefetcher().add_future_part(encoded_part);
+  }
 
   // Call for each message, before its bodies.
   void receive_watermark(SiteId source, Term term, std::uint64_t watermark);
@@ -83,6 +91,7 @@ class Participant final : private RoundExecutor::Listener {
   void on_round_aborted(Branch& branch, const Error& error) override;
 
   std::optional<std::int64_t> read_counter(std::string_view key, std::uint32_t column);
+  void prefetch_commits(std::span<const TransactionId> ids) const;
   void restore_branch(TransactionId id, std::size_t max_lock_count);
   kv::SealedWrites seal_writes(Branch& branch);
   void prepare_branch(Branch& branch);

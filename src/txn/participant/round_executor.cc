@@ -103,7 +103,7 @@ RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
       rows_(rows),
       executor_(executor),
       listener_(listener),
-      prefetcher_(context, rows.get_store(),
+      prefetcher_(context, branches, lock_table, rows.get_store(),
                   [this](TransactionId id) {
                     if (Branch* branch = resume_round(id, Suspension::prefetch))
                       start_part(*branch);
@@ -127,10 +127,10 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.round->parts = PartQueue(request);
   branch.round->request = std::move(request);
   end_claims(branch);
-  start_next_part(branch);
+  start_next_part(branch, /*is_first=*/true);
 }
 
-void RoundExecutor::start_next_part(Branch& branch) {
+void RoundExecutor::start_next_part(Branch& branch, bool is_first) {
   RoundProgress& round = *branch.round;
   if (spare_parts_.empty()) {
     round.part = std::make_shared<RunningPart>();
@@ -142,9 +142,11 @@ void RoundExecutor::start_next_part(Branch& branch) {
   round.part_byte_count = round.part->encoding.size();
   if (round.part_byte_count > max_inline_part_bytes) return start_large_part(branch);
   if (!kv::parse_part(round.part->encoding, *round.part)) return abort_malformed_round(branch);
-  if (prefetcher_.add_part(branch.id, *round.part))
-    return suspend_round(branch, Suspension::prefetch);
-  start_part(branch);
+  // A round may have thousands of parts, which must not take a turn each.
+  if (round.part->operations.empty() || (!is_first && !rows_.get_store().needs_prefetch()))
+    return start_part(branch);
+  suspend_round(branch, Suspension::prefetch);
+  prefetcher_.add_part(branch.id);
 }
 
 Branch* RoundExecutor::resume_round(TransactionId id, Suspension reason) {
@@ -772,7 +774,6 @@ void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
 }
 
 void RoundExecutor::run_pending_work() {
-  prefetcher_.start_job();
   turn_budget_ = max_inline_work_per_turn;
   turn_lock_budget_ = max_bulk_lock_count_per_turn;
   has_lock_turn_ended_ = false;
@@ -783,9 +784,10 @@ void RoundExecutor::run_pending_work() {
       continue_round(branch);
     } else {
       --turn_lock_budget_;
-      start_next_part(branch);
+      start_next_part(branch, /*is_first=*/false);
     }
   }
+  prefetcher_.run_pending_work();
   if (!delayed_rounds_.empty() && context_.now >= next_resume_time_) resume_delayed_rounds();
   while (get_next_wait_deadline() <= context_.now) {
     if (wakeups_.empty()) {
@@ -802,7 +804,7 @@ void RoundExecutor::run_pending_work() {
 }
 
 TimePoint RoundExecutor::get_next_deadline() const {
-  if (!yielded_ids_.empty()) return TimePoint::min();
+  if (!yielded_ids_.empty() || prefetcher_.has_pending_work()) return TimePoint::min();
   return std::min(get_next_wait_deadline(),
                   delayed_rounds_.empty() ? TimePoint::max() : next_resume_time_);
 }

@@ -71,6 +71,7 @@ class RoundExecutor {
   std::size_t get_row_lock_count(const Branch& branch) const;
 
   kv::KeyDescription describe_key(std::string_view key) const;
+  RowPrefetcher& get_prefetcher() { return prefetcher_; }
   LockWaits& get_waits() { return waits_; }
   const LockWaits& get_waits() const { return waits_; }
 
@@ -98,7 +99,7 @@ class RoundExecutor {
   void revoke_reservations(Branch& branch, const std::vector<std::string>& keys);
   void continue_round(Branch& branch);
   void finish_round(Branch& branch);
-  void start_next_part(Branch& branch);
+  void start_next_part(Branch& branch, bool is_first);
   void finish_part(Branch& branch);
   bool charge_sealed_writes(Branch& branch);
   void report_result(Branch& branch);

@@ -1,34 +1,54 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
-#include <memory>
+#include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
-#include "kv/operation_view.h"
 #include "kv/row_store.h"
+#include "lock/lock_table.h"
 #include "txn/leader_context.h"
+#include "txn/participant/branch.h"
 
 namespace interlock::txn {
 
-// Brings the rows of rounds into the store's cache on other threads, before they take any lock.
+// Loads the rows of parts before they take any lock: into the processor's cache for all parts of a
+// turn together, so that the misses overlap, and into the store's cache on other threads.
 class RowPrefetcher {
  public:
-  using Callback = std::function<void(TransactionId)>;
+  RowPrefetcher(LeaderContext& context, const BranchMap& branches, lock::LockTable& lock_table,
+                const kv::RowReader& store, std::function<void(TransactionId)> on_prefetched);
 
-  RowPrefetcher(LeaderContext& context, const kv::RowReader& store, Callback on_prefetched);
+  // `on_prefetched` follows for the running part of `id`, at the earliest in run_pending_work().
+  void add_part(TransactionId id) { queued_parts_.push_back({id}); }
+  // Caches the rows of an encoded proto::Part that will start several milliseconds later.
+  void add_future_part(std::string_view encoded_part);
 
-  // Returns false if the round should run without a prefetch. Otherwise `on_prefetched` follows.
-  bool add_part(TransactionId id, const kv::PartView& part);
-  // Starts the reads that are queued. Rounds share a job, which saves thread wake-ups.
-  void start_job();
+  bool has_pending_work() const { return !queued_parts_.empty(); }
+  void run_pending_work();
 
  private:
-  struct Job;
+  struct QueuedPart {
+    TransactionId id;
+    bool is_loaded = false;  // Another thread has read its rows.
+    std::size_t key_count = 0;
+  };
+
+  void prefetch_parts(std::span<QueuedPart> parts);
+  void load_future_parts();
 
   LeaderContext& context_;
+  const BranchMap& branches_;
+  lock::LockTable& lock_table_;
   const kv::RowReader& store_;
-  const Callback on_prefetched_;
-  std::shared_ptr<Job> queued_job_;
+  const std::function<void(TransactionId)> on_prefetched_;
+  std::vector<QueuedPart> queued_parts_;
+  std::vector<QueuedPart> running_parts_;
+  std::vector<std::string_view> keys_;
+  std::string future_parts_;  // Each has its size.
+  TimePoint future_parts_deadline_ = TimePoint::max();
 };
 
 }  // namespace interlock::txn
