@@ -229,9 +229,11 @@ Task<> CommandProcessor::prepare_catalog(const Message& message) {
           return message.body.size() > max_unsliced_bytes || has_user_type ||
                  get_cached_statement(session_, parse)->uses_catalog();
         };
-        return session_.prepare_catalog(
-            is_transient ? sql::CatalogUse::execution : sql::CatalogUse::description, uses_catalog,
-            will_execute);
+        const sql::CatalogUse lasting_use = is_lone_parse() && !has_user_type
+                                                ? sql::CatalogUse::preparation
+                                                : sql::CatalogUse::description;
+        return session_.prepare_catalog(is_transient ? sql::CatalogUse::execution : lasting_use,
+                                        uses_catalog, will_execute);
       }
       case frontend::bind: {
         reader.read_string();

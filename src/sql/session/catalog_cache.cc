@@ -23,6 +23,11 @@ namespace {
 // A schema change is prepared for one round trip, unless the links to its site drop messages.
 constexpr Duration prepared_change_timeout = 1s;
 
+// A confirmation that takes longer has crossed the WAN, to a voter in another region.
+constexpr Duration max_fast_confirmation = 20ms;
+constexpr Duration lease_renewal_interval = catalog_lease_duration / 5;
+constexpr Duration lease_renewal_duration = 3s;  // From the last use of the lease.
+
 enum class CatalogReadMode { snapshot, leader };
 
 Error make_catalog_timeout_error(Duration timeout) {
@@ -157,10 +162,43 @@ void CatalogCache::request_load(LoadCallback on_loaded) {
   task_.start();
 }
 
-bool CatalogCache::has_lease() const {
-  return !may_be_outdated_ &&
-         engine_.environment.get_time() < lease_start_time_ + catalog_lease_duration &&
-         engine_.transactions.get_cluster_version() >= ClusterVersion::v5;
+bool CatalogCache::use_lease() {
+  if (engine_.transactions.get_cluster_version() < ClusterVersion::v5) return false;
+  lease_use_time_ = engine_.environment.get_time();
+  if (is_confirmation_slow_ && !renewal_timer_)
+    renewal_timer_ = engine_.start_timer(0us, [this] { start_renewal(); });
+  return !may_be_outdated_ && lease_use_time_ < lease_start_time_ + catalog_lease_duration;
+}
+
+// Renewals overlap, because one may take most of a lease.
+void CatalogCache::start_renewal() {
+  renewal_timer_.reset();
+  renewals_.remove_if([](const Task<>& renewal) { return renewal.is_done(); });
+  if (!is_confirmation_slow_ ||
+      engine_.environment.get_time() > lease_use_time_ + lease_renewal_duration) {
+    return;
+  }
+  renewal_timer_ = engine_.start_timer(lease_renewal_interval, [this] { start_renewal(); });
+  renewals_.emplace_back(run_renewal()).start();
+}
+
+Task<> CatalogCache::run_renewal() {
+  const Stamp request = take_stamp();
+  try {
+    const std::optional<std::uint64_t> version = co_await confirm_version(catalog_lease_duration);
+    if (version) renew_lease(*version, request);
+  } catch (const Error&) {
+    is_confirmation_slow_ = false;  // It is too slow for a lease, or there is no leader.
+  }
+}
+
+Task<std::optional<std::uint64_t>> CatalogCache::confirm_version(Duration timeout) {
+  const TimePoint start_time = engine_.environment.get_time();
+  Task<std::optional<std::uint64_t>> confirmation =
+      engine_.transactions.confirm_catalog_version(timeout);
+  const std::optional<std::uint64_t> version = co_await confirmation;
+  is_confirmation_slow_ = engine_.environment.get_time() - start_time > max_fast_confirmation;
+  co_return version;
 }
 
 CatalogCache::Stamp CatalogCache::take_stamp() const {
@@ -196,9 +234,7 @@ Task<> CatalogCache::serve_requests() {
 Task<> CatalogCache::confirm_and_load() {
   const TimePoint deadline = engine_.environment.get_time() + catalog_load_timeout;
   for (Stamp request = take_stamp(); request.time < deadline; request = take_stamp()) {
-    Task<std::optional<std::uint64_t>> confirmation =
-        engine_.transactions.confirm_catalog_version(deadline - request.time);
-    const std::optional<std::uint64_t> version = co_await confirmation;
+    const std::optional<std::uint64_t> version = co_await confirm_version(deadline - request.time);
     if (!version) {
       co_await load_decided_catalog(/*may_be_prepared=*/true);
       co_return;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/time.h"
 #include "kv/transaction_service.h"
 #include "sql/catalog/catalog.h"
+#include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
 
@@ -55,7 +57,9 @@ class CatalogCache {
 
   // True if there is a sign of a change since the last load.
   bool may_be_outdated() const { return may_be_outdated_; }
-  bool has_lease() const;
+  // Returns whether there is a lease. If confirmations are slow, it is also renewed in the
+  // background for a while, so that later callers do not wait for one.
+  bool use_lease();
   Stamp take_stamp() const;
   // A leader had `version` after `request`.
   void renew_lease(std::uint64_t version, Stamp request);
@@ -64,6 +68,10 @@ class CatalogCache {
 
  private:
   Task<> serve_requests();
+  // As kv::TransactionService::confirm_catalog_version().
+  Task<std::optional<std::uint64_t>> confirm_version(Duration timeout);
+  void start_renewal();
+  Task<> run_renewal();
   Task<> confirm_and_load();
   Task<> load_decided_catalog(bool may_be_prepared);
   Task<> load_undecided_catalog();
@@ -79,6 +87,10 @@ class CatalogCache {
   std::uint64_t expiry_count_ = 0;
   std::vector<LoadCallback> queued_callbacks_;
   Task<> task_;
+  bool is_confirmation_slow_ = false;
+  TimePoint lease_use_time_;
+  std::optional<TimerQueue::Timer> renewal_timer_;
+  std::list<Task<>> renewals_;
 };
 
 // As CatalogCache::request_load(). Throws Error (40001).

@@ -37,6 +37,8 @@ enum class CatalogUse {
   execution,
   // The client keeps something that is derived from them, or the step cannot be repeated.
   description,
+  // The client learns only that they exist. See the lease in docs/catalog.md.
+  preparation,
 };
 
 // Returns a plan that cannot be executed.

@@ -141,7 +141,7 @@ bool TransactionCatalog::has_advanced() const {
 void TransactionCatalog::end_batch() {
   committed_.reset();
   failed_names_.reset();
-  has_planned_ = starts_with_snapshot_ = false;
+  has_planned_ = starts_with_snapshot_ = is_preparing_ = false;
 }
 
 // A statement that a round confirms needs no earlier confirmation, if it can be repeated. Otherwise
@@ -150,7 +150,7 @@ bool TransactionCatalog::needs_confirmation(CatalogUse use) const {
   if (is_confirmed_ || has_skipped_confirmation_) return false;
   const Scheduler& scheduler = session_.get_scheduler();
   if (use == CatalogUse::description || changed_ || scheduler.has_fixed_snapshot()) return true;
-  if (!scheduler.can_restart()) return !cache_.has_lease();
+  if (use == CatalogUse::preparation || !scheduler.can_restart()) return !cache_.use_lease();
   return cache_.may_be_outdated() ||
          session_.get_engine().transactions.get_cluster_version() < ClusterVersion::v5;
 }
@@ -165,6 +165,7 @@ bool TransactionCatalog::needs_early_pin() const {
 }
 
 bool TransactionCatalog::is_ready(CatalogUse use) {
+  is_preparing_ = false;
   if (session_.get_transaction().get_status() == TransactionStatus::failed) return true;
   // Such a read uses only its snapshot's catalog, which a follower has without its leader.
   if (is_pin_final() && is_long_read()) {
@@ -172,6 +173,7 @@ bool TransactionCatalog::is_ready(CatalogUse use) {
   } else if (needs_confirmation(use) || needs_early_pin() || !is_validated()) {
     return false;
   }
+  is_preparing_ = use == CatalogUse::preparation;
   if (committed_ != cache_.get_catalog()) committed_ = cache_.get_catalog();
   return true;
 }
@@ -229,7 +231,7 @@ Task<> TransactionCatalog::refresh(bool checks_privileges) {
 
 Task<> TransactionCatalog::prepare_effect(std::string_view name, bool checks_privileges) {
   if (changed_) co_return;
-  if (!is_confirmed_ && !cache_.has_lease()) {
+  if (!is_confirmed_ && !cache_.use_lease()) {
     co_await confirm();
   } else {
     co_await validate_reads();
@@ -282,7 +284,7 @@ void TransactionCatalog::record_plan(const StatementDescription& plan,
   if (failed_names_) failed_names_.reset();
   const bool is_plan_confirmed =
       is_confirmed() || (has_skipped_confirmation_ && plan.effect == StatementEffect::read);
-  if (statement_number == 0 && is_plan_confirmed) return;
+  if (statement_number == 0 && (is_plan_confirmed || is_preparing_)) return;
   const Pointer& pinned = get_pinned();
   const Pointer& catalog =
       pinned && pinned->get_version() == plan.names->catalog_version ? pinned : get_committed();
@@ -461,7 +463,7 @@ Task<> TransactionCatalog::validate_round_result(proto::CatalogStatus status,
       return {};
     case proto::CATALOG_SPECULATED:
       if (!has_unconfirmed_reads_) return {};
-      if (!cache_.has_lease() || !is_validated()) return confirm();
+      if (!cache_.use_lease() || !is_validated()) return confirm();
       mark_reads_confirmed();
       return {};
     case proto::CATALOG_SAME_SNAPSHOT:

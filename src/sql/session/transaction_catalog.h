@@ -195,7 +195,8 @@ class TransactionCatalog {
   std::uint64_t site_read_statement_ = 0;
   SiteReads delivered_site_reads_;
   std::shared_ptr<const PlanNames> failed_names_;
-  bool has_planned_ = false;  // In this batch.
+  bool has_planned_ = false;   // In this batch.
+  bool is_preparing_ = false;  // The batch is of CatalogUse::preparation, and has the lease.
   bool has_unconfirmed_reads_ = false;
   Pointer first_read_catalog_;  // Null until the transaction has a read.
   // The get_target_version() in which all reads hold, if that is known.

@@ -10,6 +10,9 @@ namespace interlock::txn {
 namespace {
 
 constexpr Duration position_resend_interval = 100ms;
+// A leader whose followers are in other regions answers after a round trip. A caller must not wait
+// for the previous request's too.
+constexpr Duration position_overlap_interval = 10ms;
 constexpr Duration initial_timestamp_lifetime = 1ms;
 // Sites keep every recent timestamp readable, and must be told about older ones.
 constexpr Duration hold_interval = 500ms;
@@ -46,26 +49,40 @@ Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::Si
 }
 
 void Router::receive_position(proto::ReadPosition position) {
-  if (position.request_number() != position_request_number_ || position_waiters_.empty()) return;
+  const std::uint64_t number = position.request_number();
+  if (position_requests_.empty() || number < position_requests_.front().number ||
+      number > position_request_number_) {
+    return;
+  }
   position_ = std::make_shared<const proto::ReadPosition>(std::move(position));
-  for (const auto& callback : std::exchange(position_waiters_, {})) callback(true);
+  finish_position_requests(number, /*is_confirmed=*/true);
+}
+
+void Router::finish_position_requests(std::uint64_t last_number, bool is_confirmed) {
+  while (!position_requests_.empty() && position_requests_.front().number <= last_number) {
+    const PositionWaiters waiters = std::move(position_requests_.front().waiters);
+    position_requests_.pop_front();
+    for (const auto& callback : waiters) callback(is_confirmed);
+  }
 }
 
 void Router::fail_position_requests() {
-  auto waiters = std::exchange(position_waiters_, {});
-  std::ranges::move(std::exchange(next_position_waiters_, {}), std::back_inserter(waiters));
-  for (const auto& callback : waiters) callback(false);
+  position_requests_.push_back(
+      {++position_request_number_, std::exchange(next_position_waiters_, {})});
+  finish_position_requests(position_request_number_, /*is_confirmed=*/false);
 }
 
 void Router::resend_requests() {
-  position_resend_time_ = {};
+  position_send_time_ = TimePoint() - position_resend_interval;
   snapshot_client.schedule_probes();
   next_sweep_time_ = {};
 }
 
 TimePoint Router::get_position_request_time() const {
-  if (!position_waiters_.empty()) return position_resend_time_;
-  return next_position_waiters_.empty() ? TimePoint::max() : TimePoint{};
+  if (position_requests_.empty())
+    return next_position_waiters_.empty() ? TimePoint::max() : TimePoint{};
+  return position_send_time_ +
+         (next_position_waiters_.empty() ? position_resend_interval : position_overlap_interval);
 }
 
 LogicalTime Router::get_initial_timestamp() {
@@ -128,11 +145,11 @@ void Router::run_timers() {
     on_due();
   }
   if (now >= get_position_request_time()) {
-    if (position_waiters_.empty()) {
-      position_waiters_.swap(next_position_waiters_);
-      ++position_request_number_;
+    if (!next_position_waiters_.empty()) {
+      position_requests_.push_back(
+          {++position_request_number_, std::exchange(next_position_waiters_, {})});
     }
-    position_resend_time_ = now + position_resend_interval;
+    position_send_time_ = now;
     environment.request_position(position_request_number_);
   }
 }

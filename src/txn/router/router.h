@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -119,7 +120,14 @@ class Router {
  private:
   using Holds = std::vector<std::weak_ptr<const LogicalTime>>;
 
+  using PositionWaiters = std::vector<std::function<void(bool is_confirmed)>>;
+  struct PositionRequest {
+    std::uint64_t number = 0;
+    PositionWaiters waiters;
+  };
+
   TimePoint get_position_request_time() const;
+  void finish_position_requests(std::uint64_t last_number, bool is_confirmed);
   bool needs_sweep() const;
   void send_held_timestamps();
 
@@ -127,12 +135,12 @@ class Router {
   std::uint64_t timer_count_ = 0;
   std::size_t inline_round_count_ = 0;  // Since the last refusal.
 
-  // One request is in flight at a time, for `position_waiters_`.
   LocalCopies::Position position_;
   std::uint64_t position_request_number_ = 0;
-  TimePoint position_resend_time_;
-  std::vector<std::function<void(bool is_confirmed)>> position_waiters_;
-  std::vector<std::function<void(bool is_confirmed)>> next_position_waiters_;
+  TimePoint position_send_time_;
+  // In flight. An answer also serves the waiters of the earlier ones.
+  std::deque<PositionRequest> position_requests_;
+  PositionWaiters next_position_waiters_;
 
   LogicalTime initial_timestamp_ = 0;
   TimePoint initial_timestamp_expiry_;
