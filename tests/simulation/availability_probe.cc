@@ -26,7 +26,9 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
     if (cluster.has_been_leaving(client.get_node()->machine.address)) continue;
     ++context.statistics["availability probes"];
     const Duration latency = context.get_time() - start_time;
-    if (!response.is_success() || latency > max_latency) {
+    // A node outside the home region needs two round trips for each step of a load of the catalog.
+    const Duration wan_allowance = scenario.has_survival() ? 20 * scenario.max_round_trip : 0s;
+    if (!response.is_success() || latency > max_latency + wan_allowance) {
       throw Violation("unavailable: a write at sites {} and {} gave \"{} {}\" after {} ms", site,
                       other_site, response.error_code, response.error_message,
                       to_milliseconds(latency));

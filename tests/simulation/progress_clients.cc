@@ -169,9 +169,14 @@ Task<bool> ProgressClients::run_attempt(SqlClient& client, const Transfer& trans
 // At worst every other client has an older transfer, which needs a round for each row, and first
 // waits out a deadlock.
 void ProgressClients::check_progress(const SqlClient& client, TimePoint first_start_time) const {
-  const Duration round_time = scenario_.max_round_trip + 2 * scenario_.max_disk_latency;
+  // With survival a round also crosses the WAN to the leader and to two sets of voters. So do the
+  // statements that use only locked rows, and the commit.
+  const Duration round_time = (scenario_.has_survival() ? 4 : 1) * scenario_.max_round_trip +
+                              2 * scenario_.max_disk_latency;
+  const std::size_t round_count =
+      scenario_.node_counts.size() * rows_per_site + (scenario_.has_survival() ? 5 : 0);
   const Duration transfer_time =
-      round_time * static_cast<int>(scenario_.node_counts.size() * rows_per_site) +
+      round_time * static_cast<int>(round_count) +
       from_milliseconds(scenario_.tuner.initial_timeout_ms.value_or(400));
   const Duration queue_time = 5s + transfer_time * static_cast<int>(clients_.size());
   // Transfers that differ only in generated keys share an age, so one may wait for the queue again.

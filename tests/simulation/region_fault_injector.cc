@@ -12,6 +12,7 @@ namespace interlock::simulation {
 namespace {
 
 constexpr Duration max_takeover_duration = 10s;
+constexpr Duration max_protection_age = 1500ms;  // A leader notices a silent node within it.
 constexpr std::array region_fault_names = {"destroy region", "roll back region", "crash region",
                                            "pause region",   "isolate region",   "cut region link"};
 
@@ -42,13 +43,12 @@ Task<> RegionFaultInjector::inject_faults(TimePoint end_time) {
     const Duration duration =
         random.draw_chance(0.3) ? max_takeover_duration + 1s : context_.draw_duration(10ms, 5s);
     const TimePoint fault_end_time = context_.get_time() + duration;
+    const TimePoint wait_end_time = context_.get_time() + std::max(duration, max_protection_age);
     inject_fault(kind, region, duration);
     // A change of nodes may take a site's protection away at any time.
     if (scenario_.fault_kinds.empty() && !scenario_.has_node_changes && kind != Kind::cut_link)
       co_await check_service(region, fault_end_time);
-    // A report of protection may be this old.
-    co_await context_.sleep_for(std::max<Duration>(fault_end_time - context_.get_time(), 0s) +
-                                1500ms);
+    co_await context_.sleep_for(std::max<Duration>(wait_end_time - context_.get_time(), 0s));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "simulation/scripted_cluster.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -20,6 +21,16 @@ Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duratio
           .max_round_trip = min_round_trip * 3 / 2,
           .max_disk_latency = 2ms,
           .slow_worker_probability = 0};
+}
+
+Scenario make_survival_scenario(SiteId site_count, Duration min_round_trip) {
+  Scenario scenario = make_healthy_scenario(site_count, 3, min_round_trip);
+  scenario.region_count = std::max<std::uint32_t>(site_count, 3);
+  for (std::uint32_t index = 0; index < site_count; ++index) {
+    scenario.node_regions.push_back({index + 1, (index + 1) % scenario.region_count + 1,
+                                     (index + 2) % scenario.region_count + 1});
+  }
+  return scenario;
 }
 
 ScriptedCluster::ScriptedCluster(std::uint64_t seed, Scenario scenario, TraceLevel trace_level)

@@ -12,6 +12,9 @@ namespace interlock::simulation {
 // Returns a scenario with default settings. Round trips are 1 to 1.5 times `min_round_trip`.
 Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duration min_round_trip);
 
+// Likewise, with each site's three voters in its own region and the next two.
+Scenario make_survival_scenario(SiteId site_count, Duration min_round_trip);
+
 // A healthy cluster, for faults that the caller chooses.
 class ScriptedCluster {
  public:

@@ -107,9 +107,8 @@ class Simulation {
   void run_phases() {
     wait_for_convergence();
     start_task(create_schema());
-    // Through a node outside the home region, each step of a schema change crosses the WAN twice.
     wait_for_tasks("unavailable: the schema is not created",
-                   (integrity_clients_ ? 60s : 20s) * (region_faults_ ? 10 : 1));
+                   (integrity_clients_ ? 60s : 20s) * get_slowdown());
     context_.loop.run_for(1500ms);  // Until then a stale read may precede the first rows.
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
@@ -159,8 +158,9 @@ class Simulation {
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
-    wait_for_tasks("no answer: a client or a graceful stop still waits",
-                   scenario_.load_duration + 2 * scenario_.max_fault_duration + 120s);
+    wait_for_tasks(
+        "no answer: a client or a graceful stop still waits",
+        scenario_.load_duration + 2 * scenario_.max_fault_duration + 120s * get_slowdown());
 
     wait_until("unfinished change: the topology is still changing", 60s,
                [this] { return cluster_.get_topology().find_changing_site() == 0; });
@@ -193,7 +193,7 @@ class Simulation {
     }
     if (integrity_clients_) {
       start_task(integrity_clients_->check_final_state());
-      wait_for_tasks("unavailable: the final audit does not commit", 60s);
+      wait_for_tasks("unavailable: the final audit does not commit", 60s * get_slowdown());
     }
     wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
                [this] { return mirror_checker_.have_mirrors_converged(); });
@@ -206,6 +206,9 @@ class Simulation {
 
  private:
   void start_task(Task<> task) { tasks_.emplace_back(std::move(task)).start(); }
+
+  // For the timeouts of long series of statements. With survival, even a local one crosses the WAN.
+  int get_slowdown() const { return scenario_.has_survival() ? 10 : 1; }
 
   void check_jobs() {
     start_task(job_clients_->wait_for_jobs());

@@ -141,6 +141,11 @@ Task<Response> SqlClient::execute_batch(std::vector<Statement> statements) {
   co_return response;
 }
 
+Task<Response> SqlClient::prepare_statement(std::string text) {
+  std::string bytes = "P" + prepend_length("\0"s + text + "\0\0\0"s) + "S" + prepend_length("");
+  co_return co_await exchange_messages(std::move(bytes));
+}
+
 Task<Response> SqlClient::execute_query(std::string text) {
   co_await connect();
   std::vector<Statement> statements = {{std::move(text)}};

@@ -62,6 +62,8 @@ class SqlClient {
   Task<Response> execute_batch(std::vector<Statement> statements);
   // Connects if necessary, and runs `text` outside any transaction.
   Task<Response> execute_query(std::string text);
+  // Sends a Parse of the unnamed statement alone, as PQprepare() does.
+  Task<Response> prepare_statement(std::string text);
 
   // Sends a CancelRequest for the current connection.
   void request_cancel();

@@ -19,7 +19,10 @@ class BookingExperiment {
  public:
   explicit BookingExperiment(const BookingOptions& options)
       : options_(options),
-        cluster_(options.seed, options.site_count, options.min_round_trip),
+        cluster_(options.seed,
+                 options.has_survival
+                     ? make_survival_scenario(options.site_count, options.min_round_trip)
+                     : make_healthy_scenario(options.site_count, 3, options.min_round_trip)),
         context_(cluster_.get_context()) {}
 
   BookingRecord run_phases() {
@@ -85,6 +88,11 @@ class BookingExperiment {
         return cluster_.add_node_fault(members, cluster_.list_nodes(last_site), loss, duration);
       case BookingFault::lose_wide_area_packets:
         return cluster_.add_node_fault(members, cluster_.list_nodes(last_site - 1), loss, duration);
+      case BookingFault::kill_region:
+        for (auto& [address, node] : cluster.get_nodes()) {
+          if (cluster.get_topology().find_node(address)->region == last_site.get_value())
+            cluster.stop_node(node);
+        }
     }
   }
 
@@ -143,12 +151,16 @@ class BookingExperiment {
     const bool is_recorded = options_.fault == BookingFault::isolate_site ? is_limited
                              : options_.fault == BookingFault::pause_leader
                                  ? client.get_site() == options_.site_count
-                                 : true;
+                                 : options_.fault != BookingFault::kill_region ||
+                                       client.get_site() != options_.site_count;
     const int max_try_count = is_limited ? limited_try_count : std::numeric_limits<int>::max();
     while (true) {
       const std::vector<Statement> booking =
           draw_booking(client.get_site(), options_.site_count - (is_limited ? 1 : 0));
       for (int try_count = 0; try_count < max_try_count; ++try_count) {
+        Node* leader = cluster_.get_cluster().find_leader(client.get_site());
+        if (options_.has_survival && leader != nullptr && !client.is_connected())
+          co_await client.connect_to_node(*leader);
         co_await client.connect();
         std::vector<Statement> statements = booking;
         const Response response = co_await client.execute_batch(std::move(statements));

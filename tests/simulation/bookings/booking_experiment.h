@@ -27,12 +27,14 @@ enum class BookingFault {
   throttle_site_disks,
   lose_site_packets,
   lose_wide_area_packets,  // Only on the links to other sites.
+  kill_region,             // The home region of the last site.
 };
 
 struct BookingOptions {
   std::uint64_t seed = 1;
   BookingFault fault = BookingFault::none;
   SiteId site_count = 8;
+  bool has_survival = false;  // Clients then connect to their site's leader.
   int clients_per_site = 40;  // There are 10 wagons for each, as in the `booking` workload.
   Duration min_round_trip = 80ms;
   Duration warmup_duration = 3s;
@@ -44,6 +46,7 @@ struct BookingOptions {
 struct BookingRecord {
   // The times of the commits, from the start of the fault, in order. With `isolate_site` they are
   // those of the clients that avoid the last site, and with `pause_leader` those of the last site.
+  // With `kill_region` they are those of the other sites.
   std::vector<Duration> commit_times;
   std::map<std::string, int> abort_counts;  // By SQLSTATE, for the same clients during the fault.
 

@@ -21,11 +21,13 @@ int main(int argument_count, char** arguments) {
       {"lose_leader_packets", BookingFault::lose_leader_packets},
       {"throttle_site_disks", BookingFault::throttle_site_disks},
       {"lose_site_packets", BookingFault::lose_site_packets},
-      {"lose_wide_area_packets", BookingFault::lose_wide_area_packets}};
+      {"lose_wide_area_packets", BookingFault::lose_wide_area_packets},
+      {"kill_region", BookingFault::kill_region}};
   simulation::BookingOptions options;
   double round_trip_ms = to_milliseconds(options.min_round_trip);
   CLI::App application("Runs bookings on a simulated cluster through one fault");
   application.add_option("--fault", options.fault)->transform(CLI::CheckedTransformer(faults));
+  application.add_flag("--survival", options.has_survival, "Voters in three regions");
   application.add_option("--seed", options.seed);
   application.add_option("--clients", options.clients_per_site, "For each site");
   application.add_option("--round-trip-ms", round_trip_ms,
