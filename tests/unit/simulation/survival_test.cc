@@ -28,7 +28,7 @@ class SurvivalTest : public testing::Test {
 
   SqlClient& connect_to_leader() {
     SqlClient& client = script_.add_client(1);
-    script_.start_task(client.connect_to_node(*cluster_.find_leader(1)));
+    script_.start_task(client.connect_to_node(*cluster_.find_leader(1), Protocol::simple));
     run_for(10ms);
     return client;
   }
