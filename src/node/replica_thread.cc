@@ -112,8 +112,8 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
                  if (auto message = parse_peer_message(source, payload))
                    receive_message({source, std::move(*message)});
                }),
-      workers_(settings.worker_thread_count),
-      snapshot_workers_(settings.worker_thread_count),
+      workers_(settings.worker_thread_count, WorkerPool::Priority::background),
+      snapshot_workers_(settings.worker_thread_count, WorkerPool::Priority::background),
       prefetch_workers_(prefetch_thread_count),
       serialization_workers_(serialization_thread_count) {
   site::ReplicaOptions replica_options =

@@ -97,7 +97,7 @@ SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const S
       services_(std::move(services)),
       query_resources_(replica.get_query_resources()),
       gateway_(loop_, replica, options),
-      workers_(query_worker_count) {
+      workers_(query_worker_count, WorkerPool::Priority::background) {
   CHECK(gateway_.get_index() < services_.thread_count);
   server_ = pgwire::create_server({.database_name = options.config.database,
                                    .administrator_name = options.config.administrator_name,
@@ -205,7 +205,6 @@ void SqlThread::fill_secure_random(std::span<char> bytes) {
 
 void SqlThread::run_on_worker(std::function<void()> work, std::function<void()> on_done) {
   workers_.add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-    lower_thread_priority();
     // What the work owns is usually freed by the gateway's thread, which then holds the last copy.
     std::exchange(work, nullptr)();
     loop_.post(std::move(on_done));

@@ -1,6 +1,7 @@
 #include "node/threads.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -26,8 +27,13 @@ std::jthread start_thread(const char* name, std::function<void()> body) {
 
 void lower_thread_priority() {
   constexpr int niceness = 5;  // A third of another thread's share, so that it still progresses.
-  thread_local bool is_lowered = false;
-  if (!std::exchange(is_lowered, true)) setpriority(PRIO_PROCESS, gettid(), niceness);
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+}
+
+std::size_t count_usable_cores() {
+  cpu_set_t cores{};
+  // The call fails on a machine with more cores than the set can hold.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 std::uint64_t generate_seed() {

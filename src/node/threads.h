@@ -13,6 +13,8 @@ std::jthread start_thread(const char* name, std::function<void()> body);
 // Makes the calling thread yield the processor to those that serve short transactions.
 void lower_thread_priority();
 
+std::size_t count_usable_cores();  // By the CPU affinity of the calling thread.
+
 // Returns a seed from a secure source. Thread-safe.
 std::uint64_t generate_seed();
 

@@ -26,6 +26,12 @@ struct WorkerPool::Worker {
 
 thread_local WorkerPool::Worker* WorkerPool::current_worker = nullptr;
 
+WorkerPool::WorkerPool(std::size_t slot_count, Priority priority)
+    : slot_count_(priority == Priority::normal
+                      ? slot_count
+                      : std::min(slot_count, std::max<std::size_t>(count_usable_cores(), 2))),
+      priority_(priority) {}
+
 void WorkerPool::stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -82,6 +88,7 @@ void WorkerPool::release_slot(Worker& worker) {
 void WorkerPool::run_worker() {
   Worker worker{*this};
   current_worker = &worker;
+  if (priority_ == Priority::background) lower_thread_priority();
   std::unique_lock lock(mutex_);
   while (true) {
     has_new_task_.wait(lock, [this] {

@@ -20,7 +20,12 @@ namespace interlock::node {
 // add_task() and start_tasks() belong to one thread.
 class WorkerPool {
  public:
-  explicit WorkerPool(std::size_t slot_count) : slot_count_(slot_count) {}
+  // `background` is for scans, builds and imports, which get the processor time that is left. Its
+  // threads have a low priority, and it has no more slots than the process has cores, but at
+  // least 2.
+  enum class Priority { normal, background };
+
+  explicit WorkerPool(std::size_t slot_count, Priority priority = Priority::normal);
   ~WorkerPool() { stop(); }
 
   void add_task(std::function<void()> task) { added_tasks_.push_back(std::move(task)); }
@@ -46,6 +51,7 @@ class WorkerPool {
   static thread_local Worker* current_worker;
 
   const std::size_t slot_count_;
+  const Priority priority_;
   std::vector<std::function<void()>> added_tasks_;
 
   std::mutex mutex_;  // Guards the members below.

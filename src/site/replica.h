@@ -72,7 +72,9 @@ class ReplicaEnvironment {
   virtual ~ReplicaEnvironment() = default;
   virtual TimePoint get_time() const = 0;
   virtual WallTime get_wall_time() const = 0;
-  virtual Duration get_queue_delay() const = 0;  // Of the replica thread; see QueueDelayMeter.
+  virtual Duration get_queue_delay() const {
+    return {};
+  }  // Of the replica thread; see QueueDelayMeter.
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_message(NodeAddress destination, StreamKind stream_kind,
                             proto::PeerMessage message) = 0;

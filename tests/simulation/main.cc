@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "simulation/generated_transactions.h"
 #include "simulation/node_races.h"
+#include "simulation/overload_scripts.h"
 #include "simulation/recovery_simulation.h"
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
@@ -30,6 +31,7 @@ struct RunnerOptions : SimulationOptions {
   std::uint64_t max_failure_count = 20;
   bool runs_races = false;
   bool runs_node_races = false;
+  bool runs_overload = false;
   bool runs_site_loss = false;
   bool forces_recoveries = false;
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
@@ -84,6 +86,7 @@ class SeedRunner {
     const SimulationResult result =
         options_.runs_races          ? run_scripted_race(seed)
         : options_.runs_node_races   ? run_node_race(seed, options_.trace_level)
+        : options_.runs_overload     ? run_overload_script(seed)
         : options_.runs_site_loss    ? run_site_loss(seed, options_)
         : options_.forces_recoveries ? run_recovery_simulation(seed, options_)
         : options_.runs_generated_transactions
@@ -167,6 +170,8 @@ int main(int argument_count, char** arguments) {
       ->delimiter('=');
   application.add_flag("--races", options.runs_races,
                        "Run scripted races instead of random faults");
+  application.add_flag("--overload", options.runs_overload,
+                       "Check the goodput on saturated processors, and beside a slow site");
   application.add_flag("--site-loss", options.runs_site_loss,
                        "Restore lost sites, or force their recovery, under load and faults");
   application.add_flag("--forced-recovery", options.forces_recoveries,

@@ -53,6 +53,7 @@ void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row 
                                 bool is_whole_transaction, Cursor* cursor) {
   const bool is_write = statement->get_description().effect != StatementEffect::read;
   has_written_ = has_written_ || is_write;
+  has_schema_change_ |= statement->get_description().effect == StatementEffect::schema_change;
   if (next_round_.is_paged() && (is_write || may_write(*statements_.back())))
     next_round_.disable_paging();
   statements_.push_back(
@@ -67,6 +68,7 @@ void Scheduler::resume_statement(std::unique_ptr<PendingStatement> statement) {
 void Scheduler::end_client_steps() {
   is_in_client_step_ = false;
   statement_timer_ = {};
+  statement_deadline_ = TimePoint::max();
   cancel_reason_.reset();
 }
 
@@ -76,7 +78,9 @@ void Scheduler::begin_client_step() {
   is_in_client_step_ = true;
   const Duration timeout = session_.get_settings().get_statement_timeout();
   if (timeout == 0s) return;
-  statement_timer_ = session_.get_engine().start_timer(timeout, [this] {
+  statement_deadline_ = std::min(session_.get_engine().environment.get_time() + timeout,
+                                 can_restart_ ? inherited_statement_deadline_ : TimePoint::max());
+  statement_timer_ = session_.get_engine().timers.start_timer(statement_deadline_, [this] {
     cancel(Error(error_code::query_canceled, "canceling statement due to statement timeout"));
   });
 }
@@ -531,6 +535,8 @@ void Scheduler::abort() {
   has_written_ = false;
   has_speculated_ = has_speculated_locks_ = false;
   can_restart_ = true;
+  has_autonomous_commit_ = has_schema_change_ = false;
+  inherited_statement_deadline_ = TimePoint::max();
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;
@@ -544,9 +550,11 @@ void Scheduler::restart() {
     lost_attempt_error_ = make_lost_attempt_error(
         Error(error_code::serialization_failure, "the schema changed concurrently"));
   }
+  const TimePoint statement_deadline = statement_deadline_;
   discard_statements();
   const std::unique_ptr<kv::Transaction> earlier = std::move(transaction_);
   abort();
+  inherited_statement_deadline_ = statement_deadline;
   if (!earlier) return;
   const TimePoint start_time = start_time_;
   get_attempt().inherit_deadline(*earlier);
@@ -626,6 +634,7 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
     if (is_canceled(result)) cancellation = cancel_reason_.value_or(result.error());
     results.push_back(result.has_value() ? autonomous.merged.take_results(autonomous.range, *result)
                                          : std::move(result.error()));
+    has_autonomous_commit_ |= results.back().has_value();
     // A schema change that is partly committed must not run again from its start.
     if (results.back().has_value() &&
         statements_.back()->get_description().effect == StatementEffect::schema_change) {

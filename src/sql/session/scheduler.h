@@ -68,6 +68,12 @@ class Scheduler {
   bool is_failure_local() const;
   // True if nothing that the client has received depends on the running attempt.
   bool can_restart() const { return can_restart_; }
+  // True if a round has ended an attempt of which no result was delivered and no part committed. A
+  // schema change is excluded, because its tables are blocked for as long as it waits.
+  bool can_repeat_after_timeout() const {
+    return can_restart_ && has_attempt_ended_ && !cancel_reason_ && !has_autonomous_commit_ &&
+           !has_schema_change_;
+  }
   // True if the attempt has only read, and at a timestamp that lasts until it writes.
   bool has_fixed_snapshot() const {
     return !has_written_ && transaction_ && transaction_->has_fixed_snapshot();
@@ -106,6 +112,7 @@ class Scheduler {
   void discard_statements();
   // Also ends the attempt and releases its locks. The next round begins a new attempt.
   void abort();
+  void end_batch() { inherited_statement_deadline_ = TimePoint::max(); }
   // Ends an attempt that has no writes, and its deadline. The pending statement continues.
   void release_attempt();
   // As abort(), but the next attempt keeps the deadline.
@@ -247,6 +254,11 @@ class Scheduler {
   bool can_restart_ = true;
   bool is_id_revealed_ = false;
   bool has_thrown_ = false;
+  bool has_autonomous_commit_ = false;
+  bool has_schema_change_ = false;
+  TimePoint statement_deadline_ = TimePoint::max();  // By statement_timeout.
+  // That of the attempt which this one repeats. It applies while `can_restart_`.
+  TimePoint inherited_statement_deadline_ = TimePoint::max();
   bool is_outcome_unknown_ = false;
   bool has_committed_ = false;
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.

@@ -52,11 +52,13 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
 
 void Session::begin_batch() {
   activity_.begin_batch();
+  repeater_.begin_batch();
   catalog_.expire_confirmation();
 }
 
 void Session::begin_transaction() {
   if (!transaction_.open_transaction()) return;
+  repeater_.begin_transaction();
   environment_.transaction_timestamp = environment_.read_wall_clock();
 }
 
@@ -351,6 +353,7 @@ void Session::end_batch() {
   row_limit_ = 0;
   is_single_query_ = false;
   catalog_.end_batch();
+  scheduler_.end_batch();
   repeat_count_ = 0;
 }
 
@@ -384,16 +387,18 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     catalog_.discard_undelivered_reads();
     co_return std::nullopt;
   }
+  const bool repeats_timeout = repeater_.should_repeat(*this, error) && can_repeat;
   const bool should_repeat =
-      scheduler_.can_restart() &&
-      (is_stale || (error.is_retryable() && scheduler_.has_failed_validation()));
+      repeats_timeout ||
+      (scheduler_.can_restart() &&
+       (is_stale || (error.is_retryable() && scheduler_.has_failed_validation())));
   scheduler_.count_schema_conflict(error);
   if (is_stale && is_single_query_ && !scheduler_.has_written() && repeat_count_ > 0)
     catalog_.start_with_snapshot();
   transaction_.get_schema_guard().record_error(*this, error);
   if (is_stale || should_repeat) transaction_.restart_attempt();
   catalog_.expire_confirmation();
-  if (should_repeat && can_repeat && ++repeat_count_ <= max_repeat_count &&
+  if (should_repeat && can_repeat && (repeats_timeout || ++repeat_count_ <= max_repeat_count) &&
       changes_.undo_changes(settings_)) {
     // The repeated statement must not count twice: it may have to be the whole transaction.
     if (transaction_.is_first_implicit_statement() && !scheduler_.has_sent_round()) {

@@ -16,6 +16,7 @@
 #include "base/task.h"
 #include "sql/session/authorization.h"
 #include "sql/session/engine.h"
+#include "sql/session/lock_timeout_repeater.h"
 #include "sql/session/scheduler.h"
 #include "sql/session/sequence_functions.h"
 #include "sql/session/sequence_history.h"
@@ -251,6 +252,7 @@ class Session {
   StatementMemo statement_memo_;
   // The number of the last transaction that changed a role, an owner or a privilege.
   std::optional<std::uint64_t> access_transaction_number_;
+  LockTimeoutRepeater repeater_;
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;
   bool is_in_large_step_ = false;

@@ -33,6 +33,7 @@ void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
   const Duration elapsed = now - std::exchange(last_update_time_, now);
   next_update_time_ = now + admission_interval;
   const auto started_count = static_cast<double>(std::exchange(started_count_, 0));
+  const bool is_stalled = !std::exchange(has_ended_transaction_, false);
   const auto running_count = static_cast<double>(running_count_);
   const bool is_delayed = queue_delay > target_delay_;
   const bool was_delayed = last_delayed_time_ == now - elapsed;
@@ -61,9 +62,8 @@ void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
     const double demand = running_count + static_cast<double>(waiters_.size());
     limit_ = std::max(std::min(*limit_, demand) * (1 - decrease), double{min_limit});
   } else if (!waiters_.empty()) {
-    // If none could start, the running transactions wait for locks or for their clients.
-    *limit_ +=
-        1 + *limit_ * (started_count == 0 ? idle_limit_increase : limit_increase) * (1 - load);
+    // If none has ended, the running transactions wait for locks or for their clients.
+    *limit_ += 1 + *limit_ * (is_stalled ? idle_limit_increase : limit_increase) * (1 - load);
   }
 }
 

@@ -15,7 +15,7 @@
 namespace interlock::txn {
 
 // A site is overloaded once events wait this long for one of its threads.
-inline constexpr Duration target_queue_delay = 40ms;
+inline constexpr Duration target_queue_delay = 20ms;
 inline constexpr Duration admission_interval = 50ms;
 
 Error make_overload_error(SiteId site);
@@ -46,7 +46,10 @@ class AdmissionQueue {
     ++running_count_;
     ++started_count_;
   }
-  void record_end() { --running_count_; }
+  void record_end() {
+    --running_count_;
+    has_ended_transaction_ = true;
+  }
 
   // The waiter is refused at `refusal_time`, or earlier if it is unlikely to start by then.
   void add_waiter(Key key, TimePoint now, TimePoint refusal_time);
@@ -78,10 +81,11 @@ class AdmissionQueue {
   TimePoint next_update_time_;
   TimePoint next_refusal_time_;
   TimePoint limit_start_time_;
-  TimePoint last_delayed_time_;    // Of an update with more than the target delay.
-  TimePoint last_needed_time_;     // Of an update with such a delay, or with waiters.
-  std::size_t started_count_ = 0;  // Since the last update.
-  double start_rate_ = 0;          // Per second, while there is a limit.
+  TimePoint last_delayed_time_;         // Of an update with more than the target delay.
+  TimePoint last_needed_time_;          // Of an update with such a delay, or with waiters.
+  std::size_t started_count_ = 0;       // Since the last update.
+  bool has_ended_transaction_ = false;  // Likewise.
+  double start_rate_ = 0;               // Per second, while there is a limit.
 };
 
 }  // namespace interlock::txn

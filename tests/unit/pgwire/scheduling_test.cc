@@ -78,6 +78,7 @@ TEST_F(SchedulingTest, DeadlineStartsAtBegin) {
 }
 
 TEST_F(SchedulingTest, AbortedRoundReportsOnlyTheRetryableError) {
+  exchange(encode_query("SET lock_timeout = '1s'"));  // Otherwise the server repeats the batch.
   for (int attempt = 0; attempt < 2; ++attempt) {
     transactions.commit_error = Error(error_code::deadlock_detected, "timeout");
     EXPECT_EQ(exchange(booking), "BEGIN, 40P01, E");

@@ -176,7 +176,8 @@ TEST(BookingsTest, RetransmissionStallsCauseOnlyLockTimeouts) {
                                                .clients_per_site = 10,
                                                .min_round_trip = round_trip,
                                                .warmup_duration = 1s});
-    EXPECT_THAT(record.abort_counts, testing::ElementsAre(testing::Key("40P01")));
+    EXPECT_THAT(record.abort_counts, testing::IsEmpty());  // The server repeats after a timeout.
+    EXPECT_GT(record.compute_rate(0s, 5s), 100);
   }
 }
 

@@ -121,7 +121,8 @@ TEST_F(SnapshotTest, WriteAfterASnapshotNeedsTheSameResults) {
   // The retry keeps its locks, however long it takes.
   EXPECT_EQ(fetch_value(reader, count_query), "4");
   run_for(5s);
-  EXPECT_THAT(fetch_value(writer, "DELETE FROM items WHERE id = 2"), HasSubstr("40P01"));
+  EXPECT_THAT(fetch_value(writer, "BEGIN; DELETE FROM items WHERE id = 2"), HasSubstr("40P01"));
+  fetch_value(writer, "ROLLBACK");
   EXPECT_EQ(fetch_value(reader, write), "COMMIT");
 
   EXPECT_EQ(fetch_value(reader, "BEGIN; SELECT max(id) FROM items"), "2");

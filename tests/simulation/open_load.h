@@ -1,0 +1,59 @@
+#pragma once
+
+#include <coroutine>
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulation/scripted_cluster.h"
+
+namespace interlock::simulation {
+
+// Bookings that arrive at a rate, and share a pool of connections at one site.
+class BookingPool {
+ public:
+  struct Options {
+    SiteId home_site = 1;
+    int connection_count = 0;
+    std::vector<SiteId> row_sites;  // Each row is at one of these, with equal chances.
+    bool sends_batches = true;      // Otherwise one statement at a time.
+    int max_attempt_count = 1'000'000;
+    std::string setup_statement = "SELECT 1";  // For each connection.
+  };
+
+  static void create_table(ScriptedCluster& cluster, bool is_mirrored);
+
+  // `cluster` must not run after this object's destruction.
+  BookingPool(ScriptedCluster& cluster, Options options);
+
+  // An arrival that gets no connection within 2 s is dropped.
+  void set_rate(double bookings_per_second) { rate_ = bookings_per_second; }
+
+  // These concern the bookings that have committed since `start_time`.
+  double compute_goodput(TimePoint start_time) const;  // Per second.
+  Duration compute_latency(TimePoint start_time, double quantile) const;
+  // Returns the number of errors whose message contains `text`.
+  int count_errors(std::string_view text) const;
+
+ private:
+  struct Commit {
+    TimePoint time;
+    Duration latency;
+  };
+
+  Task<> generate_arrivals();
+  Task<> run_client(SqlClient& client);
+  Task<Response> run_attempt(SqlClient& client, const std::vector<Statement>& booking) const;
+  std::vector<Statement> draw_booking();
+
+  Context& context_;
+  const Options options_;
+  double rate_ = 0;
+  std::deque<TimePoint> arrival_times_;
+  std::vector<std::coroutine_handle<>> idle_clients_;
+  std::vector<Commit> commits_;
+  std::map<std::string, int> error_counts_;
+};
+
+}  // namespace interlock::simulation
