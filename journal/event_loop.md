@@ -1,5 +1,7 @@
 # Batching in the event loops
 
+[Ticks](#ticks) have replaced the pacing that the first sections describe.
+
 ## Problem
 
 The CPU budget is 250 us per booking over all replicas. On the test machine a thread wake-up costs 10
@@ -59,3 +61,65 @@ These intervals alone do not reach the budget.
 `net::Stream` drives OpenSSL through memory buffers instead of `asio::ssl::stream`, which issues a
 write for each 16 KiB record and does not suit a connection that switches to TLS with bytes already
 read. The two were not timed against each other.
+
+## Ticks
+
+**Problem.** Pacing engaged only above 1,000 cross-site events a second, so below that each message had its own wake-up, log entry and sync: 24 nodes took 4.5 cores for 2,000 bookings/s.
+Once engaged, it delayed every hop of the thread, also [those within a site](where_the_time_goes.md). A profile at low load had 30% of all samples in the kernel's sleep and wake-up paths.
+
+**Design.** See `docs/node.md`. An event is classified by its source, not by a rate.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a message wait without waking its thread? | Sleep between turns; a second Asio context; an epoll set of its own | An epoll set, nested in the main one except between ticks. A sleep delays everything, and Asio does not expose its descriptor. Asio 1.81 also repeats `recv()` after a short read |
+| When is that set read? | Only at the tick; or in every turn | Every turn. It costs one `epoll_wait()`, no further `recv()`, and releases locks earlier |
+| When are messages sent? | At the tick; or when its entry is applied | When it is applied. Otherwise each vote and decision would wait almost a whole tick |
+| Which records wait? | Those of a turn that a tick started; or by their kind | By kind. A commit that releases locks lets waiters prepare, which would cause a second sync in most ticks |
+| The interval | Fixed; by the nearest site; by the mean round trip | A twentieth of the mean, up to 4 ms. A fixed one would double a round trip of 6 ms. One near pair would turn batching off for all. That pair now pays the others' interval under load |
+| Clients' sockets | On ticks after a cross-site transaction; or at once | At once. The next statement may be local |
+
+**On an idle 32-core EPYC machine,** 8 sites of 3 nodes, 400,000 rows a site, three alternating runs of 530959c1 and c34fa3f5. Cores of all nodes over 5 s.
+
+| | Before | After |
+|---|---|---|
+| Idle, no tables: cores | 0.46, 0.47, 0.40 | 0.36, 0.34, 0.31 |
+| `booking`, 300 clients a site: cores | 10.65, 10.30, 9.68 | 9.05, 8.29, 8.63 |
+| Commits/s | 15,429, 16,317, 16,361 | 15,831, 16,159, 15,988 |
+| So µs a booking | 690, 631, 592 | 572, 513, 540 |
+| p50; p99, ms | 127, 127, 126; 820, 723, 593 | 131, 131, 131; 670, 393, 472 |
+| `booking`, 12,000/s offered (13,300 to 13,800/s while it caught up): cores | 10.36, 9.87, 9.40 | 9.03, 7.79, 8.03 |
+| `statements --mirrored`, 6,000/s offered (6,600 to 6,800/s): cores | 16.51, 17.08, 16.55 | 14.44, 14.57, 14.68 |
+| Of these, the leaders' mirror threads | 1.49, 1.50, 1.45 | 1.05, 1.04, 1.05 |
+
+That is about 90 µs of a saturated `booking`, for 4 ms more at the median, and about 300 µs of a `statements` booking at half the target rate. The warm-up of 4 s was too short for an offered rate:
+both versions were still behind schedule, with a p99 above 1 s, so those rows say nothing about latency.
+
+**Each change by itself,** on a busy machine: simultaneous clusters of 3 sites, 750 `booking`/s, two runs.
+
+| | µs a booking | Wake-ups a second and site | p50, ms |
+|---|---|---|---|
+| Pacing, on Asio | 1,764, 2,255 | 6,073, 5,924 | 129, 128 |
+| Plain epoll, one `recv()` a request, no ticks (`node.batch_interval_us=0`) | 1,706, 2,285 | 5,803, 6,319 | 129, 127 |
+| Ticks | 1,150, 1,536 | 3,888, 3,913 | 131, 132 |
+| Ticks, one gateway thread instead of two | 1,134, 1,403 | 3,854, 3,804 | 130, 132 |
+
+Wrong guess: fewer system calls for each turn would show. They do not; a wake-up and the cold caches after it cost far more.
+Putting periodic timers on multiples of their intervals took an idle site from 628 to 457 wake-ups a second. Part of that needs nodes with one clock, as on one machine. Its CPU time was not measured apart.
+
+With 6 ms added to each sync, as a model of distant followers, 1,500/s had a p50 of 159 ms with ticks and 166 without, in one run on the busy machine. With 2 ms both clusters were starved of CPU.
+**Nodes that really are 2 ms apart were not measured.**
+
+**Tried or estimated, and not kept.**
+
+| Idea | Result |
+|---|---|
+| `O_DIRECT` with `RWF_DSYNC` for the log | 127 and 173 µs of CPU for 8 KiB, against 137 and 133 with `fdatasync()`, each with 25 µs for the benchmark's sleep. The thread sleeps 2.7 times either way |
+| A follower syncs on its replica thread | Not built. It saves two of five wake-ups, but a slow disk would stop its heartbeats and its gateways |
+| A follower applies every 40 ms | Not built. One follower already gets its entries that way, and the other now applies one entry a tick instead of one a turn |
+| Fill one gateway thread before the next | Not built. Its bound is the last row above, and 1.5% of all CPU for 900 `statements`/s (one run). The earlier 18% was measured with a catalog check for each batch. A connection cannot change its thread, and its load is unknown when it is accepted |
+| The kernel's TLS | This kernel has no such module |
+| GnuTLS 3.7 for records | A request of 120 bytes and a reply of 60, over 300 sessions: 1.9 µs, against 3.5 to 5.9 with OpenSSL 3.0. With cold caches, 8 to 10 against 13 to 17. That is 20 to 60 µs of a `statements` booking, for a second TLS library |
+| `SSL_set_read_ahead()` | Within the noise of the same benchmark |
+
+**What remains.** The two syncs of a tick take 0.8 cores at any load, 65 µs a booking at 12,000/s; only a longer interval lowers that. An idle site still sends about 500 messages a second,
+a quarter of them acknowledgements of bytes, and misses the aim of 0.3 cores for 8 sites. With mirrors it also sends an empty batch to each leader every 20 ms, which cost a further 0.6 cores before this change and was not measured after it.
