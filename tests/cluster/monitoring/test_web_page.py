@@ -28,8 +28,10 @@ def cause_lock_timeout(cluster):
 
 
 def check_selection_and_settings_stay(driver):
-    driver.execute_script("getSelection().selectAllChildren("
-                          "document.querySelector('#hot-rows tbody td:nth-child(3)'))")
+    # A wait for a schema lock, during the setup, can be listed before that row.
+    driver.execute_script("""getSelection().selectAllChildren(
+        [...document.querySelectorAll('#hot-rows tbody td:nth-child(3)')]
+            .find(cell => cell.textContent.includes(arguments[0])))""", MARKUP)
     driver.execute_async_script("refreshStatus().then(arguments[0])")
     assert driver.execute_script("return getSelection().toString().trim()") == f"(1, {MARKUP})"
 
