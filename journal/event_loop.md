@@ -122,4 +122,4 @@ With 6 ms added to each sync, as a model of distant followers, 1,500/s had a p50
 | `SSL_set_read_ahead()` | Within the noise of the same benchmark |
 
 **What remains.** The two syncs of a tick take 0.8 cores at any load, 65 µs a booking at 12,000/s; only a longer interval lowers that. An idle site still sends about 500 messages a second,
-a quarter of them acknowledgements of bytes, and misses the aim of 0.3 cores for 8 sites. With mirrors it also sends an empty batch to each leader every 20 ms, which cost a further 0.6 cores before this change and was not measured after it.
+a quarter of them acknowledgements of bytes, and misses the aim of 0.3 cores for 8 sites. With mirrors it also sends an empty batch to each leader every 20 ms, and the cluster took 0.67 cores, against 1.03 before (one run each on the busy machine, with the mirrors' own changes in between).
