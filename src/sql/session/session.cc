@@ -283,7 +283,7 @@ Task<std::shared_ptr<Cursor>> Session::open_cursor(std::shared_ptr<const Stateme
   co_await flush_results();
   if (is_write && !pauses_before_rows) co_await cursor->run_to_end();
   transaction_.add_cursor(cursor, statement_number.value_or(transaction_.get_statement_count()),
-                          plan->get_description().read_table_ids, get_catalog());
+                          plan->get_description().read_table_ids, get_unrecorded_catalog());
   co_return std::exchange(opening_cursor_, nullptr);
 }
 
