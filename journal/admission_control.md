@@ -34,6 +34,26 @@ The floor of 32 keeps a machine that is slow for outside reasons from being limi
 **Refusals are late on purpose.** Clients retry at once, so a refusal on arrival would let 3,000 connections spend the gateway's time on parsing. Waiting is free. A refusal takes at least 1 s.
 So the backlog of a pool is served, not shed: goodput is at capacity right after a spike, but latency is normal only when the backlog is gone, after about 10 s at a base load of 65%.
 
+## Real processes
+
+4 sites on 3 cores of a machine with a load average of 50 to 90, 3,000 connections a site, tuner on. One run each, so differences of 10% are noise.
+
+| Version | Spike | Capacity, batches | Goodput in the spike | Mirrored: capacity, goodput |
+|---|---|---|---|---|
+| Least delay in 50 ms | 3 times | 5,718/s | 105% | 3,023/s, 92% |
+| Mean delay, 20 ms | 5 times | 6,875/s; 7,594/s | 90%; 94% | 3,459/s, 107% |
+| The target falls with conflicts | 5 times | 7,546/s | 102% | Not run |
+
+Each carried its base load again afterwards. The second row drifted to 600 to 950 running transactions a site, where 270 suffice: transactions that wait for locks use no processor, so the delay stayed low.
+A target that falls with the share of conflicts held them at about 400. Conflicts alone must not limit, or one hot row would queue unrelated transactions.
+The tuner accepted a short table during that run, and its timeouts count as conflicts too.
+
+## Background work
+
+Workers ran at nice 0, and their number followed the machine's cores instead of the process's. With nice 5 and a slot for each usable core, on one core a site, the bookings' p99 was 0.66 s beside 16 reports
+(the study had 5.2 s), 1.2 s beside an import (2.2 s) and 0.8 s beside an index build (0.9 s), against 0.16 s alone. The target of three times is missed.
+Nice 19 was rejected without a test: other processes would starve a scan that holds locks. Not tried: a second, smaller limit for large rounds while short transactions run.
+
 ## A slow site
 
 The estimate rose by 1 ms a sample, and dropped samples above 1 s. Now it jumps when five samples over 1.5 s are all 50 ms higher. Both conditions are needed: after a pause, many high samples arrive at once.

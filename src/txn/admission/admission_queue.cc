@@ -1,6 +1,7 @@
 #include "txn/admission/admission_queue.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "txn/errors.h"
 
@@ -11,6 +12,14 @@ namespace {
 constexpr double max_limit_decrease = 0.1;
 constexpr double limit_increase = 0.02;
 constexpr double idle_limit_increase = 0.1;
+
+constexpr double conflict_count_decay = 0.9;
+
+// The target delay falls to `min_target_share` of its value as conflicts abort these shares of the
+// attempts.
+constexpr double harmless_conflict_share = 0.03;
+constexpr double high_conflict_share = 0.15;
+constexpr double min_target_share = 0.25;
 
 constexpr Duration unneeded_limit_lifetime = 1s;
 constexpr Duration start_rate_window = 2s;
@@ -29,13 +38,28 @@ Error make_overload_error(SiteId site) {
   return error;
 }
 
+// Transactions that conflict wait or abort instead of using the processor, so the delay stays low
+// although too many run. Conflicts alone start no limit, and keep none on an idle processor.
+Duration AdmissionQueue::compute_target_delay() const {
+  if (!limit_) return target_delay_;
+  const double conflict_share = recent_conflict_count_ / std::max(recent_start_count_, 1.0);
+  const double excess =
+      (conflict_share - harmless_conflict_share) / (high_conflict_share - harmless_conflict_share);
+  return from_milliseconds(to_milliseconds(target_delay_) *
+                           std::lerp(1.0, min_target_share, std::clamp(excess, 0.0, 1.0)));
+}
+
 void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
   const Duration elapsed = now - std::exchange(last_update_time_, now);
   next_update_time_ = now + admission_interval;
   const auto started_count = static_cast<double>(std::exchange(started_count_, 0));
   const bool is_stalled = !std::exchange(has_ended_transaction_, false);
   const auto running_count = static_cast<double>(running_count_);
-  const bool is_delayed = queue_delay > target_delay_;
+  recent_start_count_ = conflict_count_decay * recent_start_count_ + started_count;
+  recent_conflict_count_ = conflict_count_decay * recent_conflict_count_ +
+                           static_cast<double>(std::exchange(conflict_count_, 0));
+  const Duration target_delay = compute_target_delay();
+  const bool is_delayed = queue_delay > target_delay;
   const bool was_delayed = last_delayed_time_ == now - elapsed;
   if (is_delayed) last_delayed_time_ = now;
   if (is_delayed || !waiters_.empty()) last_needed_time_ = now;
@@ -50,7 +74,7 @@ void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
       std::min(1.0, to_milliseconds(elapsed) / to_milliseconds(start_rate_window));
   start_rate_ += weight * (started_count / to_fractional_seconds(elapsed) - start_rate_);
 
-  const double load = to_milliseconds(queue_delay) / to_milliseconds(target_delay_);
+  const double load = to_milliseconds(queue_delay) / to_milliseconds(target_delay);
   if (now - last_needed_time_ >= unneeded_limit_lifetime) {
     limit_.reset();
   } else if (is_delayed) {

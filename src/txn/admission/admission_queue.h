@@ -51,6 +51,9 @@ class AdmissionQueue {
     has_ended_transaction_ = true;
   }
 
+  // A running transaction was aborted by a lock timeout or a failed validation.
+  void record_conflict() { ++conflict_count_; }
+
   // The waiter is refused at `refusal_time`, or earlier if it is unlikely to start by then.
   void add_waiter(Key key, TimePoint now, TimePoint refusal_time);
   void remove_waiter(Key key) { waiters_.erase(key); }
@@ -70,6 +73,7 @@ class AdmissionQueue {
   };
 
   bool has_free_slot() const { return static_cast<double>(running_count_) + 1 <= *limit_; }
+  Duration compute_target_delay() const;
   void adjust_limit(Duration queue_delay, TimePoint now);
 
   Duration target_delay_;
@@ -85,7 +89,11 @@ class AdmissionQueue {
   TimePoint last_needed_time_;          // Of an update with such a delay, or with waiters.
   std::size_t started_count_ = 0;       // Since the last update.
   bool has_ended_transaction_ = false;  // Likewise.
-  double start_rate_ = 0;               // Per second, while there is a limit.
+  std::size_t conflict_count_ = 0;      // Likewise.
+  // These decay by conflict_count_decay at each update.
+  double recent_conflict_count_ = 0;
+  double recent_start_count_ = 0;
+  double start_rate_ = 0;  // Per second, while there is a limit.
 };
 
 }  // namespace interlock::txn

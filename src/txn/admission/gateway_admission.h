@@ -55,6 +55,7 @@ class GatewayAdmission {
   void record_leader_delay(Duration delay, TimePoint now);
   // The session's transaction has a retryable error, so its next one keeps the age.
   void expect_retry(std::uint32_t session_id, TimePoint now);
+  void record_conflict() { queue_.record_conflict(); }
 
   void run_timers(TimePoint now);
   TimePoint get_next_deadline() const;

@@ -365,6 +365,8 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   }
 
   void report_error(Attempt& attempt, proto::RoundReply reply = {}) {
+    if (attempt.error->code == error_code::deadlock_detected || reply.differing_site() != 0)
+      admission_.record_conflict();
     if (attempt.error->is_retryable()) admission_.expect_retry(attempt.session_id, get_time());
     *reply.mutable_error() = kv::encode_error(*attempt.error);
     complete_round(attempt, Phase::ended, std::move(reply));

@@ -119,6 +119,21 @@ TEST_F(AdmissionTest, IdleTransactionsDoNotKeepTheSlots) {
   EXPECT_EQ(admission.get_next_deadline(), TimePoint::max());
 }
 
+TEST_F(AdmissionTest, ConflictsKeepALimitOnlyOnABusyProcessor) {
+  saturate_site();
+  for (std::uint32_t id = 100; id < 200; ++id) ASSERT_FALSE(start_transaction(id));
+  for (const Duration delay : {target_queue_delay / 2, 0us}) {
+    thread_delay = delay;
+    for (int step = 0; step < 200; ++step) {
+      admission.record_conflict();
+      advance_time(10ms);
+    }
+    const auto started_count = std::ranges::count_if(
+        outcomes, [](const std::string& text) { return text.ends_with("started"); });
+    EXPECT_EQ(started_count > 0, delay == 0us);
+  }
+}
+
 TEST_F(AdmissionTest, WaiterCanBeCanceled) {
   saturate_site();
   ASSERT_FALSE(start_transaction(100));
