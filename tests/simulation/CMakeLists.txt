@@ -63,7 +63,8 @@ add_test(NAME simulation_of_upgrades_with_job_clients
          COMMAND simulate --job-clients --upgrade --seeds 1:30 --require "jobs succeeded=25")
 add_test(NAME simulation_with_online_changes
          COMMAND simulate --online-changes --seeds 1:60 --require "online changes succeeded=150"
-                 --require "online changes rolled back=30" --require "tables moved=20" --require "constraints refused=20")
+                 --require "online changes rolled back=30" --require "tables moved=20" --require "constraints refused=20"
+                 --require "partitioned writes=60")
 add_test(NAME simulation_with_mirrors_and_online_changes
          COMMAND simulate --online-changes --mirrors --seeds 1:20 --require "online changes succeeded=40")
 add_test(NAME simulation_with_integrity_clients

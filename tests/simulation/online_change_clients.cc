@@ -84,7 +84,9 @@ OnlineChangeClients::OnlineChangeClients(Context& context, const Scenario& scena
     : context_(context), scenario_(scenario), cluster_(cluster) {}
 
 std::vector<std::string> OnlineChangeClients::get_setup_statements() const {
-  std::vector<std::string> statements;
+  std::vector<std::string> statements = {
+      "CREATE TABLE shipment_totals (site integer, id integer, total bigint, "
+      "PRIMARY KEY (site, id)) WITH (site_column = 'site')"};
   for (const std::string_view name : {"shipments", "shipment_ledger"}) {
     statements.push_back(fmt::format(
         "CREATE TABLE {} (site integer, id integer, hub integer NOT NULL, code integer, "
@@ -96,6 +98,10 @@ std::vector<std::string> OnlineChangeClients::get_setup_statements() const {
         "generate_series(1, {1}) site, generate_series(1, {2}, 2) id",
         name, scenario_.get_site_count(), 2 * shipment_count));
   }
+  statements.push_back(fmt::format(
+      "INSERT INTO shipment_totals SELECT site, id, 0 FROM generate_series(1, {}) site, "
+      "generate_series(1, {}) id",
+      scenario_.get_site_count(), shipment_count));
   statements.insert(statements.end(),
                     {"CREATE INDEX ON shipments (weight)", "CREATE INDEX ON shipments (note)",
                      "CREATE TABLE shipment_depots (id integer PRIMARY KEY)",
@@ -111,6 +117,8 @@ std::vector<Task<>> OnlineChangeClients::create_tasks(TimePoint end_time) {
     changers_.push_back(&add_client(site, fmt::format("changer {}", changers_.size())));
     tasks.push_back(change_table(*changers_.back(), end_time));
   }
+  changers_.push_back(&add_client(1, "partitioned writer"));
+  tasks.push_back(run_partitioned_writes(*changers_.back(), end_time));
   tasks.push_back(interrupt_changes(end_time));
   tasks.push_back(audit_rows(add_client(1, "shipment auditor"), end_time));
   return tasks;
@@ -199,6 +207,31 @@ Task<Response> OnlineChangeClients::alter_table(SqlClient& client, std::string a
   response = co_await client.execute_query(statement);
   check_shipment_error(response, statement);
   co_return response;
+}
+
+// Statement i adds 1 to the hexadecimal digit i of each total.
+Task<> OnlineChangeClients::run_partitioned_writes(SqlClient& client, TimePoint end_time) {
+  constexpr std::size_t max_write_count = 15;
+  while (partitioned_row_counts_.size() < max_write_count) {
+    co_await context_.sleep_for(context_.draw_duration(1ms, scenario_.load_duration / 4));
+    if (context_.get_time() >= end_time) break;
+    const Response settings = co_await client.execute_query(
+        "SELECT set_config('interlock.dml_mode', 'partitioned', false), "
+        "set_config('interlock.job_step_rows', '1', false)");
+    if (!settings.is_success()) continue;
+    const std::string statement =
+        fmt::format("UPDATE shipment_totals SET total = total + {}",
+                    std::uint64_t{1} << 4 * partitioned_row_counts_.size());
+    const Response response = co_await client.execute_query(statement);
+    check_shipment_error(response, statement);
+    std::optional<std::uint64_t>& row_count = partitioned_row_counts_.emplace_back();
+    if (is_retryable_abort(response)) row_count = 0;
+    if (!response.is_success()) continue;
+    ++context_.statistics["partitioned writes"];
+    row_count = shipment_count * scenario_.get_site_count().get_value();
+    if (response.results.at(0).command_tag != fmt::format("UPDATE {}", *row_count))
+      throw Violation("chunk not applied once: the tag is {}", response.results[0].command_tag);
+  }
 }
 
 Task<> OnlineChangeClients::interrupt_changes(TimePoint end_time) {
@@ -310,6 +343,16 @@ Task<> OnlineChangeClients::check_final_rows() {
   SqlClient& client = add_client(1, "final auditor");
   while (!co_await expect_no_row(client, shipment_differences, "changed rows"))
     co_await context_.sleep_for(200ms);
+  for (std::size_t index = 0; index < partitioned_row_counts_.size(); ++index) {
+    const std::optional<std::uint64_t> row_count = partitioned_row_counts_[index];
+    const std::string query = fmt::format(
+        "SELECT max(digit), sum(digit) FROM (SELECT total >> {} & 15 FROM shipment_totals) t "
+        "(digit) "
+        "HAVING max(digit) > 1 OR sum(digit) <> {}",
+        4 * index, row_count ? std::to_string(*row_count) : "NULL");
+    while (!co_await expect_no_row(client, query, "chunk not applied once"))
+      co_await context_.sleep_for(200ms);
+  }
 }
 
 void OnlineChangeClients::check_stored_rows() const {
@@ -325,8 +368,11 @@ void OnlineChangeClients::check_stored_rows() const {
       for (const sql::Index& index : table->indexes)
         prefixes.insert(sql::make_key_prefix(index.key_space));
     }
+    const std::string token_prefix =
+        sql::get_backfill_marker_range({}).begin.substr(0, kv::key_space_size);
     for (const auto& [key, row] : rows) {
-      if (sql::is_table_key(key) && !prefixes.contains(key.substr(0, kv::key_space_size)))
+      if (sql::is_table_key(key) ? !prefixes.contains(key.substr(0, kv::key_space_size))
+                                 : key.starts_with(token_prefix))
         throw Violation("garbage: site {} has the key {}", site, absl::BytesToHexString(key));
     }
     for (const auto& [id, job] :

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@ namespace interlock::simulation {
 
 // Changes the table `shipments` online, in every way, while other clients write to it and cancel
 // the jobs. Each write is repeated on `shipment_ledger`, which never changes its definition, so
-// both always have the same rows. Throws Violation.
+// both always have the same rows. Another client runs partitioned updates. Throws Violation.
 class OnlineChangeClients {
  public:
   OnlineChangeClients(Context& context, const Scenario& scenario, Cluster& cluster);
@@ -33,6 +34,7 @@ class OnlineChangeClients {
   Task<> add_constraint(SqlClient& client, const Constraint& constraint);
   // Returns the response to ALTER TABLE with `actions`.
   Task<Response> alter_table(SqlClient& client, std::string actions);
+  Task<> run_partitioned_writes(SqlClient& client, TimePoint end_time);
   Task<> interrupt_changes(TimePoint end_time);
   Task<> write_rows(SqlClient& client, TimePoint end_time);
   // Runs `pattern` on both tables in one transaction.
@@ -47,6 +49,8 @@ class OnlineChangeClients {
   Cluster& cluster_;
   std::deque<SqlClient> clients_;
   std::vector<SqlClient*> changers_;
+  // How many rows each statement has changed, if its client knows.
+  std::vector<std::optional<std::uint64_t>> partitioned_row_counts_;
   std::uint64_t next_code_ = 10'000;
   std::uint64_t marker_count_ = 0;
 };

@@ -182,6 +182,10 @@ Task<> RecoveryClient::use_sequence() {
 Task<> RecoveryClient::change_schema(TimePoint end_time) {
   while (context_.get_time() < end_time) {
     co_await context_.sleep_for(context_.draw_exponential(500ms));
+    // Small steps make ALTER TABLE run online.
+    const std::string setting =
+        fmt::format("SET interlock.job_step_rows = {}", draw_choice(context_.random, {1, 5000}));
+    co_await execute_query(setting);
     const Response response = co_await execute_query(draw_schema_change());
     if (response.is_success()) ++context_.statistics["schema changes committed"];
   }

@@ -251,7 +251,8 @@ Task<> create_table_as(SchemaContext& context) {
 
 Task<> create_index(SchemaContext& context) {
   const PgQuery__IndexStmt& node = *context.get_node().index_stmt;
-  if (node.concurrent != 0 && !context.get_session().is_whole_transaction()) {
+  if (node.concurrent != 0 && !context.get_session().is_whole_transaction() &&
+      !context.get_edit_receiver()) {
     throw_error(error_code::active_sql_transaction,
                 "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }

@@ -12,6 +12,7 @@
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
 #include "sql/catalog/pending_change.h"
+#include "sql/ddl/job_chunks.h"
 #include "sql/ddl/online_change_job.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_store.h"
@@ -24,13 +25,7 @@ namespace {
 constexpr std::int64_t concurrent_chunk_count = 8;
 
 void append_spans(proto::IndexJob& job, std::span<const SiteSpan> spans) {
-  for (const SiteSpan& span : spans) {
-    proto::IndexJob::Span& encoded = *job.add_spans();
-    encoded.set_site(span.site);
-    encoded.set_begin(span.span.begin);
-    encoded.set_end(span.span.end);
-    encoded.set_is_chunk(span.is_chunk);
-  }
+  for (const SiteSpan& span : spans) encode_span(span, *job.add_spans());
 }
 
 // The value of a marker is its id.
@@ -189,7 +184,7 @@ Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
   std::vector<SiteSpan> remainders;
   std::vector<std::size_t> span_counts(max_site_count + 1);  // By site.
   for (const proto::IndexJob::Span& encoded : job_.spans()) {
-    const SiteSpan span{encoded.site(), {encoded.begin(), encoded.end()}, encoded.is_chunk()};
+    const SiteSpan span = decode_span(encoded);
     const std::size_t index = span_counts.at(span.site)++;
     if (index >= concurrent_chunk_count) {
       remainders.push_back(span);

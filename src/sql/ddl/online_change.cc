@@ -6,10 +6,10 @@
 #include <optional>
 #include <utility>
 
-#include "base/big_endian.h"
 #include "base/serialization.h"
 #include "proto/online_change.pb.h"
 #include "sql/ddl/backfill.h"
+#include "sql/ddl/job_chunks.h"
 #include "sql/ddl/online_change_job.h"
 #include "sql/ddl/online_plan.h"
 #include "sql/ddl/table_change.h"
@@ -17,7 +17,6 @@
 #include "sql/jobs/job_driver.h"
 #include "sql/jobs/job_store.h"
 #include "sql/jobs/statement_job_context.h"
-#include "sql/types/utf8.h"
 
 namespace interlock::sql {
 namespace {
@@ -25,7 +24,6 @@ namespace {
 // One transaction changes a table of up to this many steps and bytes, at all sites together.
 constexpr std::uint64_t max_small_table_step_count = 10;
 constexpr std::uint64_t max_small_table_bytes = std::uint64_t{8} << 20;
-constexpr std::size_t max_description_bytes = 200;
 constexpr Duration pending_change_poll_interval = 200ms;
 
 Task<bool> is_large_table(StatementContext& session, const Table& table) {
@@ -48,23 +46,12 @@ Task<bool> is_large_table(StatementContext& session, const Table& table) {
 }
 
 std::string make_initial_job_progress(SchemaContext& context) {
-  Environment& environment = context.get_session().get_environment();
   proto::OnlineChangeJob job;
-  proto::OnlineChangeJob::Statement& statement = *job.mutable_statement();
-  statement.set_text(std::string(context.get_text()));
-  statement.set_role(context.get_role());
-  for (const std::string& schema : context.get_search_path()) statement.add_search_path(schema);
-  encode_environment(FixedEnvironment::copy_from(environment), *statement.mutable_environment());
-  for (const std::uint64_t id : context.get_drawn_ids()) statement.add_drawn_ids(id);
-  for (const std::uint64_t word : environment.draw_secret_bits())
-    append_big_endian(*job.mutable_secret_key(), word, sizeof(word));
+  *job.mutable_statement() =
+      make_job_statement(context.get_text(), context.get_role(), context.get_search_path(),
+                         context.get_session().get_environment());
+  for (const std::uint64_t id : context.get_drawn_ids()) job.mutable_statement()->add_drawn_ids(id);
   return serialize_message(job);
-}
-
-std::string describe_statement(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
-  const std::size_t size = get_prefix_size(text, max_description_bytes);
-  return fmt::format("{}{}", text.substr(0, size), size < text.size() ? "..." : "");
 }
 
 Error make_unknown_change_error(const Table& table) {
@@ -80,7 +67,7 @@ Task<> run_online_change(SchemaContext& context, const OnlinePlan& plan) {
   JobDefinition definition{.id = plan.pending_table.pending->job_id,
                            .kind = JobKind::online_change,
                            .site = session.get_home_site(),
-                           .description = describe_statement(context.get_text()),
+                           .description = describe_job_statement(context.get_text()),
                            .user_name = session.get_user_name(),
                            .progress = make_initial_job_progress(context),
                            .step_row_count = session.get_job_step_row_count()};

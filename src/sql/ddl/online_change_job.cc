@@ -1,6 +1,5 @@
 #include "sql/ddl/online_change_job.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,11 +11,11 @@
 #include "proto/online_change.pb.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/job_chunks.h"
 #include "sql/ddl/online_passes.h"
 #include "sql/ddl/online_plan.h"
 #include "sql/ddl/schema_statement.h"
 #include "sql/execute/advisory_lock.h"
-#include "sql/execute/range_split.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_store.h"
 #include "sql/types/row_encoding.h"
@@ -24,22 +23,10 @@
 namespace interlock::sql {
 namespace {
 
-constexpr std::uint64_t max_chunk_byte_count = std::uint64_t{2} << 20;
-constexpr std::size_t local_chunk_count = 8;  // In one step, at each site.
-// In one step, at all sites together. The rows of these chunks pass through the job's node.
-constexpr std::size_t query_chunk_count = 16;
+// A larger insert locks the range from its least to its greatest key, which for scattered keys
+// would exclude all other chunks and writers.
+constexpr std::uint32_t max_scattered_row_count = 1000;
 constexpr Duration table_lease_poll_interval = 500ms;
-
-using SiteSpans = std::vector<SiteSpan>;
-
-// Awaits a task that has been started.
-struct StartedChunk {
-  bool await_ready() const { return task.is_done(); }
-  void await_suspend(std::coroutine_handle<> caller) const { task.await_suspend(caller); }
-  SiteSpans await_resume() const { return task.take_result(); }
-
-  Task<SiteSpans>& task;
-};
 
 [[noreturn]] void fail_online_change(std::string message) {
   throw JobFailure{Error(error_code::object_not_in_prerequisite_state, std::move(message))};
@@ -65,7 +52,8 @@ class OnlineChangeJob final : public Job {
     while (!job_.spans().empty() || job_.started_pass_count() < passes.size()) {
       if (job_.spans().empty()) start_pass(passes[job_.started_pass_count()]);
       const OnlinePass pass = passes.at(job_.started_pass_count() - 1);
-      PassRunner runner(context_, *catalog_, table_, pass, make_row_environment());
+      PassRunner runner(context_, *catalog_, table_, pass,
+                        make_job_environment(context_, job_.statement()));
       while (!job_.spans().empty()) co_await run_step(steps, runner, pass, passes.size());
     }
     co_await wait_for_table_leases(steps);
@@ -76,7 +64,8 @@ class OnlineChangeJob final : public Job {
     const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
     co_await load_table(steps);
     if (table_ == nullptr) co_return co_await steps.commit_last_step(SiteOperations());
-    const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction();
+    const std::unique_ptr<JobTransaction> transaction =
+        begin_schema_transaction(context_.get_environment());
     const ParsedStatement parsed = parse_stored_text("NULL");
     const PrepareEnvironment environment{catalog_, &system_objects_};
     SchemaContext schema(*transaction, parsed, environment);
@@ -93,17 +82,8 @@ class OnlineChangeJob final : public Job {
     table_ = find_changing_table(*catalog_, steps.get_job_id());
   }
 
-  Environment make_row_environment() {
-    Environment& own = context_.get_environment();
-    Environment environment{.random_state = {own.draw_random_bits(), own.draw_random_bits() | 1}};
-    decode_environment(job_.statement().environment()).apply_to(environment);
-    environment.elapsed_microseconds = 0;
-    job_.secret_key().copy(environment.secret_key.data(), environment.secret_key.size());
-    return environment;
-  }
-
   void start_pass(OnlinePass pass) {
-    SiteSpans spans = get_row_spans(*table_, context_.get_site_map(*catalog_));
+    SpanList spans = get_row_spans(*table_, context_.get_site_map(*catalog_));
     // A query reads the local copy.
     if (table_->is_replicated && pass.kind != OnlinePass::Kind::local)
       std::erase_if(spans, [&](const auto& span) { return span.site != context_.get_home_site(); });
@@ -112,70 +92,51 @@ class OnlineChangeJob final : public Job {
     job_.set_visited_chunk_count(0);
   }
 
-  void store_spans(const SiteSpans& spans) {
+  void store_spans(const SpanList& spans) {
     job_.clear_spans();
-    for (const SiteSpan& span : spans) {
-      proto::IndexJob::Span& encoded = *job_.add_spans();
-      encoded.set_site(span.site);
-      encoded.set_begin(span.span.begin);
-      encoded.set_end(span.span.end);
-      encoded.set_is_chunk(span.is_chunk);
-    }
+    for (const SiteSpan& span : spans) encode_span(span, *job_.add_spans());
   }
 
-  Task<SiteSpans> split_span(SiteSpan span, ChunkLimits limits) {
-    SiteOperations operations;
-    operations.push_back(
-        {span.site, make_range_split_operation({span.span.begin, span.span.end}, limits)});
-    const OperationResults results = co_await context_.run_transaction(std::move(operations));
-    const std::vector<std::string> keys = decode_range_split(results.front()).keys;
-    SiteSpans parts;
-    for (const std::string& key : keys)
-      parts.push_back({span.site, {std::exchange(span.span.begin, key), key}, true});
-    span.is_chunk = keys.size() < limits.chunk_count;
-    parts.push_back(std::move(span));
-    co_return parts;
-  }
-
-  Task<SiteSpans> run_chunk(PassRunner& runner, SiteSpan chunk) {
+  Task<SpanList> run_chunk(PassRunner& runner, SiteSpan chunk) {
     std::vector<KeySpan> remainders = co_await runner.run_chunk(chunk);
     job_.set_visited_chunk_count(job_.visited_chunk_count() + 1);
-    SiteSpans parts;
+    SpanList parts;
     for (KeySpan& span : remainders) parts.push_back({chunk.site, std::move(span), true});
     co_return parts;
   }
 
   // Runs the first chunks of each site, and meanwhile splits off those of the next step.
   Task<> run_step(JobSteps& steps, PassRunner& runner, OnlinePass pass, std::size_t pass_count) {
-    std::map<SiteId, SiteSpans> spans_by_site;
+    std::map<SiteId, SpanList> spans_by_site;
     for (const proto::IndexJob::Span& span : job_.spans())
-      spans_by_site[span.site()].push_back(
-          {span.site(), {span.begin(), span.end()}, span.is_chunk()});
-    const std::size_t chunk_count =
-        pass.kind == OnlinePass::Kind::local
-            ? local_chunk_count
-            : std::clamp<std::size_t>(query_chunk_count / spans_by_site.size(), 1,
-                                      local_chunk_count);
-    const ChunkLimits limits{steps.get_step_row_count(), max_chunk_byte_count, chunk_count};
-    std::vector<std::pair<SiteSpan, Task<SiteSpans>>> work;  // A span without a task waits.
+      spans_by_site[span.site()].push_back(decode_span(span));
+    std::size_t chunk_count = pass.kind == OnlinePass::Kind::local
+                                  ? max_site_chunk_count
+                                  : get_query_chunk_count(spans_by_site.size());
+    std::uint32_t row_count = steps.get_step_row_count();
+    if (pass.kind == OnlinePass::Kind::global_key || pass.kind == OnlinePass::Kind::moved_rows) {
+      chunk_count *= std::max(row_count / max_scattered_row_count / 2, 1U);
+      row_count = std::min(row_count, max_scattered_row_count);
+    }
+    std::vector<std::pair<SiteSpan, Task<SpanList>>> work;  // A span without a task waits.
     for (const auto& [site, spans] : spans_by_site) {
       for (std::size_t index = 0; index < spans.size(); ++index) {
-        Task<SiteSpans> task;
+        Task<SpanList> task;
         if (spans[index].is_chunk && index < chunk_count) task = run_chunk(runner, spans[index]);
         if (!spans[index].is_chunk && index < 2 * chunk_count)
-          task = split_span(spans[index], limits);
+          task = split_span(context_, spans[index], row_count, chunk_count);
         if (task) task.start();
         work.emplace_back(spans[index], std::move(task));
       }
     }
 
-    SiteSpans remainders;
+    SpanList remainders;
     std::optional<Error> failure;
     bool has_advanced = false;
     for (auto& [span, task] : work) {
-      SiteSpans parts = {span};
+      SpanList parts = {span};
       try {
-        if (task) parts = co_await StartedChunk{task};
+        if (task) parts = co_await StartedTask<SpanList>{task};
         has_advanced = has_advanced || task;
       } catch (const Error& error) {
         if (!failure || is_transient_failure(*failure)) failure = error;
@@ -183,17 +144,17 @@ class OnlineChangeJob final : public Job {
       remainders.insert(remainders.end(), parts.begin(), parts.end());
     }
     store_spans(remainders);
-    JobCheckpoint checkpoint{serialize_message(job_), estimate_fraction(steps, pass_count),
+    JobCheckpoint checkpoint{serialize_message(job_), estimate_fraction(row_count, pass_count),
                              /*is_heartbeat=*/!has_advanced};
     co_await steps.commit_step(SiteOperations(), std::move(checkpoint));
     if (failure) throw *failure;
   }
 
-  double estimate_fraction(JobSteps& steps, std::size_t pass_count) {
+  double estimate_fraction(std::uint32_t chunk_row_count, std::size_t pass_count) {
     constexpr double max_fraction = 0.99;  // The estimate may be too low.
     const double row_count = context_.estimate_row_count(*table_);
     const auto visited_row_count =
-        static_cast<double>(job_.visited_chunk_count() * steps.get_step_row_count());
+        static_cast<double>(job_.visited_chunk_count() * chunk_row_count);
     const double fraction = row_count == 0 ? 0 : visited_row_count / row_count;
     return (job_.started_pass_count() - 1 + std::min(fraction, max_fraction)) /
            static_cast<double>(pass_count);
@@ -225,7 +186,8 @@ class OnlineChangeJob final : public Job {
     const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
     co_await load_table(steps);
     if (table_ == nullptr) fail_online_change("the table was dropped while it was being changed");
-    const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction();
+    Environment environment = make_job_environment(context_, job_.statement());
+    const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction(environment);
     Task<> commit =
         commit_change(steps, *transaction, plan_switch(*transaction, steps.get_job_id()),
                       make_lease_operations(AdvisoryLockRequest::Action::exclude));
@@ -236,25 +198,18 @@ class OnlineChangeJob final : public Job {
   // start counts as earlier, such as a new view or a REVOKE. The rows are prepared for the result
   // only if it has the same pending change.
   CatalogChange plan_switch(JobTransaction& transaction, JobId job_id) {
-    const proto::OnlineChangeJob::Statement& statement = job_.statement();
+    const proto::JobStatement& statement = job_.statement();
     CatalogChange removal{.version = catalog_->get_version()};
     removal.put_table(remove_pending_change(*table_));
-    const auto catalog = std::make_shared<Catalog>(catalog_->apply_change(removal));
-    catalog->set_search_path({statement.search_path().begin(), statement.search_path().end()});
+    const auto catalog = make_job_catalog(catalog_->apply_change(removal), statement);
     const ParsedStatement parsed = parse_query(statement.text()).front();
     const PrepareEnvironment environment{
         .catalog = catalog, .system_objects = &system_objects_, .role = statement.role()};
-
-    // Nothing below suspends, so no other job sees this environment.
-    Environment& shared = context_.get_environment();
-    const absl::Cleanup restore = [&, own = FixedEnvironment::copy_from(shared)] {
-      own.apply_to(shared);
-    };
-    decode_environment(statement.environment()).apply_to(shared);
     SchemaContext schema(transaction, parsed, environment);
     std::optional<TableEdit> edit;
     schema.start_replay({statement.drawn_ids().begin(), statement.drawn_ids().end()},
                         [&](TableEdit&& result) { edit = std::move(result); });
+    // A statement that suspends needs more than its edit of the table.
     Task<> execution = execute_schema_statement(schema);
     execution.start();
     if (execution.is_done()) execution.take_result();
@@ -268,8 +223,8 @@ class OnlineChangeJob final : public Job {
     return change;
   }
 
-  std::unique_ptr<JobTransaction> begin_schema_transaction() {
-    std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+  std::unique_ptr<JobTransaction> begin_schema_transaction(Environment& environment) {
+    std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment);
     transaction->set_transaction_catalog(catalog_);
     return transaction;
   }

@@ -6,33 +6,31 @@
 #include <algorithm>
 #include <utility>
 
-#include "kv/key_space_set.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/global_keys.h"
+#include "sql/ddl/job_chunks.h"
 #include "sql/execute/changed_rows.h"
-#include "sql/parse/quoting.h"
-#include "sql/types/key_encoding.h"
+#include "sql/execute/raw_operations.h"
 #include "sql/types/row_encoding.h"
-#include "sql/types/text_format.h"
 
 namespace interlock::sql {
 namespace {
 
-Table reveal_hidden_columns(Table table) {
-  for (Column& column : table.columns) {
-    if (!std::exchange(column.is_hidden, false)) continue;
-    column.name = fmt::format("pg_hidden_{:x}_{}", table.version, &column - table.columns.data());
-  }
-  return table;
-}
-
-std::string format_column_names(const Table& table, std::span<const std::uint32_t> columns) {
-  std::vector<std::string> names;
-  for (const std::uint32_t column : columns)
-    names.push_back(quote_identifier(table.columns[column].name));
-  return fmt::format("{}", fmt::join(names, ", "));
+// A run that lacked this lock would ask its site for one on each row.
+proto::Operation make_copy_lock_operation(const ShadowTable& shadow, const KeySpan& span) {
+  const KeySpace key_space =
+      shadow.key_map != KeySpace{} ? shadow.key_map : shadow.table.get_primary_key().key_space;
+  const std::string prefix = make_key_prefix(key_space);
+  const bool is_last = span.end.size() <= prefix.size();
+  proto::Operation operation;
+  proto::Lock& lock = *operation.add_locks();
+  lock.set_key(prefix + span.begin.substr(prefix.size()));
+  lock.set_end_key(is_last ? get_key_range(key_space).end
+                           : prefix + span.end.substr(prefix.size()));
+  lock.set_is_exclusive(true);
+  return make_declared_lock_operation(operation);
 }
 
 Row get_first_row(const StatementResult& result) {
@@ -84,7 +82,7 @@ PassRunner::PassRunner(LeaderJobContext& context, const Catalog& catalog,
 Task<std::vector<KeySpan>> PassRunner::run_chunk(SiteSpan chunk) {
   if (pass_.kind == OnlinePass::Kind::local) co_return co_await run_local_chunk(std::move(chunk));
   const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
-  std::string condition = format_condition(chunk);
+  std::string condition = format_chunk_condition(*table_, chunk);
   Task<> work = pass_.kind == OnlinePass::Kind::moved_rows
                     ? copy_rows(*transaction, std::move(condition))
                 : pass_.kind == OnlinePass::Kind::global_key
@@ -101,35 +99,11 @@ Task<std::vector<KeySpan>> PassRunner::run_local_chunk(SiteSpan chunk) {
   SiteOperations operations(1, {chunk.site});
   local_program_.build_operation({.spans = {&chunk.span, 1}}, environment_,
                                  operations.front().operation);
+  if (const ShadowTable* shadow = find_shadow_table(*table_, /*moves_rows=*/false))
+    operations.insert(operations.begin(),
+                      {chunk.site, make_copy_lock_operation(*shadow, chunk.span)});
   const OperationResults results = co_await context_.run_transaction(std::move(operations));
-  co_return get_backfill_remainders(chunk.span, results.front());
-}
-
-// Each bound of `chunk` is that of the table, or the key of a row.
-std::string PassRunner::format_condition(const SiteSpan& chunk) const {
-  const Index& row_key = table_->get_primary_key();
-  const std::size_t first = table_->fixed_site == 0 ? 1 : 0;
-  const std::span<const std::uint32_t> columns = std::span(row_key.columns).subspan(first);
-  std::string condition = "true";
-  if (first != 0) {
-    condition = fmt::format(
-        "{} = {}", format_column_names(*table_, std::span(row_key.columns).first(1)), chunk.site);
-  }
-  const auto add_bound = [&](std::string_view comparison, std::string_view key) {
-    key.remove_prefix(kv::key_space_size);
-    std::vector<std::string> literals;
-    for (const std::uint32_t column : row_key.columns) {
-      literals.push_back(
-          quote_literal(format_text(consume_key_value(key), table_->columns[column].type)));
-    }
-    condition += fmt::format(" AND ({}) {} ({})", format_column_names(*table_, columns), comparison,
-                             fmt::join(std::span(literals).subspan(first), ", "));
-  };
-  const KeySpan all_rows = make_key_span(row_key, {}).value();
-  if (columns.empty()) return condition;
-  if (chunk.span.begin != all_rows.begin) add_bound(">=", chunk.span.begin);
-  if (chunk.span.end != all_rows.end) add_bound("<", chunk.span.end);
-  return condition;
+  co_return get_backfill_remainders(chunk.span, results.back());
 }
 
 Task<> PassRunner::copy_rows(JobTransaction& transaction, std::string condition) {

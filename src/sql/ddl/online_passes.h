@@ -37,7 +37,6 @@ class PassRunner {
 
  private:
   Task<std::vector<KeySpan>> run_local_chunk(SiteSpan chunk);
-  std::string format_condition(const SiteSpan& chunk) const;
   Task<> copy_rows(JobTransaction& transaction, std::string condition);
   Task<> add_entries(JobTransaction& transaction, std::string condition);
   Task<> check_parents(JobTransaction& transaction, std::string condition);

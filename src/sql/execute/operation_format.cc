@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "kv/size_limit_hint.h"
 #include "kv/transaction_service.h"
 #include "sql/expression/row_id.h"
 #include "sql/types/row_encoding.h"
@@ -117,7 +118,7 @@ void check_byte_count(std::size_t byte_count, std::string_view subject) {
   if (byte_count <= kv::max_transaction_bytes) return;
   Error error(error_code::program_limit_exceeded,
               fmt::format("{} exceeds {} bytes at one site", subject, kv::max_transaction_bytes));
-  error.hint = "Split the work by ranges of the primary key.";
+  error.hint = kv::size_limit_hint;
   throw std::move(error);
 }
 

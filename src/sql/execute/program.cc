@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/serialization.h"
+#include "kv/size_limit_hint.h"
 #include "kv/transaction_service.h"
 #include "kv/wire_format.h"
 #include "proto/program.pb.h"
@@ -94,7 +95,7 @@ std::uint64_t Series::count_numbers() const {
   if (distance / step >= max_series_size) {
     Error error(error_code::program_limit_exceeded,
                 fmt::format("cannot insert a series of more than {} rows", max_series_size));
-    error.hint = "Split the work into several transactions.";
+    error.hint = kv::size_limit_hint;
     throw std::move(error);
   }
   return static_cast<std::uint64_t>(distance / step) + 1;

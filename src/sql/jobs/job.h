@@ -27,6 +27,7 @@ enum class JobKind : std::uint32_t {
   global_key_rebuild = 3,
   topology_change = 4,
   online_change = 10,
+  partitioned_write = 11,
   definition_check = 20,  // It only writes to the log, so no job of this kind is stored.
 };
 
@@ -92,6 +93,8 @@ class JobSteps {
   // driver of release 0.3.1 can have completed it, which neither reads nor writes the job's state.
   virtual Task<> commit_success() = 0;
 
+  // The last step stores it in the job's record.
+  virtual void set_changed_row_count(std::uint64_t row_count) = 0;
   // Counts as progress, for a statement that gives up after a series of failures.
   virtual void reset_failure_count() = 0;
 };

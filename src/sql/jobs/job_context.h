@@ -74,7 +74,11 @@ class JobContext {
 // awaits its repair after a forced recovery.
 class LeaderJobContext : public JobContext {
  public:
-  virtual std::unique_ptr<JobTransaction> begin_transaction() = 0;
+  // `environment` must outlive the result.
+  virtual std::unique_ptr<JobTransaction> begin_transaction_in(Environment& environment) = 0;
+  std::unique_ptr<JobTransaction> begin_transaction() {
+    return begin_transaction_in(get_environment());
+  }
   // Throws Error.
   virtual Task<proto::TextTable> call_site(proto::SiteCall call) = 0;
   virtual void log_event(std::string_view message) = 0;

@@ -166,6 +166,11 @@ Error JobDriver::get_error() const {
   return rollback_reason_.value_or(kv::decode_error(rows_.decode_record().error()));
 }
 
+std::optional<std::uint64_t> JobDriver::get_changed_row_count() const {
+  if (rows_.is_empty() || !rows_.is_finished()) return std::nullopt;
+  return rows_.decode_record().changed_row_count();
+}
+
 void JobDriver::report_progress() {
   const std::int64_t now = context_.read_clock();
   if (role_ != Role::statement || Duration(now - last_report_time_) < progress_report_interval ||
@@ -213,6 +218,7 @@ JobRows JobDriver::make_final_rows(bool has_succeeded) const {
   proto::JobRecord record = rows_.decode_record();
   record.set_state(has_succeeded ? proto::JobRecord::SUCCEEDED : proto::JobRecord::ROLLED_BACK);
   record.set_fraction_completed(has_succeeded ? 1 : rows_.decode_owner().fraction_completed());
+  record.set_changed_row_count(changed_row_count_);
   record.set_end_time(context_.read_clock());
   if (has_succeeded) record.clear_error();
   return {.record = serialize_message(record)};

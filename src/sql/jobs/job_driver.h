@@ -51,6 +51,8 @@ class JobDriver final : private JobSteps {
   Task<Outcome> drive_job();
   // Returns the reason for the rollback.
   Error get_error() const;
+  // Returns nullopt unless the job has ended.
+  std::optional<std::uint64_t> get_changed_row_count() const;
   bool has_claimed_job() const { return has_claimed_job_; }
 
  private:
@@ -64,6 +66,7 @@ class JobDriver final : private JobSteps {
   Task<> commit_last_step(SiteOperations operations) override;
   Task<> commit_last_step(JobTransaction& transaction) override;
   Task<> commit_success() override;
+  void set_changed_row_count(std::uint64_t row_count) override { changed_row_count_ = row_count; }
   void reset_failure_count() override { failure_count_ = 0; }
 
   // Reads the job, records a pending rollback, and claims the job if it may. Returns whether this
@@ -96,6 +99,7 @@ class JobDriver final : private JobSteps {
   std::optional<Error> rollback_reason_;
   std::uint32_t failure_count_ = 0;  // Since the last progress.
   std::string failure_message_;
+  std::uint64_t changed_row_count_ = 0;
   std::int64_t last_report_time_;
   std::int64_t step_start_time_ = 0;
 };

@@ -15,6 +15,7 @@
 #include "sql/plan/locked_row_check.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
+#include "sql/plan/target_range.h"
 #include "sql/rewrite/rewrite.h"
 #include "sql/rewrite/statement_visibility.h"
 
@@ -163,6 +164,7 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
       is_explain ? bind_explain_options(*parsed.node->explain_stmt) : ExplainMode::none;
   const Node& node = is_explain ? *parsed.node->explain_stmt->query : *parsed.node;
   BoundQuery query = bind_statement(context, node);
+  if (environment.target_range) restrict_target(query.node, *environment.target_range);
   StatementDescription description = describe_statement(context, node, query);
   if (is_explain) {
     description = {
@@ -176,13 +178,14 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
   if (has_scope_changes(context)) {
     rebind = [parsed, catalog = environment.catalog, system_objects = environment.system_objects,
               is_nested = environment.is_nested, literals = context.literal_environment,
-              types = description.parameter_types,
+              types = description.parameter_types, target_range = environment.target_range,
               untyped = context.untyped_call_locations](ObservedScopes scopes) {
       return prepare_in_scopes(parsed,
                                {.catalog = catalog,
                                 .system_objects = system_objects,
                                 .is_nested = is_nested,
-                                .literal_environment = literals ? &*literals : nullptr},
+                                .literal_environment = literals ? &*literals : nullptr,
+                                .target_range = target_range},
                                types, std::move(scopes), untyped);
     };
   }

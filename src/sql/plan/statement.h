@@ -95,6 +95,12 @@ class Statement {
   StatementDescription description_;
 };
 
+// The rows of its table to which a partitioned UPDATE or DELETE is applied.
+struct TargetRange {
+  std::uint64_t table_id = 0;
+  Expression condition;  // Over the positions of the table's columns.
+};
+
 struct PrepareEnvironment {
   std::shared_ptr<const Catalog> catalog;
   const SystemObjects* system_objects = nullptr;
@@ -113,6 +119,7 @@ struct PrepareEnvironment {
   // The text names only built-in objects, so the plan keeps `names` only if it needs a privilege.
   // A user's routine may overload a built-in function.
   bool has_only_builtin_names = false;
+  std::optional<TargetRange> target_range;
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

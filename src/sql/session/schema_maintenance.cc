@@ -9,6 +9,7 @@
 #include "sql/bind/inferred_bindings.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/online_change_job.h"
+#include "sql/ddl/partitioned_write_job.h"
 #include "sql/ddl/topology_job.h"
 #include "sql/recovery/foreign_key_check.h"
 #include "sql/recovery/global_key_rebuild.h"
@@ -43,8 +44,9 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
       make_foreign_key_check_type(context), make_global_key_rebuild_type(context),
       make_index_build_type(context)};
   types.push_back(make_topology_job_type(context));
-  types.push_back(
-      make_online_change_type(context, *make_prepare_environment(nullptr).system_objects));
+  const SystemObjects& system_objects = *make_prepare_environment(nullptr).system_objects;
+  types.push_back(make_online_change_type(context, system_objects));
+  types.push_back(make_partitioned_write_type(context, system_objects));
   if (list_other_types) std::ranges::move(list_other_types(context), std::back_inserter(types));
   types.push_back({.kind = JobKind::definition_check, .list_required_jobs = [&context] {
                      return log_unresolved_definitions(context);
@@ -98,8 +100,8 @@ Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperation
   co_return results;
 }
 
-std::unique_ptr<JobTransaction> SchemaMaintenance::begin_transaction() {
-  return begin_background_transaction(transactions_, resources_, environment_);
+std::unique_ptr<JobTransaction> SchemaMaintenance::begin_transaction_in(Environment& environment) {
+  return begin_background_transaction(transactions_, resources_, environment);
 }
 
 Task<proto::TextTable> SchemaMaintenance::call_site(proto::SiteCall call) {

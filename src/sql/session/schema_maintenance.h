@@ -53,7 +53,7 @@ class SchemaMaintenance final : private LeaderJobContext {
   double estimate_commit_rate() override { return commit_rate_cache_.get_commit_rate(get_time_()); }
   Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;
-  std::unique_ptr<JobTransaction> begin_transaction() override;
+  std::unique_ptr<JobTransaction> begin_transaction_in(Environment& environment) override;
   Task<proto::TextTable> call_site(proto::SiteCall call) override;
   void log_event(std::string_view message) override { log_event_(message); }
 

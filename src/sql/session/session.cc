@@ -7,10 +7,12 @@
 #include <utility>
 
 #include "sql/bind/privilege_collector.h"
+#include "sql/ddl/partitioned_write.h"
 #include "sql/parse/large_parse.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/work_limit.h"
+#include "sql/session/access_statement.h"
 #include "sql/session/catalog_tables.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
@@ -205,6 +207,10 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
   if (statement.get_kind() == StatementKind::planned) {
     is_single_query_ = ends_batch && transaction_.get_status() == TransactionStatus::idle &&
                        transaction_.get_statement_count() == 0;
+    if (settings_.is_dml_partitioned() && is_single_query_ &&
+        can_partition(*statement.get_parsed().node)) {
+      return execute_partitioned_write(statement.get_parsed(), plan, std::move(parameters));
+    }
     return execute_plan(plan, std::move(parameters));
   }
   begin_statement();
@@ -299,6 +305,19 @@ Task<> Session::prepare_cursors(CursorEvent event, std::string_view renamed_rela
     if (event == CursorEvent::commit) cursor->report_row_error();
   }
   transaction_.record_change(event);
+}
+
+Task<> Session::execute_partitioned_write(ParsedStatement parsed,
+                                          std::shared_ptr<const Statement> plan, Row parameters) {
+  begin_statement();
+  is_single_query_ = false;
+  check_writable(plan->get_description());
+  co_await catalog_.confirm_decided();
+  settings_.forbid_read_write_mode();
+  scheduler_.start_statement(prepare_partitioned_write(std::move(parsed), plan->get_description(),
+                                                       make_schema_environment(*this)),
+                             std::move(parameters), /*is_whole_transaction=*/true);
+  co_await scheduler_.run_dependencies();
 }
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {

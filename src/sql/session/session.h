@@ -227,6 +227,8 @@ class Session {
   Task<> start_part(std::shared_ptr<const Statement> plan, Row parameters, Cursor* cursor);
   Task<> end_batch_after(Task<> work);
   Task<> prepare_cursors(CursorEvent event, std::string_view renamed_relation = {});
+  Task<> execute_partitioned_write(ParsedStatement parsed, std::shared_ptr<const Statement> plan,
+                                   Row parameters);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }

@@ -86,6 +86,7 @@ class Settings {
   }
   Duration get_slow_statement_duration() const { return slow_statement_duration_; }
   Duration get_max_staleness() const { return max_staleness_; }
+  bool is_dml_partitioned() const { return is_dml_partitioned_; }
   bool is_speculation_enabled() const { return is_speculation_enabled_; }
   const std::string& get_search_path() const {
     return routine_search_path_ != nullptr ? *routine_search_path_ : search_path_;
@@ -135,6 +136,7 @@ class Settings {
   std::uint64_t identity_version_ = 0;
   Duration max_staleness_ = 0s;
   bool is_speculation_enabled_ = true;
+  bool is_dml_partitioned_ = false;
   TimeZone time_zone_;
   OutputStyle output_style_;
   std::string search_path_{default_search_path};

@@ -7,6 +7,7 @@
 #include <exception>
 #include <utility>
 
+#include "kv/size_limit_hint.h"
 #include "kv/transaction_service.h"
 #include "txn/protocol.h"
 
@@ -379,7 +380,7 @@ class View final : public kv::TransactionView {
       Error error(error_code::program_limit_exceeded,
                   fmt::format("the transaction writes more than {} bytes at one site",
                               kv::max_transaction_bytes));
-      error.hint = "Split the work into several transactions.";
+      error.hint = kv::size_limit_hint;
       throw std::move(error);
     }
   }

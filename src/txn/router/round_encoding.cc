@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/serialization.h"
+#include "kv/size_limit_hint.h"
 #include "kv/wire_format.h"
 
 namespace interlock::txn {
@@ -106,7 +107,7 @@ class PartEncoder {
     if (round_byte_count_ <= max_round_bytes) return;
     Error error(error_code::program_limit_exceeded,
                 fmt::format("the batch sends more than {} bytes to its sites", max_round_bytes));
-    error.hint = "Split the work into several transactions.";
+    error.hint = kv::size_limit_hint;
     throw std::move(error);
   }
 

@@ -30,6 +30,8 @@ CHANGES = {
         ("ADD FOREIGN KEY (id) REFERENCES depots", "23503"),
         ("ADD UNIQUE (code)", SUCCESS),
         ("ADD UNIQUE (id)", "23505"),
+        ("ADD CONSTRAINT early CHECK (id < 100) NOT VALID", None),
+        ("VALIDATE CONSTRAINT early", SUCCESS),
         ("ALTER code TYPE numeric(8, 1) USING code, ALTER hub TYPE bigint", None),
         ("ALTER id TYPE numeric", SUCCESS)],
     "columns": [
@@ -94,6 +96,14 @@ def test_job_has_the_result_of_one_transaction(start_cluster, name):
         assert fetch_value(connection, "SELECT count(*) FROM interlock_jobs") == job_count, actions
         assert read_tickets(connection) == read_tickets(connection, "blocking.tickets"), actions
     assert describe_tickets(cluster, "public") == describe_tickets(cluster, "blocking")
+
+
+def test_global_key_is_created_concurrently(start_cluster):
+    _, connection = create_tickets(start_cluster, 12)
+    connection.execute("CREATE UNIQUE INDEX CONCURRENTLY ON tickets ((-code)) WHERE id > 1")
+    assert fetch_value(connection, "SELECT state FROM interlock_jobs") == "succeeded"
+    assert try_statement(connection, "UPDATE tickets SET code = 100002 WHERE site = 2 AND id = 2"
+                         ) == "23505"
 
 
 def test_failure_names_the_row(start_cluster):

@@ -1,0 +1,153 @@
+#include "sql/ddl/job_chunks.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/big_endian.h"
+#include "kv/key_space_set.h"
+#include "sql/catalog/pending_change.h"
+#include "sql/execute/range_split.h"
+#include "sql/parse/quoting.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/text_format.h"
+#include "sql/types/utf8.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr std::uint64_t max_chunk_byte_count = std::uint64_t{2} << 20;
+constexpr std::size_t max_query_chunk_count = 32;  // In one step, at all sites together.
+constexpr std::size_t max_description_bytes = 200;
+
+}  // namespace
+
+std::size_t get_query_chunk_count(std::size_t site_count) {
+  return std::clamp<std::size_t>(max_query_chunk_count / site_count, 1, max_site_chunk_count);
+}
+
+Task<SpanList> split_span(JobContext& context, SiteSpan span, std::uint64_t row_count,
+                          std::uint64_t chunk_count) {
+  SiteOperations operations;
+  operations.push_back(
+      {span.site, make_range_split_operation({span.span.begin, span.span.end},
+                                             {row_count, max_chunk_byte_count, chunk_count})});
+  const OperationResults results = co_await context.run_transaction(std::move(operations));
+  const std::vector<std::string> keys = decode_range_split(results.front()).keys;
+  SpanList parts;
+  for (const std::string& key : keys)
+    parts.push_back({span.site, {std::exchange(span.span.begin, key), key}, true});
+  span.is_chunk = keys.size() < chunk_count;
+  parts.push_back(std::move(span));
+  co_return parts;
+}
+
+void encode_span(const SiteSpan& span, proto::IndexJob::Span& encoded) {
+  encoded.set_site(span.site);
+  encoded.set_begin(span.span.begin);
+  encoded.set_end(span.span.end);
+  encoded.set_is_chunk(span.is_chunk);
+}
+
+SiteSpan decode_span(const proto::IndexJob::Span& encoded) {
+  return {encoded.site(), {encoded.begin(), encoded.end()}, encoded.is_chunk()};
+}
+
+Table reveal_hidden_columns(Table table) {
+  for (Column& column : table.columns) {
+    if (!std::exchange(column.is_hidden, false)) continue;
+    column.name = fmt::format("pg_hidden_{:x}_{}", table.version, &column - table.columns.data());
+  }
+  return table;
+}
+
+std::string format_column_names(const Table& table, std::span<const std::uint32_t> columns) {
+  std::vector<std::string> names;
+  for (const std::uint32_t column : columns)
+    names.push_back(quote_identifier(table.columns[column].name));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// Each bound of `chunk` is that of the table, or the key of a row. The planner takes only one bound
+// from a comparison of rows, so each term of the result is one range of keys.
+std::string format_chunk_condition(const Table& table, const SiteSpan& chunk) {
+  const std::vector<std::uint32_t>& columns = table.get_primary_key().columns;
+  const KeySpan all_rows = make_key_span(table.get_primary_key(), {}).value();
+  using Literals = std::vector<std::string>;
+  const auto list_literals = [&](std::string_view key) {
+    Literals literals;
+    key.remove_prefix(kv::key_space_size);
+    for (const std::uint32_t column : columns)
+      literals.push_back(
+          quote_literal(format_text(consume_key_value(key), table.columns[column].type)));
+    return literals;
+  };
+  const Literals begin =
+      chunk.span.begin != all_rows.begin ? list_literals(chunk.span.begin) : Literals();
+  const Literals end = chunk.span.end != all_rows.end ? list_literals(chunk.span.end) : Literals();
+  const auto compare = [&](std::size_t index, std::string_view comparison, const Literals& bound) {
+    if (bound.empty()) return std::string();
+    return fmt::format(" AND {} {} {}", quote_identifier(table.columns[columns[index]].name),
+                       comparison, bound[index]);
+  };
+
+  std::size_t first = 0;  // The first column in which the bounds differ.
+  std::string prefix = "true";
+  if (table.fixed_site == 0) prefix += compare(first++, "=", {fmt::to_string(chunk.site)});
+  if (first == columns.size()) return prefix;
+  for (; !begin.empty() && !end.empty() && first + 1 < columns.size() && begin[first] == end[first];
+       ++first)
+    prefix += compare(first, "=", begin);
+  const auto get_lower_comparison = [&](std::size_t index) {
+    return index + 1 == columns.size() ? ">=" : ">";
+  };
+  std::vector<std::string> terms = {prefix + compare(first, get_lower_comparison(first), begin) +
+                                    compare(first, "<", end)};
+  for (const Literals* bound : {&begin, &end}) {
+    std::string equalities = prefix;
+    for (std::size_t index = first + 1; !bound->empty() && index < columns.size(); ++index) {
+      equalities += compare(index - 1, "=", *bound);
+      terms.push_back(equalities +
+                      compare(index, bound == &begin ? get_lower_comparison(index) : "<", *bound));
+    }
+  }
+  return fmt::format("({})", fmt::join(terms, " OR "));
+}
+
+proto::JobStatement make_job_statement(std::string_view text, const std::string& role,
+                                       const SearchPath& search_path, Environment& environment) {
+  proto::JobStatement statement;
+  statement.set_text(std::string(text));
+  statement.set_role(role);
+  for (const std::string& schema : search_path) statement.add_search_path(schema);
+  encode_environment(FixedEnvironment::copy_from(environment), *statement.mutable_environment());
+  for (const std::uint64_t word : environment.draw_secret_bits())
+    append_big_endian(*statement.mutable_secret_key(), word, sizeof(word));
+  return statement;
+}
+
+Environment make_job_environment(JobContext& context, const proto::JobStatement& statement) {
+  Environment& own = context.get_environment();
+  Environment environment{.random_state = {own.draw_random_bits(), own.draw_random_bits() | 1},
+                          .clock = own.clock};
+  decode_environment(statement.environment()).apply_to(environment);
+  environment.elapsed_microseconds = 0;
+  statement.secret_key().copy(environment.secret_key.data(), environment.secret_key.size());
+  return environment;
+}
+
+std::shared_ptr<const Catalog> make_job_catalog(Catalog catalog,
+                                                const proto::JobStatement& statement) {
+  catalog.set_search_path({statement.search_path().begin(), statement.search_path().end()});
+  return std::make_shared<const Catalog>(std::move(catalog));
+}
+
+std::string describe_job_statement(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t\r\n"), text.size()));
+  const std::size_t size = get_prefix_size(text, max_description_bytes);
+  return fmt::format("{}{}", text.substr(0, size), size < text.size() ? "..." : "");
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,120 @@
+#include "sql/ddl/partitioned_write.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/serialization.h"
+#include "sql/bind/bind_context.h"
+#include "sql/ddl/job_chunks.h"
+#include "sql/ddl/partitioned_write_job.h"
+#include "sql/ddl/table_change.h"
+#include "sql/expression/expression_builder.h"
+#include "sql/jobs/job_driver.h"
+#include "sql/jobs/job_store.h"
+#include "sql/jobs/statement_job_context.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+// A client repeats a statement after 40001, which would change some rows twice.
+Error make_partial_write_error(Error error, std::optional<std::uint64_t> row_count) {
+  if (error.is_retryable() && row_count != 0) error.code = error_code::statement_completion_unknown;
+  error.hint =
+      row_count ? fmt::format("The statement has changed {} rows, which stay changed.", *row_count)
+                : "The rows that the statement has changed stay changed.";
+  return error;
+}
+
+class PartitionedWrite final : public Statement {
+ public:
+  PartitionedWrite(ParsedStatement parsed, const StatementDescription& description,
+                   PrepareEnvironment environment, std::shared_ptr<const Table> table)
+      : parsed_(std::move(parsed)), environment_(std::move(environment)), table_(std::move(table)) {
+    // As a schema change, it may run transactions of its own.
+    description_ = {.command = description.command,
+                    .has_row_count = true,
+                    .effect = StatementEffect::schema_change,
+                    .parameter_types = description.parameter_types};
+  }
+
+  Task<StatementResult> execute(StatementContext& session, Row parameters) const override {
+    refuse_if(session.get_cluster_version() < ClusterVersion::v5,
+              "a partitioned statement before every node is upgraded");
+    StatementJobContext context(session);
+    JobDefinition definition{.id = draw_job_id(session.get_environment()),
+                             .kind = JobKind::partitioned_write,
+                             .site = session.get_home_site(),
+                             .description = describe_job_statement(parsed_.text),
+                             .user_name = session.get_user_name(),
+                             .progress = make_progress(session, parameters),
+                             .step_row_count = session.get_job_step_row_count()};
+    definition.recovery_epoch = co_await read_recovery_epoch(context, definition.site);
+    JobDriver observer(context, definition.id);
+    SiteOperations operations;
+    operations.push_back({definition.site, observer.make_creation_operation(definition)});
+    Error unknown_outcome(error_code::statement_completion_unknown,
+                          "the outcome of the partitioned statement is unknown");
+    unknown_outcome.hint = "Its job may continue. See interlock_jobs.";
+    co_await commit_job_creation(context, std::move(operations), unknown_outcome);
+    // The session then validates no read of the catalog, which could make it repeat the statement.
+    session.set_transaction_catalog(environment_.catalog);
+
+    const JobDriver::Outcome outcome = co_await observer.drive_job();
+    if (outcome == JobDriver::Outcome::failed)
+      throw make_partial_write_error(observer.get_error(), observer.get_changed_row_count());
+    if (outcome != JobDriver::Outcome::succeeded) throw std::move(unknown_outcome);
+    co_return StatementResult{.row_count = observer.get_changed_row_count().value()};
+  }
+
+ private:
+  std::string make_progress(StatementContext& session, const Row& parameters) const {
+    proto::PartitionedWriteJob job;
+    *job.mutable_statement() =
+        make_job_statement(parsed_.text, environment_.role.value(),
+                           environment_.catalog->get_search_path(), session.get_environment());
+    for (const Type type : description_.parameter_types)
+      encode_type(type, *job.add_parameter_types());
+    append_row(*job.mutable_parameters(), parameters);
+    job.set_table_id(table_->id);
+    job.set_key_space(static_cast<std::uint64_t>(table_->get_primary_key().key_space));
+    for (const SiteSpan& span : get_row_spans(*table_, session.get_site_map())) {
+      if (!table_->is_replicated || span.site == session.get_home_site())
+        encode_span(span, *job.add_spans());
+    }
+    return serialize_message(job);
+  }
+
+  const ParsedStatement parsed_;
+  const PrepareEnvironment environment_;
+  const std::shared_ptr<const Table> table_;
+};
+
+}  // namespace
+
+bool can_partition(const Node& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT;
+}
+
+std::shared_ptr<const Statement> prepare_partitioned_write(ParsedStatement parsed,
+                                                           const StatementDescription& description,
+                                                           PrepareEnvironment environment) {
+  const Node& node = *parsed.node;
+  const bool is_update = node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT;
+  refuse_if(description.returns_rows || (is_update ? node.update_stmt->with_clause
+                                                   : node.delete_stmt->with_clause) != nullptr,
+            "WITH or RETURNING in a partitioned statement");
+  BindBudget budget;
+  std::shared_ptr<const Table> table =
+      BindContext{*environment.catalog, *environment.system_objects, budget}.get_table(
+          is_update ? *node.update_stmt->relation : *node.delete_stmt->relation);
+  // This reports the errors that each chunk would have.
+  environment.target_range = {table->id, make_constant(Value(true), TypeId::boolean)};
+  prepare_chunk_statement(parsed, environment, description.parameter_types);
+  return std::make_shared<PartitionedWrite>(std::move(parsed), description, std::move(environment),
+                                            std::move(table));
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,263 @@
+#include "sql/ddl/partitioned_write_job.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/big_endian.h"
+#include "base/serialization.h"
+#include "sql/bind/expression_binder.h"
+#include "sql/bind/privilege_collector.h"
+#include "sql/bind/scope.h"
+#include "sql/ddl/job_chunks.h"
+#include "sql/execute/raw_operations.h"
+#include "sql/plan/deferred_checks.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+using PlannedChunk = proto::PartitionedWriteJob::Chunk;
+
+// A token is 0 until its chunk commits, and then 1 plus the number of changed rows.
+std::string make_token_key(JobId job_id, const PlannedChunk& chunk) {
+  return get_backfill_marker_range(static_cast<KeySpace>(job_id)).begin +
+         encode_version(chunk.id());
+}
+
+std::uint64_t decode_token(const proto::OperationResult& result) {
+  const std::vector<KeyValue> rows = decode_scanned_rows(result);
+  if (rows.empty()) throw Error(error_code::serialization_failure, "the job has another driver");
+  return load_big_endian(rows.front().value);
+}
+
+// A plan that preferred another index would read all its matches again for each chunk. The
+// actions of a foreign key may need one.
+Catalog hide_secondary_indexes(const Catalog& catalog, std::uint64_t table_id) {
+  const std::shared_ptr<const Table> stored = catalog.find_table_by_id(table_id);
+  if (!stored || std::ranges::count(stored->foreign_keys, table_id, &ForeignKey::parent_id) != 0)
+    return catalog;
+  Table table = *stored;
+  for (Index& index : table.indexes) {
+    if (!index.is_unique) index.state = IndexState::building;
+  }
+  CatalogChange change{.version = catalog.get_version()};
+  change.put_table(table);
+  return catalog.apply_change(change);
+}
+
+class PartitionedWriteJob final : public Job {
+ public:
+  PartitionedWriteJob(LeaderJobContext& context, const SystemObjects& system_objects)
+      : context_(context), system_objects_(system_objects) {}
+
+  Task<> run(JobSteps& steps) override {
+    if (!parse_message(steps.get_progress(), job_)) throw_malformed_encoding();
+    while (!job_.chunks().empty() || !job_.spans().empty()) {
+      co_await load_table(steps);
+      co_await run_step(steps);
+    }
+    steps.set_changed_row_count(job_.changed_row_count());
+    co_await steps.commit_last_step(SiteOperations());
+  }
+
+  // The rows that have changed stay changed.
+  Task<> roll_back(JobSteps& steps) override {
+    if (!parse_message(steps.get_progress(), job_)) throw_malformed_encoding();
+    const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+    std::uint64_t row_count = job_.changed_row_count();
+    Task<proto::OperationResult> scan = transaction->run_operation(
+        context_.get_home_site(),
+        make_scan_operation(get_backfill_marker_range(static_cast<KeySpace>(steps.get_job_id()))));
+    const proto::OperationResult tokens = co_await scan;
+    std::vector<std::string> keys;
+    for (const auto& [key, token] : decode_scanned_rows(tokens)) {
+      keys.push_back(key);
+      row_count += std::max<std::uint64_t>(load_big_endian(token), 1) - 1;
+    }
+    Task<proto::OperationResult> erasure =
+        transaction->run_operation(context_.get_home_site(), make_put_operation({}, keys));
+    co_await erasure;
+    steps.set_changed_row_count(row_count);
+    co_await steps.commit_last_step(*transaction);
+  }
+
+ private:
+  // Each step has the definitions and privileges of its time.
+  Task<> load_table(JobSteps& steps) {
+    SiteOperations read;
+    read.push_back({context_.get_home_site(), make_get_operation(make_catalog_version_key())});
+    const OperationResults results = co_await context_.run_transaction(std::move(read));
+    if (!catalog_ || decode_catalog(results.front()).get_version() != catalog_->get_version()) {
+      const Catalog catalog = co_await context_.read_home_catalog();
+      if (catalog_) steps.reset_failure_count();
+      catalog_ =
+          make_job_catalog(hide_secondary_indexes(catalog, job_.table_id()), job_.statement());
+    }
+    table_ = catalog_->find_table_by_id(job_.table_id());
+    if (table_ && table_->get_primary_key().key_space == KeySpace{job_.key_space()}) co_return;
+    throw JobFailure{Error(error_code::object_not_in_prerequisite_state,
+                           "the table was dropped, truncated or rewritten during the statement")};
+  }
+
+  std::shared_ptr<const Statement> prepare_chunk(const SiteSpan& chunk) const {
+    const Table table = reveal_hidden_columns(*table_);
+    BindBudget budget;
+    BindContext bind_context{*catalog_, system_objects_, budget};
+    const Scope scope = make_scope(make_table_range(table, "chunk"));
+    const ParsedStatement condition = parse_stored_text(format_chunk_condition(table, chunk));
+    const PrepareEnvironment environment{
+        .catalog = catalog_,
+        .system_objects = &system_objects_,
+        .role = job_.statement().role(),
+        .is_nested = true,
+        .target_range = TargetRange{
+            table.id,
+            ExpressionBinder(bind_context, scope, {"WHERE"}).bind_condition(*condition.node)}};
+    std::vector<Type> types;
+    for (const proto::Type& type : job_.parameter_types()) types.push_back(decode_type(type));
+    return prepare_chunk_statement(parse_query(job_.statement().text()).front(), environment,
+                                   types);
+  }
+
+  // Returns the number of rows that this or an earlier attempt has changed.
+  Task<std::uint64_t> write_chunk(JobId job_id, PlannedChunk chunk) {
+    Environment environment = make_job_environment(context_, job_.statement());
+    const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment);
+    transaction->set_transaction_catalog(catalog_);
+    const std::string key = make_token_key(job_id, chunk);
+    Task<proto::OperationResult> read =
+        transaction->run_operation(context_.get_home_site(), make_get_operation(key));
+    const std::uint64_t token = decode_token(co_await read);
+    if (token != 0) co_return token - 1;
+
+    Row parameters;
+    std::string_view encoded = job_.parameters();
+    consume_row(encoded, parameters);
+    const std::shared_ptr<const Statement> statement = prepare_chunk(decode_span(chunk.span()));
+    Task<StatementResult> execution = statement->execute(*transaction, std::move(parameters));
+    const StatementResult result = co_await execution;
+    const std::shared_ptr<const Statement> checks =
+        transaction->get_deferred_checks().prepare_checks(*catalog_, /*is_commit=*/true);
+    if (checks) {
+      execution = checks->execute(*transaction, {});
+      co_await execution;
+    }
+    // The plan may depend on any definition or privilege.
+    SiteOperations operations;
+    operations.push_back(
+        {context_.get_home_site(), make_check_operation(make_catalog_version_key(),
+                                                        encode_version(catalog_->get_version()))});
+    operations.push_back({context_.get_home_site(),
+                          make_put_operation({{key, encode_version(result.row_count + 1)}})});
+    co_await transaction->run_operations(std::move(operations), Continuation::more_rounds);
+    co_await transaction->commit_writes();
+    co_return result.row_count;
+  }
+
+  // Runs the planned chunks, and meanwhile plans those of the next step.
+  Task<> run_step(JobSteps& steps) {
+    const JobId job_id = steps.get_job_id();
+    std::vector<std::pair<PlannedChunk, Task<std::uint64_t>>> writes;
+    std::map<SiteId, std::size_t> chunk_counts;
+    for (const PlannedChunk& chunk : job_.chunks()) {
+      ++chunk_counts[chunk.span().site()];
+      writes.emplace_back(chunk, write_chunk(job_id, chunk)).second.start();
+    }
+    std::vector<std::pair<SiteSpan, Task<SpanList>>> splits;  // A span without a task waits.
+    for (const proto::IndexJob::Span& encoded : job_.spans()) {
+      auto& [span, task] = splits.emplace_back(decode_span(encoded), Task<SpanList>());
+      const std::size_t chunk_count = get_query_chunk_count(job_.spans().size());
+      if (chunk_counts[span.site] > chunk_count) continue;
+      task = split_span(context_, span, steps.get_step_row_count(), chunk_count);
+      task.start();
+    }
+
+    proto::PartitionedWriteJob next = job_;
+    next.clear_chunks();
+    next.clear_spans();
+    std::vector<std::string> used_tokens;
+    std::vector<KeyValue> new_tokens;
+    std::optional<Error> failure;
+    const auto record_failure = [&](const Error& error) {
+      if (!failure || is_transient_failure(*failure)) failure = error;
+    };
+    for (auto& [chunk, task] : writes) {
+      try {
+        const std::uint64_t row_count = co_await StartedTask<std::uint64_t>{task};
+        next.set_changed_row_count(next.changed_row_count() + row_count);
+        used_tokens.push_back(make_token_key(job_id, chunk));
+      } catch (const Error& error) {
+        record_failure(error);
+        *next.add_chunks() = chunk;
+      }
+    }
+    for (auto& [span, task] : splits) {
+      SpanList parts = {span};
+      try {
+        if (task) parts = co_await StartedTask<SpanList>{task};
+      } catch (const Error& error) {
+        record_failure(error);
+      }
+      for (const SiteSpan& part : parts) {
+        encode_span(part, part.is_chunk ? *add_chunk(job_id, next, new_tokens) : *next.add_spans());
+      }
+    }
+    JobCheckpoint checkpoint{serialize_message(next), estimate_fraction(steps),
+                             /*is_heartbeat=*/used_tokens.empty() && new_tokens.empty()};
+    SiteOperations operations;
+    operations.push_back({context_.get_home_site(), make_put_operation(new_tokens, used_tokens)});
+    co_await steps.commit_step(std::move(operations), std::move(checkpoint));
+    job_ = std::move(next);
+    if (failure) throw *failure;
+  }
+
+  static proto::IndexJob::Span* add_chunk(JobId job_id, proto::PartitionedWriteJob& job,
+                                          std::vector<KeyValue>& tokens) {
+    PlannedChunk& chunk = *job.add_chunks();
+    chunk.set_id(job.next_chunk_id());
+    job.set_next_chunk_id(chunk.id() + 1);
+    tokens.push_back({make_token_key(job_id, chunk), encode_version(0)});
+    return chunk.mutable_span();
+  }
+
+  double estimate_fraction(JobSteps& steps) {
+    constexpr double max_fraction = 0.99;  // The estimate may be too low.
+    // The estimate falls as a DELETE proceeds.
+    max_row_count_ = std::max(max_row_count_, context_.estimate_row_count(*table_));
+    const auto row_count = static_cast<double>(job_.next_chunk_id() * steps.get_step_row_count());
+    return max_row_count_ == 0 ? 0 : std::min(row_count / max_row_count_, max_fraction);
+  }
+
+  LeaderJobContext& context_;
+  const SystemObjects& system_objects_;
+  proto::PartitionedWriteJob job_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const Table> table_;  // In `catalog_`.
+  double max_row_count_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<const Statement> prepare_chunk_statement(const ParsedStatement& parsed,
+                                                         const PrepareEnvironment& environment,
+                                                         std::span<const Type> parameter_types) {
+  std::shared_ptr<const Statement> statement =
+      prepare_statement(parsed, environment, parameter_types);
+  for (const RequiredPrivilege& required : statement->get_description().privileges->required) {
+    RolePrivileges(*environment.catalog, required.role.value_or(environment.role.value()))
+        .check_privilege(required);
+  }
+  return statement;
+}
+
+JobType make_partitioned_write_type(LeaderJobContext& context,
+                                    const SystemObjects& system_objects) {
+  return {.kind = JobKind::partitioned_write, .create_job = [&]() -> std::unique_ptr<Job> {
+            return std::make_unique<PartitionedWriteJob>(context, system_objects);
+          }};
+}
+
+}  // namespace interlock::sql

@@ -1,0 +1,88 @@
+"""With interlock.dml_mode = 'partitioned', UPDATE and DELETE run as jobs."""
+import psycopg
+import pytest
+
+from local_cluster import wait_until
+from support import (BY_SITE, SUCCESS, assert_script_results, fetch_value, start_call,
+                     try_statement)
+
+RUNNING_JOB = "SELECT job_id FROM interlock_jobs WHERE state = 'running' AND fraction_completed > 0"
+
+
+def create_seats(start_cluster, rows_per_site, rtt_ms="2"):
+    cluster = start_cluster(2, rtt_ms=rtt_ms)
+    connection = cluster.connect()
+    connection.execute(f"""
+        CREATE TABLE seats (site integer, id integer, price integer CHECK (price < 100),
+                            PRIMARY KEY (site, id)) {BY_SITE};
+        INSERT INTO seats SELECT site, id, 0
+          FROM generate_series(1, 2) site, generate_series(1, {rows_per_site}) id;
+        SET interlock.job_step_rows = 3; SET interlock.dml_mode = 'partitioned'""")
+    return cluster, connection
+
+
+def test_statement_has_the_effects_of_an_ordinary_one(start_cluster):
+    _, connection = create_seats(start_cluster, 40)
+    assert connection.execute("UPDATE seats s SET price = s.price + %s WHERE id > %s",
+                              [2, 10]).rowcount == 60
+    assert_script_results(connection, """
+CREATE TABLE holds (site integer, id integer,
+  FOREIGN KEY (site, id) REFERENCES seats ON DELETE CASCADE)
+CREATE TABLE price_changes (change jsonb)
+CREATE TABLE classes (id integer PRIMARY KEY, rank integer) WITH (replicated = true)
+CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql
+  AS $$BEGIN INSERT INTO price_changes VALUES (to_jsonb(NEW)); RETURN NULL; END$$
+CREATE TRIGGER recorded AFTER UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION record_change()
+INSERT INTO holds SELECT site, id FROM seats; INSERT INTO classes SELECT generate_series(1, 9), 0
+UPDATE seats SET price = price + 1 FROM classes WHERE classes.id = seats.id
+DELETE FROM seats WHERE price = 2
+DELETE FROM price_changes WHERE change ->> 'site' = '2'
+UPDATE classes SET rank = rank + 1
+SELECT (SELECT count(*) FROM holds), (SELECT count(*) FROM price_changes), sum(price),
+  (SELECT sum(rank) FROM classes), (SELECT count(*) FROM interlock_jobs) FROM seats
+-- expected: 20 | 9 | 18 | 9 | 5
+BEGIN; DELETE FROM seats RETURNING id; ROLLBACK
+UPDATE seats SET id = -id
+-- expected: ERROR 0A000
+DELETE FROM seats RETURNING id
+-- expected: ERROR 0A000
+CREATE ROLE clerk; SET ROLE clerk
+DELETE FROM seats
+-- expected: ERROR 42501
+RESET ROLE; SET default_transaction_read_only = on
+DELETE FROM seats
+-- expected: ERROR 25006
+""")
+
+
+def test_each_row_of_a_composite_key_is_changed_once(start_cluster):
+    _, connection = create_seats(start_cluster, 1)
+    connection.execute("""
+        CREATE TABLE berths (car numeric, deck text, day date, price integer,
+                             PRIMARY KEY (car, deck, day));
+        CREATE INDEX ON berths (price);
+        INSERT INTO berths SELECT n / 20 * 0.50, repeat('''', n / 4 % 5),
+          date '2030-01-01' + n % 4, 0
+          FROM generate_series(0, 99) n""")
+    assert connection.execute("UPDATE berths SET price = price + 1").rowcount == 100
+    assert connection.execute("DELETE FROM berths WHERE price = 1").rowcount == 100
+
+
+def test_failure_reports_the_rows_that_stay_changed(start_cluster):
+    _, connection = create_seats(start_cluster, 120)
+    with pytest.raises(psycopg.errors.CheckViolation) as error:
+        connection.execute("UPDATE seats SET price = id")
+    row_count = fetch_value(connection, "SELECT count(*) FROM seats WHERE price <> 0")
+    assert row_count > 0 and f"has changed {row_count} rows" in error.value.diag.message_hint
+
+
+def test_revocation_ends_the_job(start_cluster):
+    cluster, connection = create_seats(start_cluster, 20_000, "40")
+    connection.execute("CREATE ROLE clerk; GRANT ALL ON seats TO clerk; SET ROLE clerk")
+    update = start_call(try_statement, connection, "UPDATE seats SET price = price + 1")
+    wait_until(lambda: cluster.execute(RUNNING_JOB))
+    administrator = cluster.connect(2)
+    wait_until(lambda: try_statement(administrator, "REVOKE ALL ON seats FROM clerk") == SUCCESS)
+    changed_row_count = cluster.execute("SELECT sum(price) FROM seats")
+    assert update.result() == "42501"
+    assert cluster.execute("SELECT sum(price) FROM seats") == changed_row_count
