@@ -52,7 +52,7 @@ The tuner accepted a short table during that run, and its timeouts count as conf
 
 Workers ran at nice 0, and their number followed the machine's cores instead of the process's. With nice 5 and a slot for each usable core, on one core a site, the bookings' p99 was 0.66 s beside 16 reports
 (the study had 5.2 s), 1.2 s beside an import (2.2 s) and 0.8 s beside an index build (0.9 s), against 0.16 s alone. The target of three times is missed.
-Nice 19 was rejected without a test: other processes would starve a scan that holds locks. Not tried: a second, smaller limit for large rounds while short transactions run.
+Nice 19 was rejected without a test: other processes would starve a scan that holds locks. Not built: a second, smaller limit for large rounds while short transactions run. `import --jobs 3` in place of 32 suggests its effect: a p99 of 0.5 s, and an import that takes 15 s instead of 9.
 
 ## A slow site
 
