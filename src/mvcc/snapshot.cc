@@ -121,6 +121,15 @@ bool Snapshot::read_row(std::string_view key, std::string& row) const {
   return true;
 }
 
+std::optional<bool> Snapshot::read_unchanged_row(std::string_view key, std::string& row) const {
+  VersionList::Matches versions;
+  const HashedSpan hashed(KeySpan{key});
+  sources_.prepares->find_versions(hashed, versions);
+  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(hashed, versions);
+  if (!versions.empty()) return std::nullopt;
+  return sources_.base->read_row(key, row);
+}
+
 void Snapshot::read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) const {
   std::string buffer;
   sources_.base->read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {

@@ -70,6 +70,9 @@ class Snapshot final : public kv::RowReader {
   // True if the next read would decode versions for more than about a millisecond.
   bool needs_long_decoding() const;
   bool read_row(std::string_view key, std::string& row) const override;
+  // As read_row() for a key that no version changes, so that it has no conflict either. Returns
+  // nullopt if a version may change it.
+  std::optional<bool> read_unchanged_row(std::string_view key, std::string& row) const;
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor) const override;
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order,
                  kv::RowVisitor visitor) const override;

@@ -36,19 +36,24 @@ std::span<const std::shared_ptr<const Epoch>> VersionView::find_epochs(
   return {};
 }
 
-std::unique_ptr<Snapshot> VersionView::create_snapshot(
-    const ReadPoint& point, const kv::OperationExecutor& executor) const {
+std::optional<Snapshot::Sources> VersionView::find_sources(const ReadPoint& point) const {
   auto epochs = find_epochs(point.timestamp);
   if (epochs.empty()) {
     const auto hold = history_->holds.find(point.timestamp);
     if (hold == history_->holds.end() || omits_uncertain_commit(*hold->second, point))
-      return nullptr;
+      return std::nullopt;
     epochs = {&hold->second->epoch, 1};
   }
-  return std::make_unique<Snapshot>(point,
-                                    Snapshot::Sources{history_, epochs.front()->base.get(), epochs,
-                                                      history_->prepares.get(), entry_count_},
-                                    executor);
+  return Snapshot::Sources{nullptr, epochs.front()->base.get(), epochs, history_->prepares.get(),
+                           entry_count_};
+}
+
+std::unique_ptr<Snapshot> VersionView::create_snapshot(
+    const ReadPoint& point, const kv::OperationExecutor& executor) const {
+  std::optional<Snapshot::Sources> sources = find_sources(point);
+  if (!sources) return nullptr;
+  sources->owner = history_;
+  return std::make_unique<Snapshot>(point, std::move(*sources), executor);
 }
 
 }  // namespace interlock::mvcc

@@ -38,6 +38,8 @@ class VersionView {
   // get_closed_timestamp(). Returns null if the versions that it needs are gone.
   std::unique_ptr<Snapshot> create_snapshot(const ReadPoint& point,
                                             const kv::OperationExecutor& executor) const;
+  // The same, for a snapshot that this view outlives. Its sources have no owner.
+  std::optional<Snapshot::Sources> find_sources(const ReadPoint& point) const;
 
  private:
   friend class VersionStore;

@@ -223,10 +223,34 @@ Task<bool> ClientStream::is_sync_next(std::size_t offset) {
   co_return is_sync;
 }
 
-Task<> ClientStream::read_batch(std::size_t message_size_limit) {
+void ClientStream::begin_read(std::size_t message_size_limit) {
   check_interruption();
   if (producers_.empty()) may_have_committed_ = false;
   read_ahead_limit_ = std::min(max_batch_bytes, message_size_limit);
+}
+
+ClientStream::Suspension ClientStream::wait_for_batch() {
+  begin_read(max_message_bytes);
+  return wait_for_input();
+}
+
+bool ClientStream::try_read_batch() {
+  begin_read(max_message_bytes);
+  std::size_t batch_size = 0;
+  while (const auto end_offset = find_frame_end(batch_size + 1, max_message_bytes)) {
+    const char type = input_[read_offset_ + batch_size];
+    batch_size = *end_offset;
+    if (type == frontend::flush) return false;
+    if (!is_deferrable(type) || is_buffer_full(batch_size, read_ahead_limit_)) {
+      take_batch(batch_size, 0);
+      return true;
+    }
+  }
+  return false;
+}
+
+Task<> ClientStream::read_batch(std::size_t message_size_limit) {
+  begin_read(message_size_limit);
   std::size_t batch_size = 0;
   std::size_t discarded_bytes = 0;
   bool has_execute = false;
@@ -246,6 +270,10 @@ Task<> ClientStream::read_batch(std::size_t message_size_limit) {
     is_complete =
         !can_continue || discarded_bytes != 0 || is_buffer_full(batch_size, read_ahead_limit_);
   }
+  take_batch(batch_size, discarded_bytes);
+}
+
+void ClientStream::take_batch(std::size_t batch_size, std::size_t discarded_bytes) {
   batch_.clear();
   MessageReader reader(take_input(batch_size));
   while (!reader.is_at_end()) {

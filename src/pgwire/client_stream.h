@@ -45,6 +45,15 @@ class ClientStream {
   // Removes the smallest part of `unread` that a Formatter can take.
   using Splitter = void (*)(std::string_view& unread);
 
+  struct Suspension : std::suspend_always {
+    void await_suspend(std::coroutine_handle<> handle) const { stream->waiter_ = handle; }
+    void await_resume() const {
+      if (is_interruptible) stream->check_interruption();
+    }
+    ClientStream* stream;
+    bool is_interruptible = true;
+  };
+
   ClientStream(Transport& transport, sql::Engine& engine, OutputFile& output_file);
 
   // These may resume the coroutine.
@@ -56,6 +65,10 @@ class ClientStream {
   Task<std::string_view> read_startup_packet();
   // Replaces get_batch() with the next messages, through the first that expects an answer.
   Task<> read_batch(std::size_t message_size_limit = max_message_bytes);
+  // These two spare the usual batch a coroutine. Await the first unless has_unread_input(). If the
+  // second returns false, it has consumed no input, and read_batch() follows.
+  Suspension wait_for_batch();
+  bool try_read_batch();
   std::span<const Message> get_batch() const { return batch_; }
   // Throws Error (53200) if the body of `message` was discarded.
   void check_message(const Message& message) const;
@@ -93,15 +106,6 @@ class ClientStream {
   Transport& get_transport() { return transport_; }
 
  private:
-  struct Suspension : std::suspend_always {
-    void await_suspend(std::coroutine_handle<> handle) const { stream->waiter_ = handle; }
-    void await_resume() const {
-      if (is_interruptible) stream->check_interruption();
-    }
-    ClientStream* stream;
-    bool is_interruptible = true;
-  };
-
   // Appends to its argument in repeated calls, until it returns false.
   using Producer = std::function<bool(std::string&)>;
 
@@ -112,6 +116,8 @@ class ClientStream {
   Producer make_copying_producer(std::string bytes);
   std::size_t reserve_or_discard_frame(std::size_t offset);
   void update_input_memory();
+  void begin_read(std::size_t message_size_limit);
+  void take_batch(std::size_t batch_size, std::size_t discarded_bytes);
   Suspension wait_for_input();
   Task<bool> is_sync_next(std::size_t offset);
   void resume_waiter();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/deque.h"
 #include "kv/discarded_results.h"
 #include "pgwire/message_writer.h"
 
@@ -24,6 +25,11 @@ void write_error(std::string& output, const sql::Catalog& catalog, Error error) 
     error.table_name.erase(0, dot + 1);
   }
   write_report(output, Severity::error, error, schema_name);
+}
+
+Task<> make_failed_task(Error error) {
+  throw std::move(error);
+  co_return;
 }
 
 }  // namespace
@@ -51,14 +57,25 @@ Task<> CommandProcessor::process_batch() {
   if (termination_error_) throw ConnectionEnd{*termination_error_};
   session_.begin_batch();
   is_client_batch_open_ = is_client_batch_open_ || has_commands();
-  const bool was_skipping = is_skipping_until_sync_;
-  bool is_sync_ignored = false;
-  if (!is_skipping_until_sync_ && stream_.get_batch().front().type != frontend::query) {
-    const bool has_succeeded = co_await run_steps(&CommandProcessor::run_messages);
-    is_skipping_until_sync_ = !has_succeeded;
-    // The client sends another Sync after the data of COPY.
-    is_sync_ignored = next_step_ == copy_data_step && !can_repeat_steps_;
-  }
+  if (is_skipping_until_sync_ || stream_.get_batch().front().type == frontend::query)
+    return answer_last_message(is_skipping_until_sync_, /*is_sync_ignored=*/false);
+  Task<> steps = run_steps(&CommandProcessor::run_messages);
+  return steps ? end_messages_after(std::move(steps)) : end_messages();
+}
+
+Task<> CommandProcessor::end_messages_after(Task<> steps) {
+  co_await steps;
+  co_await end_messages();
+}
+
+Task<> CommandProcessor::end_messages() {
+  is_skipping_until_sync_ = have_steps_failed_;
+  // The client sends another Sync after the data of COPY.
+  const bool is_sync_ignored = next_step_ == copy_data_step && !can_repeat_steps_;
+  return answer_last_message(/*was_skipping=*/false, is_sync_ignored);
+}
+
+Task<> CommandProcessor::answer_last_message(bool was_skipping, bool is_sync_ignored) {
   const Message last = stream_.get_batch().back();
   if (last.type == frontend::terminate) throw ConnectionEnd();
   if ((last.type == frontend::sync && !is_sync_ignored) ||
@@ -66,24 +83,49 @@ Task<> CommandProcessor::process_batch() {
     is_skipping_until_sync_ = false;
     write_ready_for_query();
   } else if (last.type == frontend::query && !is_skipping_until_sync_) {
-    co_await run_steps(&CommandProcessor::run_query);
-    query_ = {};
-    write_ready_for_query();
+    return answer_query();
   }
+  end_batch();
+  return {};
+}
+
+Task<> CommandProcessor::answer_query() {
+  co_await run_steps(&CommandProcessor::run_query);
+  query_ = {};
+  write_ready_for_query();
+  end_batch();
+}
+
+void CommandProcessor::end_batch() {
   session_.get_activity().end_batch();
   release_batch_memory();
   // The next batch may already be here, and may wait for a lock that this client must release.
   stream_.send_output();
 }
 
-Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_steps)()) {
+Task<> CommandProcessor::run_steps(StepRunner run_remaining_steps) {
   next_step_ = 0;
   checkpoint_ = {};
   can_repeat_steps_ = true;
+  try {
+    if (Task<> steps = (this->*run_remaining_steps)())
+      return await_steps(run_remaining_steps, std::move(steps));
+    advance_checkpoint(take_checkpoint());
+  } catch (const Error& error) {
+    return await_steps(run_remaining_steps, make_failed_task(error));
+  }
+  end_steps(/*have_failed=*/false);
+  return {};
+}
+
+// `first_attempt` completes a call of `run_remaining_steps`.
+Task<> CommandProcessor::await_steps(StepRunner run_remaining_steps, Task<> first_attempt) {
   std::optional<Error> failure;
   while (true) {
     try {
-      co_await (this->*run_remaining_steps)();
+      Task<> attempt = std::move(first_attempt);
+      if (!attempt) attempt = (this->*run_remaining_steps)();
+      co_await attempt;
       advance_checkpoint(take_checkpoint());
       break;
     } catch (const Error& error) {
@@ -111,6 +153,11 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
     restore_checkpoint();
     if (failure) break;
   }
+  end_steps(failure.has_value());
+}
+
+void CommandProcessor::end_steps(bool have_failed) {
+  have_steps_failed_ = have_failed;
   session_.get_scheduler().end_client_steps();
   if (!session_.get_transaction().is_open() && portals_.size() != 0) {
     portals_.erase_named_if([this](const Portal& portal) { return !is_open(portal); });
@@ -123,7 +170,6 @@ Task<bool> CommandProcessor::run_steps(Task<> (CommandProcessor::*run_remaining_
   statements_.commit();
   portals_.commit();
   session_.get_sequence_history().commit_steps();
-  co_return !failure;
 }
 
 void CommandProcessor::begin_step() {
@@ -168,7 +214,7 @@ void CommandProcessor::deliver_result(const sql::StatementDescription& descripti
                                       sql::StatementResult result) {
   session_.get_activity().finish_call(pending_results_.front().call, result);
   write_page({description, std::move(result), !pending_results_.front().has_started, true});
-  pending_results_.pop_front();
+  pop_front_in_place(pending_results_);
 }
 
 void CommandProcessor::deliver_page(const sql::StatementDescription& description,

@@ -37,7 +37,7 @@ class CommandProcessor final : private sql::SessionClient {
   CommandProcessor(ClientStream& stream, sql::Engine& engine, Login login,
                    std::uint32_t process_id);
 
-  // Processes ClientStream::get_batch(). Throws ConnectionEnd.
+  // Processes ClientStream::get_batch(). The task may be empty. Both throw ConnectionEnd.
   Task<> process_batch();
   void write_ready_for_query();
   sql::Session& get_session() { return session_; }
@@ -79,6 +79,8 @@ class CommandProcessor final : private sql::SessionClient {
     // The zone of its literals, until `statement` has been replaced by one that fixes it.
     std::optional<sql::TimeZone> time_zone;
   };
+
+  using StepRunner = Task<> (CommandProcessor::*)();
 
   struct Portal {
     const sql::StatementDescription& get_description() const { return plan->get_description(); }
@@ -152,8 +154,15 @@ class CommandProcessor final : private sql::SessionClient {
   bool has_unstarted_queries() const override { return !unstarted_queries_.empty(); }
   Task<> start_queries() override;
 
-  // Returns false after reporting an error.
-  Task<bool> run_steps(Task<> (CommandProcessor::*run_remaining_steps)());
+  // The tasks of these methods may be empty: steps that need not wait run without a coroutine.
+  Task<> run_steps(StepRunner run_remaining_steps);  // Reports an error, and ends with end_steps().
+  Task<> await_steps(StepRunner run_remaining_steps, Task<> first_attempt);
+  void end_steps(bool have_failed);
+  Task<> end_messages_after(Task<> steps);
+  Task<> end_messages();
+  Task<> answer_last_message(bool was_skipping, bool is_sync_ignored);
+  Task<> answer_query();
+  void end_batch();
   void begin_step();
   std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
   Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
@@ -181,10 +190,17 @@ class CommandProcessor final : private sql::SessionClient {
 
   // Defined in extended_query.cc.
   Task<> run_messages();
+  Task<> await_messages(Task<> step);
+  Task<> run_inline_messages(bool& is_last_step);
+  Task<> start_message_after_flush();
+  Task<> start_message();
+  Task<> run_message_after(Task<> preparation, Message message);
+  Task<> run_message(const Message& message, const Error* catalog_error);
+  Task<> drain_output_after(Task<> execution);
   Task<> prepare_catalog(const Message& message);
   bool can_defer_planning(const Error& error);
   bool is_lone_parse() const;
-  void parse_statement(MessageReader reader, const std::optional<Error>& catalog_error);
+  void parse_statement(MessageReader reader, const Error* catalog_error);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement,
                      std::shared_ptr<const sql::Statement> plan);
@@ -256,6 +272,7 @@ class CommandProcessor final : private sql::SessionClient {
   std::deque<PendingResult> pending_results_;
   sql::SessionActivity::Call call_;  // Of the current step, until it expects its result.
   std::unique_ptr<Error> termination_error_;
+  bool have_steps_failed_ = false;
   bool can_repeat_steps_ = true;  // False once a step has an effect that cannot be undone.
   bool is_skipping_until_sync_ = false;
   bool is_client_batch_open_ = false;

@@ -134,74 +134,107 @@ void check_same_columns(const sql::StatementDescription& current,
 }  // namespace
 
 Task<> CommandProcessor::run_messages() {
+  bool is_last_step = false;
+  Task<> step = run_inline_messages(is_last_step);
+  return is_last_step ? std::move(step) : await_messages(std::move(step));
+}
+
+Task<> CommandProcessor::await_messages(Task<> step) {
+  for (bool is_last_step = false; !is_last_step; step = run_inline_messages(is_last_step))
+    co_await step;
+  co_await step;
+}
+
+// Returns the rest of the first step that needs a coroutine, or of the last step.
+Task<> CommandProcessor::run_inline_messages(bool& is_last_step) {
   while (next_step_ < stream_.get_batch().size()) {
-    if (stream_.is_buffer_full(deferred_output_.size(), max_deferred_output_bytes) &&
-        stream_.get_batch()[next_step_].type == frontend::describe) {
-      co_await flush_deferred_output();
+    const char type = stream_.get_batch()[next_step_].type;
+    if (type == frontend::describe &&
+        stream_.is_buffer_full(deferred_output_.size(), max_deferred_output_bytes)) {
+      return start_message_after_flush();
     }
-    const Message message = stream_.get_batch()[next_step_++];
-    const MessageReader reader(message.body);
-    begin_step();
-    // Whatever makes this Parse fail, a later Bind must not find the previous unnamed statement.
-    if (message.type == frontend::parse && message.body.starts_with('\0'))
-      statements_.assign("", nullptr);
-    if (message.type == frontend::parse || message.type == frontend::bind)
-      stream_.check_message(message);
-    std::optional<Error> catalog_error;
-    if (Task<> preparation = prepare_catalog(message)) {
-      try {
-        co_await preparation;
-        // Otherwise an in-doubt change would fail it after its planning.
-        if (is_lone_parse()) co_await session_.get_transaction_catalog().wait_for_prepared_change();
-      } catch (const Error& error) {
-        if (!can_defer_planning(error)) throw;
-        catalog_error = error;
-      }
-    }
-    switch (message.type) {
-      case frontend::parse:
-      case frontend::bind: {
-        const auto step = [&] {
-          message.type == frontend::parse ? parse_statement(reader, catalog_error)
-                                          : bind_portal(reader);
-        };
-        if (message.body.size() > max_unsliced_bytes || !session_.try_short_step(step)) {
-          Task<> sliced = session_.run_large_step(step);
-          co_await sliced;
-        }
-        break;
-      }
-      case frontend::describe: {
-        const auto step = [&] { describe_object(reader); };
-        if (Task<> planning = session_.run_planning_step(step)) co_await planning;
-        break;
-      }
-      case frontend::close:
-        close_object(reader);
-        break;
-      case frontend::execute:
-        if (Task<> execution = execute_portal(reader)) co_await execution;
-        if (stream_.is_output_full()) co_await stream_.drain_output();
-        break;
-      case frontend::sync:
-        co_await session_.finish_batch();
-        co_return;
-      case frontend::function_call:
-        throw Error(error_code::feature_not_supported, "the FunctionCall message is not supported");
-      case frontend::flush:
-      case frontend::query:
-      case frontend::terminate:
-      case frontend::copy_data:  // These three may follow a COPY that has failed.
-      case frontend::copy_done:
-      case frontend::copy_fail:
-        break;
-      default:
-        throw_fatal_error(error_code::protocol_violation,
-                          fmt::format("invalid frontend message type {}",
-                                      static_cast<unsigned char>(message.type)));
-    }
+    is_last_step = type == frontend::sync;
+    if (Task<> step = start_message(); step || is_last_step) return step;
   }
-  co_await session_.flush_results();
+  is_last_step = true;
+  return session_.flush_results();
+}
+
+Task<> CommandProcessor::start_message_after_flush() {
+  co_await flush_deferred_output();
+  co_await start_message();
+}
+
+Task<> CommandProcessor::start_message() {
+  const Message message = stream_.get_batch()[next_step_++];
+  begin_step();
+  // Whatever makes this Parse fail, a later Bind must not find the previous unnamed statement.
+  if (message.type == frontend::parse && message.body.starts_with('\0'))
+    statements_.assign("", nullptr);
+  if (message.type == frontend::parse || message.type == frontend::bind)
+    stream_.check_message(message);
+  if (Task<> preparation = prepare_catalog(message))
+    return run_message_after(std::move(preparation), message);
+  return run_message(message, nullptr);
+}
+
+Task<> CommandProcessor::run_message_after(Task<> preparation, Message message) {
+  std::optional<Error> catalog_error;
+  try {
+    co_await preparation;
+    // Otherwise an in-doubt change would fail it after its planning.
+    if (is_lone_parse()) co_await session_.get_transaction_catalog().wait_for_prepared_change();
+  } catch (const Error& error) {
+    if (!can_defer_planning(error)) throw;
+    catalog_error = error;
+  }
+  Task<> step = run_message(message, catalog_error ? &*catalog_error : nullptr);
+  co_await step;
+}
+
+// `catalog_error` may be null. It outlives the task.
+Task<> CommandProcessor::run_message(const Message& message, const Error* catalog_error) {
+  const MessageReader reader(message.body);
+  switch (message.type) {
+    case frontend::parse:
+    case frontend::bind: {
+      const auto step = [this, reader, catalog_error, is_parse = message.type == frontend::parse] {
+        is_parse ? parse_statement(reader, catalog_error) : bind_portal(reader);
+      };
+      return message.body.size() > max_unsliced_bytes ? session_.run_large_step(step)
+                                                      : session_.run_planning_step(step);
+    }
+    case frontend::describe:
+      return session_.run_planning_step([this, reader] { describe_object(reader); });
+    case frontend::close:
+      close_object(reader);
+      return {};
+    case frontend::execute: {
+      Task<> execution = execute_portal(reader);
+      return execution || stream_.is_output_full() ? drain_output_after(std::move(execution))
+                                                   : Task<>();
+    }
+    case frontend::sync:
+      return session_.finish_batch();
+    case frontend::function_call:
+      throw Error(error_code::feature_not_supported, "the FunctionCall message is not supported");
+    case frontend::flush:
+    case frontend::query:
+    case frontend::terminate:
+    case frontend::copy_data:  // These three may follow a COPY that has failed.
+    case frontend::copy_done:
+    case frontend::copy_fail:
+      return {};
+    default:
+      throw_fatal_error(error_code::protocol_violation,
+                        fmt::format("invalid frontend message type {}",
+                                    static_cast<unsigned char>(message.type)));
+  }
+}
+
+Task<> CommandProcessor::drain_output_after(Task<> execution) {
+  co_await execution;
+  if (stream_.is_output_full()) co_await stream_.drain_output();
 }
 
 // Returns an empty task if there is nothing to wait for.
@@ -271,17 +304,16 @@ bool CommandProcessor::is_lone_parse() const {
   return stream_.get_batch().size() == 2 && stream_.get_batch().front().type == frontend::parse;
 }
 
-void CommandProcessor::parse_statement(MessageReader reader,
-                                       const std::optional<Error>& catalog_error) {
+void CommandProcessor::parse_statement(MessageReader reader, const Error* catalog_error) {
   const ParseMessage message = read_parse_message(reader);
   const std::string_view name = message.name;
   if (!name.empty()) check_new_statement(name);
   // A declared type of a user is resolved here, once.
-  if (catalog_error && std::ranges::any_of(message.type_oids, is_user_type_oid))
+  if (catalog_error != nullptr && std::ranges::any_of(message.type_oids, is_user_type_oid))
     throw Error(*catalog_error);
   std::shared_ptr<sql::CachedStatement> statement = get_cached_statement(session_, message);
   std::shared_ptr<const sql::Statement> plan;
-  if (!catalog_error) plan = describe_statement(*statement);
+  if (catalog_error == nullptr) plan = describe_statement(*statement);
   add_statement(name, std::move(statement), std::move(plan));
   write_empty_message(deferred_output_, Backend::parse_complete);
 }

@@ -239,7 +239,8 @@ class ClientConnection final : public Connection {
       while (true) {
         {
           const sql::TimerQueue::Timer idle_timer = start_idle_timer();
-          co_await stream_.read_batch();
+          if (!stream_.has_unread_input()) co_await stream_.wait_for_batch();
+          if (!stream_.try_read_batch()) co_await stream_.read_batch();
         }
         const bool had_open_work = has_open_work();
         const bool has_commands = processor_->has_commands();

@@ -262,7 +262,7 @@ class PathChooser {
       return column == site_column_ ||
              (patterns.size() == 1 && std::ranges::any_of(prefix, [&](const auto& condition) {
                 return condition != nullptr && condition->column == column &&
-                       condition->values.size() == 1 && !condition->is_array;
+                       condition->has_one_value();
               }));
     };
     std::optional<bool> is_reversed;
@@ -293,6 +293,16 @@ class PathChooser {
 }  // namespace
 
 bool AccessPath::selects_unique_keys() const { return score >= unique_key_score; }
+
+bool AccessPath::selects_one_key() const {
+  const KeyPattern& pattern = patterns.front();
+  const auto is_single = [](const KeyConditionPointer& condition) {
+    return condition == nullptr || condition->has_one_value();
+  };
+  return selects_unique_keys() && patterns.size() == 1 && is_single(pattern.site) &&
+         (pattern.site != nullptr || table->fixed_site != 0) &&
+         std::ranges::all_of(pattern.prefix, is_single);
+}
 
 bool AccessPath::has_clock_in_spans() const {
   const auto has_clock = [](const KeyConditionPointer& condition) {

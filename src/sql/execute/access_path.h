@@ -22,7 +22,6 @@ namespace interlock::sql {
 void localize_columns(Expression& expression, const TableColumns& table);
 
 // Sorted and disjoint.
-using KeySpans = absl::InlinedVector<KeySpan, 1>;
 
 struct SiteSpans {
   bool operator==(const SiteSpans&) const = default;
@@ -52,6 +51,7 @@ struct KeyPattern {
 // How a statement finds its rows in one table: the sites, the index and the keys. Immutable.
 struct AccessPath {
   bool selects_unique_keys() const;  // Each of its spans has at most one row.
+  bool selects_one_key() const;      // It also has at most one span, at one site.
   bool has_clock_in_spans() const;
 
   std::shared_ptr<const Table> table;

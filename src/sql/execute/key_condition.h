@@ -20,6 +20,7 @@ struct KeyCondition {
   bool is_inclusive() const {
     return comparison != ExpressionKind::less && comparison != ExpressionKind::greater;
   }
+  bool has_one_value() const { return values.size() == 1 && !is_array; }
   // Converts one of the evaluated `values` to the column's ValueKind; NULL if none equals it.
   Value convert_value(Value value) const;
 

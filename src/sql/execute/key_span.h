@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -17,6 +19,8 @@ struct KeySpan {
   std::string begin;
   std::string end;
 };
+
+using KeySpans = absl::InlinedVector<KeySpan, 1>;
 
 struct KeyBound {
   Value value;

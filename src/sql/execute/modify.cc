@@ -37,7 +37,8 @@ std::optional<std::vector<KeyValue>> collect_rows(ProgramRun& run, kv::Access ro
 }
 
 // `row` is scratch space.
-bool passes_filter(ProgramRun& run, std::string_view key, std::string_view encoded_row, Row& row) {
+bool passes_filter(ProgramRun& run, std::string_view key, std::string_view encoded_row,
+                   std::span<Value> row) {
   if (!run.definition.filter) return true;
   run.codec.decode_row(key, encoded_row, row);
   return run.passes_filter(run.make_context(row));
@@ -49,7 +50,20 @@ bool update_rows(ProgramRun& run) {
   const bool reserves = plan.reserving && !run.is_bulk_update;
   const kv::Access access = run.is_bulk_update ? plan.get_bulk_access() : plan.get_initial_access();
   TableWriter writer(run);
-  Row row(run.table.columns.size());
+  ScratchRow row(run.table.columns.size());
+  if (const KeySpans& spans = run.arguments.spans;
+      run.definition.index_position == 0 && spans.size() == 1 && spans.front().is_point()) {
+    const std::string& key = spans.front().begin;
+    std::string encoded_row;
+    if (!run.view.read_row(key, access, encoded_row)) return true;
+    run.codec.decode_row(key, encoded_row, row);
+    if (reserves) {
+      writer.filter_and_update_row(key, encoded_row, row);
+    } else if (run.passes_filter(run.make_context(row))) {
+      writer.update_row(key, encoded_row, row);
+    }
+    return true;
+  }
   const auto matches = collect_rows(run, access, plan.get_index_access(access),
                                     run.is_bulk_update ? no_row_limit : max_column_locked_row_count,
                                     [&](std::string_view key, std::string_view encoded_row) {

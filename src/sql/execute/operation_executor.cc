@@ -79,18 +79,8 @@ class Executor final : public kv::OperationExecutor {
 
   proto::OperationResult execute_at_site(const kv::OperationView& operation,
                                          kv::TransactionView& view, SiteId site) {
-    proto::OperationResult result;
-    if (operation.max_clock_time != 0 && clock_ && clock_() > operation.max_clock_time) {
-      result.set_has_expired(true);
-      result.set_clock_time(clock_());
-      return result;
-    }
-    try {
-      result = run_operation(operation, view, site);
-    } catch (const Error& error) {
-      if (!operation.returns_value_error || !is_value_error(error)) throw;
-      result.set_value_error(serialize_message(kv::encode_error(error)));
-    }
+    proto::OperationResult result = run_unexpired_operation(operation, view, site);
+    if (result.has_expired()) return result;
     if (result.row_count() == 0 && operation.no_row_error) {
       throw operation.no_row_error->decode_error();
     }
@@ -98,6 +88,24 @@ class Executor final : public kv::OperationExecutor {
       throw operation.second_row_error->decode_error();
     }
     return result;
+  }
+
+  proto::OperationResult run_unexpired_operation(const kv::OperationView& operation,
+                                                 kv::TransactionView& view, SiteId site) {
+    if (operation.max_clock_time != 0 && clock_ && clock_() > operation.max_clock_time) {
+      proto::OperationResult result;
+      result.set_has_expired(true);
+      result.set_clock_time(clock_());
+      return result;
+    }
+    try {
+      return run_operation(operation, view, site);
+    } catch (const Error& error) {
+      if (!operation.returns_value_error || !is_value_error(error)) throw;
+      proto::OperationResult result;
+      result.set_value_error(serialize_message(kv::encode_error(error)));
+      return result;
+    }
   }
 
   proto::OperationResult run_operation(const kv::OperationView& operation,

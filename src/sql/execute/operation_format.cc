@@ -98,8 +98,9 @@ DecodedArguments decode_arguments(std::string_view input,
     consume_value(input, arguments.parameters[index]);
   }
   for (std::uint64_t span_count = consume_varint(input); span_count > 0; --span_count) {
-    arguments.spans.push_back(
-        {std::string(consume_bytes(input)), std::string(consume_bytes(input))});
+    KeySpan& span = arguments.spans.emplace_back();
+    span.begin = consume_bytes(input);
+    span.end = consume_bytes(input);
   }
   Series& series = arguments.series;
   for (std::int64_t* field : {&series.first, &series.last, &series.step}) {

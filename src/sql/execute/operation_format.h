@@ -37,7 +37,7 @@ inline constexpr char split_key_list_tag = '\xff';
 struct DecodedArguments {
   Environment environment;
   Row parameters;
-  std::vector<KeySpan> spans;  // For an insert, the range that it locks, if any.
+  KeySpans spans;  // For an insert, the range that it locks, if any.
   Series series;
   std::uint64_t limit = no_row_limit;
   std::string_view rows;  // As written by append_row(). Points into the operation.

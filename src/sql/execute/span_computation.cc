@@ -121,19 +121,23 @@ void SpanCollector::add_site(const KeyPattern& pattern, std::int64_t number) {
 // Adds a span for each combination of the values of the prefix columns from `position` on.
 void SpanCollector::add_combinations(const KeyPattern& pattern, std::int64_t number, SiteId site,
                                      std::size_t position) {
-  if (position == pattern.prefix.size()) {
-    add_span(site, make_key_span(path_.table->indexes[path_.index_position], prefix_,
-                                 evaluate_bound(pattern.lower_bound),
-                                 evaluate_bound(pattern.upper_bound)));
-  } else if (const KeyConditionPointer& condition = pattern.prefix[position]) {
-    visit_values(*condition, [&](Value value) {
-      prefix_[position] = std::move(value);
-      add_combinations(pattern, number, site, position + 1);
-    });
-  } else {
-    prefix_[position].set_integer(number);
-    add_combinations(pattern, number, site, position + 1);
+  for (; position < pattern.prefix.size(); ++position) {
+    const KeyCondition* condition = pattern.prefix[position].get();
+    if (condition == nullptr) {
+      prefix_[position].set_integer(number);
+    } else if (condition->has_one_value()) {
+      prefix_[position] =
+          condition->convert_value(evaluate_expression(condition->values.front(), context_));
+    } else {
+      return visit_values(*condition, [&](Value value) {
+        prefix_[position] = std::move(value);
+        add_combinations(pattern, number, site, position + 1);
+      });
+    }
   }
+  add_span(site,
+           make_key_span(path_.table->indexes[path_.index_position], prefix_,
+                         evaluate_bound(pattern.lower_bound), evaluate_bound(pattern.upper_bound)));
 }
 
 void SpanCollector::add_span(SiteId site, std::optional<KeySpan> span) {
@@ -146,7 +150,11 @@ void SpanCollector::add_span(SiteId site, std::optional<KeySpan> span) {
                 path_.table->name, max_span_bytes >> 20);
   }
   auto* entry = std::ranges::lower_bound(result_, site, {}, &SiteSpans::site);
-  if (entry == result_.end() || entry->site != site) entry = result_.insert(entry, {site});
+  if (entry == result_.end()) {
+    (entry = &result_.emplace_back())->site = site;
+  } else if (entry->site != site) {
+    entry = result_.insert(entry, {site});
+  }
   entry->spans.push_back(std::move(*span));
 }
 

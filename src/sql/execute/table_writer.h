@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,6 +18,8 @@ namespace interlock::sql {
 void check_key_size(const Index& index, std::string_view key);
 
 class ShadowWriter;
+
+using ScratchRow = absl::InlinedVector<Value, 12>;
 
 // Writes the rows of a run's table, and keeps its constraints and indexes. Methods throw Error.
 class TableWriter {
@@ -77,7 +81,7 @@ class TableWriter {
   ProgramRun& run_;
   ChangeReporter reporter_;
   std::unique_ptr<ShadowWriter> shadow_writer_;  // Null unless the table is being rewritten.
-  Row new_row_;
+  ScratchRow new_row_;
   std::string new_key_;
   std::string buffer_;
 };

@@ -75,6 +75,8 @@ class Limit final : public UnaryOperator {
         limit_(std::move(limit)),
         bound_column_(bound_column) {}
 
+  const Operator& get_input() const { return *input_; }
+
  private:
   // The positions [begin, end) of the rows to return.
   struct Range {
@@ -203,6 +205,11 @@ OperatorPointer make_unique_filter(OperatorPointer input, ColumnIds columns) {
 
 OperatorPointer make_limit(OperatorPointer input, logical::Limit limit, ColumnId bound_column) {
   return std::make_unique<Limit>(std::move(input), std::move(limit), bound_column);
+}
+
+const Operator* find_limit_input(const Operator& root) {
+  const auto* limit = dynamic_cast<const Limit*>(&root);
+  return limit != nullptr ? &limit->get_input() : nullptr;
 }
 
 std::uint64_t get_row_bound(const Frame& frame, std::optional<ColumnId> bound_column) {

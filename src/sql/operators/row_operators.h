@@ -15,6 +15,8 @@ OperatorPointer make_unique_filter(OperatorPointer input, ColumnIds columns);
 
 // Before it starts `input` it stores the sum of its count and offset, or NULL, in `bound_column`.
 OperatorPointer make_limit(OperatorPointer input, logical::Limit limit, ColumnId bound_column);
+// Returns the `input` of make_limit(), or null if that did not make `root`.
+const Operator* find_limit_input(const Operator& root);
 // Returns the number of rows that a Limit needs, or no_row_limit.
 std::uint64_t get_row_bound(const Frame& frame, std::optional<ColumnId> bound_column);
 

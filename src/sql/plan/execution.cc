@@ -450,8 +450,12 @@ void Execution::send_queue(Continuation later_work, const ReplicationRound* repl
     const auto count = static_cast<std::ptrdiff_t>(request->operation_count);
     for (std::ptrdiff_t index = 0; index < count && !request->has_known_changes; ++index)
       changed_rows += next_result[index].changed_rows();
-    if (request.use_count() > 1) request->results.assign(next_result, next_result + count);
     request->is_done = true;
+    if (queued_requests_.size() == 1 && count == std::ssize(results)) {
+      request->results = std::move(results);
+      break;
+    }
+    if (request.use_count() > 1) request->results.assign(next_result, next_result + count);
     next_result += count;
   }
   clear_queue();

@@ -5,6 +5,7 @@
 #include "sql/execute/program.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/logical/tree_summary.h"
+#include "sql/operators/row_operators.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/clock_wait.h"
 #include "sql/plan/execution.h"
@@ -21,8 +22,7 @@ namespace {
 struct ExecutablePlan : CompiledPlan {
   ClusterVersion version{};
   ColumnIds result_columns;
-  // They fail with stale_catalog if a routine or view has changed since planning.
-  std::vector<kv::Operation> definition_checks;
+  std::optional<kv::Operation> definition_check;  // See Statement::get_definition_check().
   std::vector<Program> table_checks;  // For `pauses_before_rows`: one for each scanned table.
   // For `pauses_before_rows`: the tables of pg_catalog that it reads.
   std::vector<const VirtualTable*> catalog_tables;
@@ -39,8 +39,43 @@ struct ExecutablePlan : CompiledPlan {
   bool is_nested = false;
   LateReads late_reads{};
   std::shared_ptr<const ScopeChanges> scope_changes;
-  const CountedWrite* counted_write = nullptr;  // The root, if it is one.
+  const SingleRoundOperator* single_round = nullptr;  // Set if the plan needs no Execution.
+  std::optional<Expression> single_round_limit;       // A LIMIT above that, which has one row.
 };
+
+std::optional<kv::Operation> make_definition_check(const LogicalPlan& logical,
+                                                   ClusterVersion version) {
+  proto::Operation check;
+  for (const auto& [key, row] : logical.definitions)
+    check.MergeFrom(make_check_operation(key, row));
+  // A schema change checks the whole catalog, and may itself have created a name.
+  if (version < ClusterVersion::v5 && !logical.is_nested) {
+    for (const auto& [key, row] : logical.name_checks)
+      check.MergeFrom(make_check_operation(key, row));
+  }
+  if (check.version_checks().empty()) return std::nullopt;
+  return kv::Operation(std::move(check));
+}
+
+// Sets the members of `plan` for build_single_round(), if it needs no Execution.
+void find_single_round(const LogicalPlan& logical, ExecutablePlan& plan) {
+  if (plan.reads_clock || plan.scope_changes) return;
+  const Operator* root = plan.root.get();
+  const auto* limit = logical.root.get_if<logical::Limit>();
+  if (limit != nullptr) {
+    if (!plan.returns_rows || !limit->count || limit->offset || !limit->tie_columns.empty() ||
+        has_subquery(*limit->count) || is_volatile(*limit->count)) {
+      return;
+    }
+    root = find_limit_input(*root);
+  }
+  const auto* single_round = dynamic_cast<const SingleRoundOperator*>(root);
+  if (single_round == nullptr) return;
+  const ColumnIds* columns = single_round->get_row_columns();
+  if (plan.returns_rows && (columns == nullptr || *columns != plan.result_columns)) return;
+  plan.single_round = single_round;
+  if (limit != nullptr) plan.single_round_limit = limit->count;
+}
 
 // Sets the members of `plan` for `pauses_before_rows`.
 void prepare_pauses(const LogicalPlan& logical, const TreeSummary& summary, ExecutablePlan& plan) {
@@ -78,13 +113,7 @@ void wait_for_first_fetch(const ExecutablePlan& plan, Execution& execution) {
 void run_plan(const ExecutablePlan& plan, Execution& execution) {
   if (plan.only_site != 0 && execution.sites.find_only_site() != plan.only_site)
     throw Error(error_code::stale_catalog, "a site was added after the statement was planned");
-  if (!plan.definition_checks.empty()) {
-    SiteOperations checks;
-    for (const kv::Operation& check : plan.definition_checks) {
-      checks.push_back({execution.home_site, check});
-    }
-    execution.submit(std::move(checks));
-  }
+  if (plan.definition_check) execution.submit({{execution.home_site, *plan.definition_check}});
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
@@ -136,29 +165,36 @@ class PlannedStatement final : public Statement {
     return execute_attempt(context, std::move(parameters), 0);
   }
 
-  SiteOperations build_counted_operations(StatementContext& context,
-                                          std::span<Value> parameters) const override {
-    const CountedWrite* write = get_plan(context)->counted_write;
-    if (write == nullptr) return {};
+  void build_single_round(StatementContext& context, std::span<Value> parameters,
+                          SiteOperations& operations) const override {
+    const ExecutablePlan& plan = *get_plan(context);
+    if (plan.single_round == nullptr) return;
     Environment& environment = context.get_environment();
     environment.next_row_id_suffix = 0;
     const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
     SiteReader sites(context.get_site_map());
     const absl::Cleanup record_reads = [&] { context.record_site_reads(sites.take_reads()); };
     try {
-      SiteOperations operations = write->build_operations({parameters, parameters, environment},
-                                                          context.get_home_site(), sites);
+      const EvaluationContext values{parameters, parameters, environment};
+      if (plan.single_round_limit) {
+        const Value count = evaluate_expression(*plan.single_round_limit, values);
+        if (!count.is_null() && count.get_integer() < 1) return;
+      }
+      plan.single_round->build_operations(values, context.get_home_site(), sites, operations);
       // Only an Execution sends the written rows to the other copies.
       const auto is_replicated = [](const SiteOperation& added) {
         return added.operation.get_summary().has_replicated_writes ||
                added.operation.get_summary().has_replicated_locks;
       };
       if (std::ranges::any_of(operations, is_replicated)) operations.clear();
-      return operations;
     } catch (const Error&) {
       if (!limit.is_exceeded()) throw;
-      return {};  // execute() starts again, and can move to a worker.
+      operations.clear();  // execute() starts again, and can move to a worker.
     }
+  }
+
+  const kv::Operation* get_definition_check() const override {
+    return plan_->definition_check ? &*plan_->definition_check : nullptr;
   }
 
   void precompile_plan(ClusterVersion version, const SiteMap& sites) const override {
@@ -258,13 +294,7 @@ class PlannedStatement final : public Statement {
     auto plan = std::make_shared<ExecutablePlan>(
         ExecutablePlan{compiler.finish_plan(compiler.compile(logical.root, demand)), version,
                        logical.result_columns});
-    for (const auto& [key, row] : logical.definitions)
-      plan->definition_checks.emplace_back(make_check_operation(key, row));
-    // A schema change checks the whole catalog, and may itself have created a name.
-    if (version < ClusterVersion::v5 && !logical.is_nested) {
-      for (const auto& [key, row] : logical.name_checks)
-        plan->definition_checks.emplace_back(make_check_operation(key, row));
-    }
+    plan->definition_check = make_definition_check(logical, version);
     plan->only_site = sites.find_only_site();
     plan->scope_changes = logical.scope_changes;
     plan->late_reads = predict_late_reads(logical);
@@ -285,9 +315,7 @@ class PlannedStatement final : public Statement {
     if (plan->pauses_before_rows) prepare_pauses(logical, summary, *plan);
     plan->reads_clock = summary.reads_clock;
     if (summary.observes_clock) plan->root = add_lock_wait(std::move(plan->root));
-    if (!plan->returns_rows && plan->definition_checks.empty() && !plan->reads_clock) {
-      plan->counted_write = dynamic_cast<const CountedWrite*>(plan->root.get());
-    }
+    if (explain_mode_ == ExplainMode::none) find_single_round(logical, *plan);
     return plan;
   }
 

@@ -307,7 +307,7 @@ class SiteRead : public Operator {
   const ColumnIds parameters_;
 };
 
-class ProgramRead final : public SiteRead, public CountedWrite {
+class ProgramRead final : public SiteRead, public SingleRoundOperator {
  public:
   ProgramRead(SiteReadPlan plan, Program program)
       : SiteRead(std::move(plan), program.get_used_parameters()), program_(std::move(program)) {}
@@ -316,22 +316,22 @@ class ProgramRead final : public SiteRead, public CountedWrite {
     if (!is_write()) Operator::discard_rows(frame);
   }
 
-  SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  const SiteReader& site_reader) const override {
-    if (!is_write()) return {};
+  void build_operations(const EvaluationContext& context, SiteId home_site,
+                        const SiteReader& site_reader, SiteOperations& operations) const override {
+    if (!is_write() && !has_one_key_) return;
     SpanCollector collector(plan_.path, context, &site_reader, home_site);
     collector.add_spans();
     SpansBySite sites = collector.take_spans();
     if (sites.empty()) sites.push_back({home_site});
-    SiteOperations operations(sites.size());
-    for (std::size_t index = 0; index < sites.size(); ++index) {
-      operations[index].site = sites[index].site;
-      program_.build_operation({.parameters = context.parameters,
-                                .spans = sites[index].spans,
-                                .allows_reservation = true},
-                               context.environment, operations[index].operation);
+    for (const auto& [site, spans] : sites) {
+      program_.build_operation(
+          {.parameters = context.parameters, .spans = spans, .allows_reservation = true},
+          context.environment, operations.emplace_back(site).operation);
     }
-    return operations;
+  }
+
+  const ColumnIds* get_row_columns() const override {
+    return has_one_key_ ? &plan_.columns : nullptr;
   }
 
  private:
@@ -367,6 +367,8 @@ class ProgramRead final : public SiteRead, public CountedWrite {
 
   Program program_;
   bool has_clock_in_spans_ = plan_.path.has_clock_in_spans();
+  // Its one operation is never paged.
+  bool has_one_key_ = plan_.path.selects_one_key() && !plan_.lookup && !plan_.statement_index;
 };
 
 class FragmentRead final : public SiteRead {

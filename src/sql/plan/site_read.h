@@ -13,15 +13,19 @@
 // The operators that send a program or a fragment to sites, and return the rows of its results.
 namespace interlock::sql {
 
-// A write that needs no state while its round runs.
-class CountedWrite {
+// An operator that needs no state while its round runs. See Statement::build_single_round().
+class SingleRoundOperator {
  public:
-  virtual ~CountedWrite() = default;
+  virtual ~SingleRoundOperator() = default;
 
-  // Returns the operations of the whole write, or none if it needs an Execution. `context` has only
-  // the client's parameters. Throws Error.
-  virtual SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                          const SiteReader& site_reader) const = 0;
+  // Adds all of its operations to the empty `operations`, or none if it needs an Execution.
+  // `context` has only the client's parameters. Throws Error.
+  virtual void build_operations(const EvaluationContext& context, SiteId home_site,
+                                const SiteReader& site_reader,
+                                SiteOperations& operations) const = 0;
+  // Returns the columns of the row in the data of its first operation, or null if it may have more
+  // than one row.
+  virtual const ColumnIds* get_row_columns() const = 0;
 };
 
 struct SiteReadPlan {

@@ -176,7 +176,7 @@ class ProgramWrite : public SiteWrite {
   const ChangeReporter reporter_;
 };
 
-class RowInsert final : public ProgramWrite, public CountedWrite {
+class RowInsert final : public ProgramWrite, public SingleRoundOperator {
  public:
   RowInsert(OperatorPointer input, std::vector<logical::RowTemplate> templates, Program program,
             ColumnIds columns, const WriteCompletion::TablePlan* completion, WriteMode mode,
@@ -197,26 +197,28 @@ class RowInsert final : public ProgramWrite, public CountedWrite {
     }
   }
 
-  SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  const SiteReader& site_reader) const override {
-    if (input_ || has_subquery_ || !identity_columns_.empty()) return {};
+  void build_operations(const EvaluationContext& context, SiteId home_site,
+                        const SiteReader& site_reader, SiteOperations& operations) const override {
+    if (input_ || has_subquery_ || !identity_columns_.empty()) return;
     // Several rows may repeat a key, which an Execution checks once.
     if (completion_ != nullptr &&
         (templates_.size() > 1 ||
          std::ranges::any_of(table_.foreign_keys, &ForeignKey::is_deferrable) ||
          std::ranges::any_of(completion_->own_keys, &ForeignKeyPlan::has_invalid_parent_key)))
-      return {};
-    std::vector<Row> rows;
+      return;
+    absl::InlinedVector<Row, 1> rows;
     rows.reserve(templates_.size());
     for (const logical::RowTemplate& row : templates_) rows.push_back(evaluate_row(row, context));
     std::vector<std::uint32_t> row_operations;
-    SiteOperations operations =
-        distribute_rows(rows, context, home_site, site_reader, row_operations);
+    operations = distribute_rows(rows, context, home_site, site_reader, row_operations);
     if (completion_ != nullptr) {
       complete_counted_insert(*completion_, rows.front(), context.environment, home_site,
                               site_reader, operations);
     }
-    return operations;
+  }
+
+  const ColumnIds* get_row_columns() const override {
+    return templates_.size() == 1 && input_columns_.empty() ? &columns_ : nullptr;
   }
 
  private:

@@ -80,12 +80,14 @@ class Statement {
   // be prepared again. It may end without running any round.
   virtual Task<StatementResult> execute(StatementContext& context, Row parameters) const = 0;
 
-  // An alternative to execute() that keeps no state during the round. Returns no operations unless
-  // the statement is exactly one round whose result is the sum of their row counts. Throws Error.
-  virtual SiteOperations build_counted_operations(StatementContext& /*context*/,
-                                                  std::span<Value> /*parameters*/) const {
-    return {};
-  }
+  // An alternative to execute() that keeps no state during the round. `operations` stays empty
+  // unless the statement is exactly one round. Its row count is the sum of theirs, and if it
+  // returns rows, those are the data of the only operation. Throws Error.
+  virtual void build_single_round(StatementContext& /*context*/, std::span<Value> /*parameters*/,
+                                  SiteOperations& /*operations*/) const {}
+  // Returns the operation that the home site must run before such a round, or null. It fails with
+  // stale_catalog if a routine or view has changed since planning.
+  virtual const kv::Operation* get_definition_check() const { return nullptr; }
 
   // Does the work that the first execution would otherwise do without a pause. Other sessions may
   // use the statement at its checkpoints. Throws Error.

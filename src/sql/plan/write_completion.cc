@@ -334,28 +334,32 @@ CompletionRun& get_completion_run(const Execution& execution) {
 }
 
 // Returns the rows of its input, and does its own work when it starts.
-class CompletionStep : public UnaryOperator, public CountedWrite {
+class CompletionStep : public UnaryOperator, public SingleRoundOperator {
  public:
   void discard_rows(Frame& frame) const final { input_->discard_rows(frame); }
 
-  SiteOperations build_operations(const EvaluationContext& context, SiteId home_site,
-                                  const SiteReader& sites) const final {
-    if (counted_write_ == nullptr) return {};
-    return counted_write_->build_operations(context, home_site, sites);
+  void build_operations(const EvaluationContext& context, SiteId home_site, const SiteReader& sites,
+                        SiteOperations& operations) const final {
+    if (single_round_input_ != nullptr)
+      single_round_input_->build_operations(context, home_site, sites, operations);
+  }
+
+  const ColumnIds* get_row_columns() const final {
+    return single_round_input_ != nullptr ? single_round_input_->get_row_columns() : nullptr;
   }
 
  protected:
   CompletionStep(OperatorPointer input, bool needs_execution)
       : UnaryOperator(std::move(input), Continuation::cannot_fail),
-        counted_write_(needs_execution ? nullptr
-                                       : dynamic_cast<const CountedWrite*>(input_.get())) {}
+        single_round_input_(
+            needs_execution ? nullptr : dynamic_cast<const SingleRoundOperator*>(input_.get())) {}
 
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const final {
     return input_->run(frame, consumer);
   }
 
-  const CountedWrite* counted_write_;
+  const SingleRoundOperator* single_round_input_;
 };
 
 class WriteEnd final : public CompletionStep {

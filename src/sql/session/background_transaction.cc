@@ -31,7 +31,7 @@ class BackgroundTransaction final : public JobTransaction {
 
   Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
     MergedRound merged;
-    const MergedRound::Range range = merged.add_operations(std::move(operations));
+    const MergedRound::Range range = merged.add_operations(operations);
     Task<proto::RoundResult> round = run_round(merged.take_round());
     proto::RoundResult result = co_await round;
     Result<OperationResults> results = merged.take_results(range, result);

@@ -12,6 +12,7 @@
 #include "kv/query_resources.h"
 #include "kv/session_survey.h"
 #include "kv/transaction_service.h"
+#include "sql/plan/statement_context.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/commit_rate_cache.h"
 #include "sql/session/row_count_cache.h"
@@ -70,6 +71,7 @@ struct Engine {
   SchemaStarvationTracker schema_starvation;
   std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
   StatementStatistics statement_statistics;
+  SiteOperations scratch_operations;  // Empty between uses, which share its memory.
 };
 
 }  // namespace interlock::sql

@@ -9,7 +9,7 @@
 
 namespace interlock::sql {
 
-MergedRound::Range MergedRound::add_operations(SiteOperations operations) {
+MergedRound::Range MergedRound::add_operations(std::span<SiteOperation> operations) {
   const std::size_t begin = positions_.size();
   for (auto& [site, operation, is_secondary] : operations) {
     kv::Part& part = round_.get_part(site);
@@ -59,6 +59,12 @@ std::optional<std::uint64_t> MergedRound::count_rows(Range range, std::size_t ig
     if (index < range.end - ignored_count) row_count += part.results(operation_index).row_count();
   }
   return row_count;
+}
+
+std::string MergedRound::take_data(std::size_t index, proto::RoundResult& result) const {
+  const auto [part_index, operation_index] = positions_[index];
+  return std::move(
+      *result.mutable_parts(part_index)->mutable_results(operation_index)->mutable_data());
 }
 
 Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResult& result) const {

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "base/error.h"
@@ -26,7 +28,7 @@ class MergedRound {
   };
 
   bool is_empty() const { return positions_.empty(); }
-  Range add_operations(SiteOperations operations);
+  Range add_operations(std::span<SiteOperation> operations);  // Moves from them.
   // Sets kv::Part::write_statement_numbers for the operations of `range`.
   void mark_write_statement(Range range);
   // True if a read may stop early, and so need another round.
@@ -40,6 +42,8 @@ class MergedRound {
   // nullopt if one has failed.
   std::optional<std::uint64_t> count_rows(Range range, std::size_t ignored_count,
                                           const proto::RoundResult& result) const;
+  // Moves the data of the operation at `index`, which has succeeded, out of `result`.
+  std::string take_data(std::size_t index, proto::RoundResult& result) const;
 
   // Moves the results of `range` out of `result`, or returns the first error among them. Every
   // earlier range must have succeeded.

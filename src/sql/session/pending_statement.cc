@@ -1,5 +1,7 @@
 #include "sql/session/pending_statement.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <memory>
 #include <string>
@@ -45,14 +47,7 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
     return;
   }
   try {
-    // Coroutine frames would leave the processor's cache during the round, and cost more to resume
-    // and free than the statement costs to plan (journal/pipelined-sessions.md).
-    if (SiteOperations operations = statement_->build_counted_operations(*this, parameters);
-        !operations.empty()) {
-      secondary_count_ = std::ranges::count_if(operations, &SiteOperation::is_secondary);
-      request_round(std::move(operations), Continuation::cannot_fail);
-      return;
-    }
+    if (try_single_round(parameters)) return;
   } catch (const Error& error) {
     fail_with(error);
     return;
@@ -63,6 +58,24 @@ PendingStatement::PendingStatement(Session& session, MergedRound& next_round,
 }
 
 PendingStatement::~PendingStatement() = default;
+
+// Coroutine frames would leave the processor's cache during the round, and cost more to resume and
+// free than the statement costs to plan (journal/pipelined-sessions.md).
+bool PendingStatement::try_single_round(std::span<Value> parameters) {
+  const StatementDescription& description = get_description();
+  if (description.returns_rows && may_have_large_padding(description.columns)) return false;
+  SiteOperations& operations = session_.get_engine().scratch_operations;
+  const absl::Cleanup clear_operations = [&] { operations.clear(); };
+  statement_->build_single_round(*this, parameters, operations);
+  if (operations.empty()) return false;
+  if (const kv::Operation* check = statement_->get_definition_check();
+      check != nullptr && session_.get_scheduler().record_definition_check(statement_)) {
+    operations.insert(operations.begin(), {get_home_site(), *check});
+  }
+  secondary_count_ = std::ranges::count_if(operations, &SiteOperation::is_secondary);
+  request_round(operations, Continuation::cannot_fail);
+  return true;
+}
 
 // Runs `advance`, which continues task_ until its next request, and waits between its slices.
 void PendingStatement::run_in_slices(std::function<void()> advance) {
@@ -106,7 +119,7 @@ void PendingStatement::fail_with(Error error) {
   state_ = State::failed;
 }
 
-void PendingStatement::request_round(SiteOperations operations, Continuation continuation) {
+void PendingStatement::request_round(SiteOperations& operations, Continuation continuation) {
   CHECK(!operations.empty());
   CHECK(can_request_round_);  // Otherwise later statements may have run already.
   const bool is_paged = std::ranges::any_of(operations, [](const SiteOperation& operation) {
@@ -131,7 +144,7 @@ void PendingStatement::request_round(SiteOperations operations, Continuation con
                                                                      first_number_.get());
     session_.get_transaction().record_cursor_writes(operations);
   }
-  operation_range_ = next_round_.add_operations(std::move(operations));
+  operation_range_ = next_round_.add_operations(operations);
   continuation_ = continuation;
   state_ = State::awaiting_round;
 }
@@ -167,6 +180,10 @@ void PendingStatement::receive_results(const MergedRound& round, proto::RoundRes
                 : round.count_rows(operation_range_, secondary_count_, round_result)) {
     ++round_count_;
     result_.row_count = *row_count;
+    if (*row_count != 0 && get_description().returns_rows) {
+      const std::size_t index = operation_range_.end - secondary_count_ - 1;
+      result_.rows = RowPage(round.take_data(index, round_result), *row_count);
+    }
     state_ = State::succeeded;
     return;
   }
@@ -214,7 +231,8 @@ Task<> PendingStatement::run_requested_task() {
 
 Task<OperationResults> PendingStatement::run_operations(SiteOperations operations,
                                                         Continuation continuation) {
-  request_round(std::move(operations), continuation);
+  request_round(operations, continuation);
+  operations = SiteOperations();
   Suspension suspension{{}, &suspended_};
   co_await suspension;
   if (const std::unique_ptr<Error> error = std::move(round_error_)) throw Error(*error);

@@ -139,7 +139,8 @@ class PendingStatement final : public StatementContext {
   }
 
   Task<> request_void_task(Task<> task, TaskOrder order);
-  void request_round(SiteOperations operations, Continuation continuation);
+  bool try_single_round(std::span<Value> parameters);
+  void request_round(SiteOperations& operations, Continuation continuation);  // Moves from them.
   Task<std::uint64_t> start_savepoint();
   void run_in_slices(std::function<void()> advance);
   void run_slice();
@@ -157,7 +158,7 @@ class PendingStatement final : public StatementContext {
   std::shared_ptr<const std::uint64_t> last_number_;
   std::uint64_t position_;
   std::size_t round_count_ = 0;
-  std::size_t secondary_count_ = 0;  // Of the counted operations. They come last.
+  std::size_t secondary_count_ = 0;  // Of the operations of a single round. They come last.
   bool can_request_round_ = true;
   bool has_autonomous_transactions_ = false;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
@@ -174,7 +175,7 @@ class PendingStatement final : public StatementContext {
   StatementResult result_;
   std::unique_ptr<Error> error_;
   std::coroutine_handle<> suspended_;
-  Task<StatementResult> task_;               // Empty if the statement is only counted operations.
+  Task<StatementResult> task_;               // Empty if the statement is a single round.
   std::unique_ptr<SlicedStep> sliced_step_;  // Not null while task_ is between two slices.
   Task<> requested_task_;                    // Refers to a frame of task_, or to sliced_step_.
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/deque.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -14,6 +15,7 @@ using State = PendingStatement::State;
 // These bound the memory that pending statements hold.
 constexpr std::size_t max_pending_statement_count = 1000;
 constexpr std::size_t max_pending_row_count = 1000;
+constexpr std::size_t max_checked_statement_count = 8;
 constexpr int max_schema_conflict_count = 2;
 
 Error make_lost_attempt_error(const Error& cause) {
@@ -59,6 +61,14 @@ void Scheduler::start_statement(std::shared_ptr<const Statement> statement, Row 
   statements_.push_back(
       std::make_unique<PendingStatement>(session_, next_round_, std::move(statement),
                                          std::move(parameters), is_whole_transaction, cursor));
+}
+
+// The attempt is serializable, so a second read of the same definitions could not differ.
+bool Scheduler::record_definition_check(const std::shared_ptr<const Statement>& statement) {
+  if (std::ranges::find(checked_statements_, statement) != checked_statements_.end()) return false;
+  if (checked_statements_.size() < max_checked_statement_count)
+    checked_statements_.push_back(statement);
+  return true;
 }
 
 void Scheduler::resume_statement(std::unique_ptr<PendingStatement> statement) {
@@ -307,7 +317,7 @@ void Scheduler::distribute_results(const MergedRound& merged, proto::RoundResult
 
 Task<OperationResults> Scheduler::read_snapshot(SiteOperations operations) {
   MergedRound merged;
-  const MergedRound::Range range = merged.add_operations(std::move(operations));
+  const MergedRound::Range range = merged.add_operations(operations);
   kv::Round round = merged.take_round();
   check_not_canceled();
   if (has_fixed_snapshot()) {
@@ -499,7 +509,7 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     } catch (const Error& error) {
       report_failure(error);  // Otherwise the statement would be delivered again, without rows.
     }
-    statements_.pop_front();
+    pop_front_in_place(statements_);
   }
   speculative_sites_ = 0;
 }
@@ -516,6 +526,7 @@ bool Scheduler::is_failure_local() const {
 void Scheduler::discard_statements() {
   statements_.clear();
   withheld_statement_.reset();
+  checked_statements_.clear();
   unresumed_count_ = 0;
   speculative_sites_ = 0;
   has_thrown_ = false;
@@ -525,6 +536,7 @@ void Scheduler::discard_statements() {
 
 void Scheduler::release_attempt() {
   transaction_.reset();
+  checked_statements_.clear();
   has_sent_round_ = false;
   has_schema_lock_ = false;
 }
@@ -584,6 +596,7 @@ void Scheduler::suspend_attempt(const Error& error) {
 void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
   if (lost_attempt_error_) throw Error(*lost_attempt_error_);
   rollback_tracker_.roll_back_to_savepoint(savepoint);
+  checked_statements_.clear();
   session_.get_transaction().get_advisory_locks().roll_back_to_savepoint(savepoint);
 }
 
@@ -616,7 +629,7 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
   std::deque<AutonomousTransaction> running;
   for (SiteOperations& operations : rounds) {
     AutonomousTransaction& autonomous = running.emplace_back();
-    autonomous.range = autonomous.merged.add_operations(std::move(operations));
+    autonomous.range = autonomous.merged.add_operations(operations);
     kv::Round round = autonomous.merged.take_round();
     round.commit = true;
     autonomous.transaction =

@@ -47,6 +47,8 @@ class Scheduler {
                        bool is_whole_transaction, Cursor* cursor = nullptr);
   // Continues a cursor's suspended statement. Requires that none is pending.
   void resume_statement(std::unique_ptr<PendingStatement> statement);
+  // Returns false if the attempt already has Statement::get_definition_check() of `statement`.
+  bool record_definition_check(const std::shared_ptr<const Statement>& statement);
   bool can_start_statement() const;
   bool has_pending_statements() const { return !statements_.empty(); }
   // Also true if only a description awaits the confirmation of the catalog.
@@ -273,6 +275,8 @@ class Scheduler {
   std::size_t unresumed_count_ = 0;  // The statements in State::has_results.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
   std::unique_ptr<PendingStatement> withheld_statement_;
+  // Those whose definition check is part of the attempt, since its last error or rollback.
+  std::vector<std::shared_ptr<const Statement>> checked_statements_;
 
   // Of run_validated_commit().
   std::optional<Result<proto::RoundResult>> commit_result_;

@@ -85,7 +85,7 @@ Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperation
   std::deque<Attempt> attempts;
   for (SiteOperations& operations : rounds) {
     Attempt& attempt = attempts.emplace_back();
-    attempt.range = attempt.merged.add_operations(std::move(operations));
+    attempt.range = attempt.merged.add_operations(operations);
     kv::Round round = attempt.merged.take_round();
     round.commit = true;
     attempt.transaction = transactions_.begin_transaction(/*session_id=*/0);

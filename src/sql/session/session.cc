@@ -95,11 +95,33 @@ const std::shared_ptr<const Catalog>& Session::get_planning_catalog() {
 
 const std::shared_ptr<const Statement>& Session::get_plan(CachedStatement& statement) {
   check_not_failed(statement);
+  if (const std::shared_ptr<const Statement>* plan = find_current_plan(statement)) {
+    catalog_.record_description((*plan)->get_description());
+    return *plan;
+  }
   // The copy keeps the plan, which another session may replace meanwhile.
   if (is_in_large_step_) precompile_plan(*std::shared_ptr(select_plan(statement)));
   const std::shared_ptr<const Statement>* plan = nullptr;
   run_planning_work([&] { plan = &select_plan(statement); });
   return *plan;
+}
+
+// Returns what select_plan() would without planning, or null.
+const std::shared_ptr<const Statement>* Session::find_current_plan(
+    const CachedStatement& statement) {
+  if (is_in_large_step_ || catalog_.get_pinned()) return nullptr;
+  const std::shared_ptr<const Statement>* plan = statement.find_plan(
+      get_unrecorded_catalog(), [this](const Table& table) { return estimate_row_count(table); });
+  return plan == nullptr || needs_role_plan((*plan)->get_description()) ? nullptr : plan;
+}
+
+double Session::estimate_row_count(const Table& table) {
+  return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
+}
+
+bool Session::needs_role_plan(const StatementDescription& description) {
+  return description.privileges && description.privileges->has_procedure &&
+         authorization_.find_missing_privilege(description) != nullptr;
 }
 
 std::shared_ptr<const Statement> Session::make_plan(
@@ -153,16 +175,12 @@ const std::shared_ptr<const Statement>& Session::select_plan(CachedStatement& st
 const std::shared_ptr<const Statement>& Session::plan_with_catalog(
     CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog) {
   try {
-    const std::shared_ptr<const Statement>& plan =
-        statement.get_plan(catalog, [this](const Table& table) {
-          return engine_.row_count_cache.get_row_count(table, engine_.environment.get_time());
-        });
+    const std::shared_ptr<const Statement>& plan = statement.get_plan(
+        catalog, [this](const Table& table) { return estimate_row_count(table); });
     engine_.statement_cache.count_plan_bytes(statement.take_uncounted_bytes());
     const StatementDescription& description = plan->get_description();
     catalog_.record_description(description);
-    if (!description.privileges || !description.privileges->has_procedure ||
-        authorization_.find_missing_privilege(description) == nullptr)
-      return plan;
+    if (!needs_role_plan(description)) return plan;
     return statement.get_role_plan(catalog, authorization_.get_current_role());
   } catch (const Error&) {
     catalog_.set_failed_names(statement.take_failed_names());

@@ -216,6 +216,9 @@ class Session {
  private:
   static inline const RoutineScope empty_scope;
 
+  const std::shared_ptr<const Statement>* find_current_plan(const CachedStatement& statement);
+  double estimate_row_count(const Table& table);
+  bool needs_role_plan(const StatementDescription& description);
   const std::shared_ptr<const Statement>& select_plan(CachedStatement& statement);
   const std::shared_ptr<const Statement>& plan_with_catalog(
       CachedStatement& statement, const std::shared_ptr<const Catalog>& catalog);

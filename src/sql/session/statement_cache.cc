@@ -113,6 +113,9 @@ bool needs_current_catalog(StatementKind kind, const ParsedStatement& parsed) {
   }
 }
 
+// Smaller tables count as this size, so that looking up keys, which locks less, stays preferred.
+double clamp_row_count(double row_count) { return std::max(row_count, logical::default_row_count); }
+
 }  // namespace
 
 std::shared_ptr<const Statement> make_description_only(StatementDescription description) {
@@ -165,44 +168,46 @@ std::shared_ptr<const Statement> CachedStatement::prepare_plan(
   }
 }
 
+const std::shared_ptr<const Statement>* CachedStatement::find_plan(
+    const std::shared_ptr<const Catalog>& catalog,
+    absl::FunctionRef<double(const Table&)> get_row_count) const {
+  if (kind_ != StatementKind::planned) return plan_ ? &plan_ : nullptr;
+  const auto is_outdated = [&](const std::pair<const Table*, double>& assumed) {
+    const double ratio = clamp_row_count(get_row_count(*assumed.first)) / assumed.second;
+    return ratio > max_row_count_ratio || ratio < 1 / max_row_count_ratio;
+  };
+  const bool is_current = !plan_catalog_.owner_before(catalog) &&
+                          !catalog.owner_before(plan_catalog_) &&
+                          std::ranges::none_of(row_counts_, is_outdated);
+  return is_current ? &plan_ : nullptr;
+}
+
 const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     const std::shared_ptr<const Catalog>& catalog,
     absl::FunctionRef<double(const Table&)> get_row_count) {
-  if (kind_ == StatementKind::planned) {
-    // Smaller tables count as this size, so that looking up keys, which locks less, stays
-    // preferred.
-    const auto estimate = [&](const Table& table) {
-      return std::max(get_row_count(table), logical::default_row_count);
-    };
-    const auto is_outdated = [&](const std::pair<const Table*, double>& assumed) {
-      const double ratio = estimate(*assumed.first) / assumed.second;
-      return ratio > max_row_count_ratio || ratio < 1 / max_row_count_ratio;
-    };
-    if (plan_catalog_.owner_before(catalog) || catalog.owner_before(plan_catalog_) ||
-        std::ranges::any_of(row_counts_, is_outdated)) {
-      std::vector<std::pair<const Table*, double>> row_counts;
-      // Another session may replace `catalog` while a large statement is prepared.
-      std::weak_ptr<const Catalog> used_catalog = catalog;
-      std::shared_ptr<const Statement> plan;
-      plan_bytes_ = kv::QueryMeter::measure_retained_bytes([&] {
-        const auto record_estimate = [&](const Table& table) {
-          return row_counts.emplace_back(&table, estimate(table)).second;
-        };
-        plan = prepare_plan(catalog, record_estimate, std::nullopt);
-      });
-      plan_ = std::move(plan);
-      uncounted_bytes_ += plan_bytes_;
-      shared_memory_.reset();
-      row_counts_ = std::move(row_counts);
-      plan_catalog_ = std::move(used_catalog);
-      role_plans_.clear();
-    }
-  } else if (!plan_) {
+  if (find_plan(catalog, get_row_count) != nullptr) return plan_;
+  if (kind_ != StatementKind::planned) {
     StatementDescription description;
     if (kind_ == StatementKind::session_command) description = describe_command(*parsed_.node);
     description.parameter_types = declared_types_;
-    plan_ = make_description_only(std::move(description));
+    return plan_ = make_description_only(std::move(description));
   }
+  std::vector<std::pair<const Table*, double>> row_counts;
+  // Another session may replace `catalog` while a large statement is prepared.
+  std::weak_ptr<const Catalog> used_catalog = catalog;
+  std::shared_ptr<const Statement> plan;
+  plan_bytes_ = kv::QueryMeter::measure_retained_bytes([&] {
+    const auto record_estimate = [&](const Table& table) {
+      return row_counts.emplace_back(&table, clamp_row_count(get_row_count(table))).second;
+    };
+    plan = prepare_plan(catalog, record_estimate, std::nullopt);
+  });
+  plan_ = std::move(plan);
+  uncounted_bytes_ += plan_bytes_;
+  shared_memory_.reset();
+  row_counts_ = std::move(row_counts);
+  plan_catalog_ = std::move(used_catalog);
+  role_plans_.clear();
   return plan_;
 }
 

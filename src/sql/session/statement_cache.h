@@ -65,6 +65,10 @@ class CachedStatement {
   const std::shared_ptr<const Statement>& get_plan(
       const std::shared_ptr<const Catalog>& catalog,
       absl::FunctionRef<double(const Table&)> get_row_count);
+  // Returns what get_plan() would without planning, or null.
+  const std::shared_ptr<const Statement>* find_plan(
+      const std::shared_ptr<const Catalog>& catalog,
+      absl::FunctionRef<double(const Table&)> get_row_count) const;
   // Returns the variant of the plan that get_plan() has just returned for `catalog` in which each
   // PL/pgSQL statement that `role` may not run raises that error. Throws Error.
   const std::shared_ptr<const Statement>& get_role_plan(

@@ -16,6 +16,8 @@ namespace interlock::sql {
 class RowPage {
  public:
   RowPage() = default;
+  RowPage(std::string bytes, std::size_t row_count)
+      : bytes_(std::move(bytes)), row_count_(row_count) {}
   explicit RowPage(std::span<const Row> rows) {
     for (const Row& row : rows) add_row(row);
   }

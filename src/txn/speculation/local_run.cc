@@ -50,7 +50,8 @@ class LocalView final : public kv::TransactionView {
 
   LocalRun run_all_combinations() {
     const std::size_t mark = writes_.get_mark();
-    Outcome outcome = run_combination();
+    LocalRun run{std::nullopt, run_combination()};
+    const Outcome& outcome = run.outcome;
     if (!refusal_ && !choices_.empty()) compare_other_combinations(outcome, mark);
     // Equal results do not show that the claims took the same rows as at the site.
     if (!refusal_ && has_claimed_rows_ && options_.exact_locks == nullptr &&
@@ -58,7 +59,8 @@ class LocalView final : public kv::TransactionView {
       refusal_ = Refusal::lock_dependent;
     }
     if (refusal_ || !outcome.error_code.empty()) writes_.undo_changes(mark);
-    return {refusal_, std::move(outcome)};
+    run.refusal = refusal_;
+    return run;
   }
 
   void charge_work(kv::Work work) override {
@@ -155,26 +157,28 @@ class LocalView final : public kv::TransactionView {
   }
 
   Outcome run_combination() {
-    Outcome outcome;
     try {
       for (const kv::VersionCheckView& check : operation_.version_checks) {
         if (find_row(check.key, kv::Access::shared).value_or("") != check.expected_value) {
           return {{}, std::string(error_code::stale_catalog)};
         }
       }
-      const std::optional<kv::ReservationView>& reservation = operation_.reservation;
-      if (reservation && reserve_row(reservation->key, reservation->changes)) {
-        outcome.result.set_row_count(1);
-      } else {
-        outcome.result = executor_.predict_operation(operation_, *this);
-      }
-      // Where a page ends may depend on rows that the result omits.
-      if (!outcome.result.resume_key().empty()) throw_refusal(Refusal::too_large);
+      return run_program();
     } catch (const Error& error) {
-      outcome = {{}, error.code};
+      return {{}, error.code};
     } catch (const std::exception&) {
-      outcome = {{}, std::string(error_code::internal_error)};
+      return {{}, std::string(error_code::internal_error)};
     }
+  }
+
+  Outcome run_program() {
+    const std::optional<kv::ReservationView>& reservation = operation_.reservation;
+    const bool is_reserved = reservation && reserve_row(reservation->key, reservation->changes);
+    Outcome outcome{is_reserved ? proto::OperationResult()
+                                : executor_.predict_operation(operation_, *this)};
+    if (is_reserved) outcome.result.set_row_count(1);
+    // Where a page ends may depend on rows that the result omits.
+    if (!outcome.result.resume_key().empty()) throw_refusal(Refusal::too_large);
     return outcome;
   }
 
@@ -236,15 +240,22 @@ class LocalView final : public kv::TransactionView {
     return row;
   }
 
-  // Returns null if `key` has no pending change.
-  UncertainRow* find_pending_row(std::string_view key) {
+  // Returns null if `key` has no pending change, and then sets `stored_row`.
+  UncertainRow* find_pending_row(std::string_view key, OptionalRow& stored_row) {
     if (const auto found = pending_rows_.find(key); found != pending_rows_.end()) {
       charge_work(row_access_work);
       return &found->second;
     }
+    require_snapshot({key});
+    if (const auto is_present = source_.snapshot->read_unchanged_row(key, stored_row.emplace())) {
+      charge_work(row_access_work + kv::Work(stored_row->size()));
+      if (!*is_present) stored_row.reset();
+      return nullptr;
+    }
     const std::vector<const mvcc::Change*> changes = find_pending_changes({key});
+    stored_row = read_stored_row(key);
     if (changes.empty()) return nullptr;
-    UncertainRow& row = pending_rows_.emplace(key, read_stored_row(key)).first->second;
+    UncertainRow& row = pending_rows_.emplace(key, std::move(stored_row)).first->second;
     for (const mvcc::Change* change : changes) row.add_change(change->write);
     return &row;
   }
@@ -270,10 +281,9 @@ class LocalView final : public kv::TransactionView {
   }
 
   OptionalRow read_snapshot_row(std::string_view key, ColumnMask columns) {
-    UncertainRow* pending = find_pending_row(key);
-    if (pending == nullptr) return read_stored_row(key);
     OptionalRow row;
-    if (!pending->choose_row(columns, choices_, executor_, row)) {
+    UncertainRow* pending = find_pending_row(key, row);
+    if (pending != nullptr && !pending->choose_row(columns, choices_, executor_, row)) {
       throw_refusal(Refusal::pending_change);
     }
     return row;
@@ -304,9 +314,10 @@ class LocalView final : public kv::TransactionView {
     if (own != nullptr && own->uncertain.intersects(columns | ColumnMask::existence)) return false;
     if (source_.snapshot != nullptr && (own == nullptr || !own->assigned.intersects(columns))) {
       const std::string_view own_update = own == nullptr ? std::string_view() : own->update;
-      const UncertainRow* pending = find_pending_row(key);
+      OptionalRow stored_row;
+      const UncertainRow* pending = find_pending_row(key, stored_row);
       return pending != nullptr ? pending->grants_reservation(reservation, own_update, executor_)
-                                : UncertainRow(read_stored_row(key))
+                                : UncertainRow(std::move(stored_row))
                                       .grants_reservation(reservation, own_update, executor_);
     }
     return UncertainRow(find_row(key, kv::Access::read_columns(columns)))

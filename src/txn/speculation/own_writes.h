@@ -1,10 +1,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -29,7 +31,7 @@ struct OwnRow {
 // runs the operations again.
 class OwnWrites {
  public:
-  using RowMap = absl::btree_map<std::string, OwnRow, std::less<>>;
+  using RowMap = std::map<std::string, OwnRow, std::less<>>;
 
   const RowMap& get_rows() const { return rows_; }
   // The numbers are those of proto::Operation. Returns null if the read sees no write of `key`.
@@ -59,7 +61,7 @@ class OwnWrites {
 
   RowMap rows_;
   absl::btree_map<std::string, std::vector<Version>, std::less<>> versions_;
-  std::vector<Change> undo_log_;
+  absl::InlinedVector<Change, 1> undo_log_;
 };
 
 }  // namespace interlock::txn

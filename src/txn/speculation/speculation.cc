@@ -130,14 +130,15 @@ class Speculation::Search {
   // The source of the result is valid until the next call.
   OperationList::Replayed replay_on_copy(OperationList& list) {
     const mirror::SiteView& view = *copies_.get_copy(list.get_site()).view;
-    snapshot_ =
-        view.versions->create_snapshot({candidate_.timestamp, UINT64_MAX}, context_.executor);
-    CHECK(snapshot_ != nullptr);
+    const mvcc::ReadPoint point{candidate_.timestamp, UINT64_MAX};
+    std::optional<mvcc::Snapshot::Sources> sources = view.versions->find_sources(point);
+    CHECK(sources.has_value());
+    snapshot_.emplace(point, std::move(*sources), context_.executor);
     if (!is_on_worker_ && snapshot_->has_slow_reads()) {
       answer_.kind = Kind::needs_worker;
       return {};
     }
-    const RowSource source{snapshot_.get(), view.status.ready_key_spaces.get(),
+    const RowSource source{&*snapshot_, view.status.ready_key_spaces.get(),
                            list.get_site() == copies_.get_home_site()};
     const OperationList::Replayed replayed = list.replay_on_snapshot(candidate_, source, context_);
     // The validation would fail a round trip later. Under a lock, the result is the newer one.
@@ -218,7 +219,7 @@ class Speculation::Search {
   bool has_run_round_ = false;  // And it was refused, at some candidate.
 
   Candidate candidate_;
-  std::unique_ptr<mvcc::Snapshot> snapshot_;
+  std::optional<mvcc::Snapshot> snapshot_;  // Of a view that `copies_` keeps.
   absl::InlinedVector<PartRun, 4> runs_;
 };
 
