@@ -205,6 +205,7 @@ class CommandProcessor final : private sql::SessionClient {
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement,
                      std::shared_ptr<const sql::Statement> plan);
   void check_new_portal(std::string_view name) const;
+  std::shared_ptr<Portal> make_unnamed_portal();
   void bind_portal(MessageReader reader);
   void describe_object(MessageReader reader);
   void close_object(MessageReader reader);

@@ -76,8 +76,10 @@ std::shared_ptr<sql::CachedStatement> get_cached_statement(sql::Session& session
   return session.get_engine().statement_cache.get_statement(message.text, types);
 }
 
-sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types,
-                         std::string_view statement_name, const sql::Environment& environment) {
+// Appends to the empty `parameters`.
+void read_parameters(MessageReader& reader, std::span<const sql::Type> types,
+                     std::string_view statement_name, const sql::Environment& environment,
+                     sql::Row& parameters) {
   const Formats formats(reader);
   const std::size_t count = reader.read_uint16();
   if (!formats.is_valid_for(count)) {
@@ -90,7 +92,6 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
                 "requires {}",
                 count, statement_name, types.size());
   }
-  sql::Row parameters;
   parameters.reserve(count);
   for (std::size_t index = 0; index < count; ++index) {
     const std::int32_t size = reader.read_int32();
@@ -111,7 +112,6 @@ sql::Row read_parameters(MessageReader& reader, std::span<const sql::Type> types
                                           sql::CastContext::assignment, environment);
     }
   }
-  return parameters;
 }
 
 bool is_plain_query(const sql::StatementDescription& description) {
@@ -399,20 +399,36 @@ void CommandProcessor::revalidate_portal(Portal& portal) {
   portal.plan = portal.prepared->plan;
 }
 
+// No repeated step can need the portal that the first step of a batch replaces, so this reuses it.
+std::shared_ptr<CommandProcessor::Portal> CommandProcessor::make_unnamed_portal() {
+  constexpr std::size_t max_reused_parameter_count = 32;
+  const std::shared_ptr<Portal>& previous = portals_.find("");
+  if (next_step_ != 1 || previous.use_count() != 1 || previous->cursor ||
+      previous->parameters.capacity() > max_reused_parameter_count) {
+    return std::make_shared<Portal>();
+  }
+  std::shared_ptr<Portal> portal = portals_.take_unnamed();
+  portal->parameters.clear();
+  *portal = {.parameters = std::move(portal->parameters)};
+  return portal;
+}
+
 void CommandProcessor::bind_portal(MessageReader reader) {
   const std::string_view name = reader.read_string();
   const std::string_view statement_name = reader.read_string();
-  auto portal = std::make_shared<Portal>();
-  portal->prepared = get_statement(statement_name);
-  revalidate_statement(*portal->prepared);
+  std::shared_ptr<PreparedStatement> prepared = get_statement(statement_name);
+  revalidate_statement(*prepared);
   if (!name.empty()) check_new_portal(name);
+  std::shared_ptr<Portal> portal =
+      name.empty() ? make_unnamed_portal() : std::make_shared<Portal>();
+  portal->prepared = std::move(prepared);
   portal->plan = portal->prepared->plan;
   const sql::StatementDescription& description = portal->get_description();
   session_.begin_transaction();
   portal->transaction_number = session_.get_transaction().get_number();
   portal->statement_number = session_.get_transaction().get_statement_count() + 1;
-  portal->parameters = read_parameters(reader, description.parameter_types, statement_name,
-                                       session_.get_environment());
+  read_parameters(reader, description.parameter_types, statement_name, session_.get_environment(),
+                  portal->parameters);
   reserve_portal(*portal, !name.empty());
   portal->result_formats = Formats(reader);
   reader.expect_end();

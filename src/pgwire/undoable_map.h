@@ -34,6 +34,9 @@ class UndoableMap {
     undo_log_.emplace_back(name, exchange_object(name, std::move(object)));
   }
 
+  // Erases the unnamed object for good: roll_back() does not restore it.
+  Pointer take_unnamed() { return std::move(unnamed_); }
+
   template <typename Predicate>
   void erase_named_if(const Predicate& should_erase) {
     for (auto entry = named_.begin(); entry != named_.end();) {

@@ -35,6 +35,7 @@ std::int32_t get_lower_bound(const Array& array) {
 
 Value construct_array(const Call& call) {
   Row items;
+  items.reserve(call.arguments.size());
   for (const Value* item : call.arguments) items.push_back(*item);
   return call.get_type(0).is_array() ? stack_arrays(items) : make_array(std::move(items));
 }

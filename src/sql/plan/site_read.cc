@@ -368,7 +368,7 @@ class ProgramRead final : public SiteRead, public SingleRoundOperator {
   Program program_;
   bool has_clock_in_spans_ = plan_.path.has_clock_in_spans();
   // Its one operation is never paged.
-  bool has_one_key_ = plan_.path.selects_one_key() && !plan_.lookup && !plan_.statement_index;
+  bool has_one_key_ = plan_.path.selects_one_key() && !plan_.lookup;
 };
 
 class FragmentRead final : public SiteRead {

@@ -17,6 +17,7 @@ namespace {
 
 // Of an operation's tag, size and late fields, or of a part's options.
 constexpr std::size_t max_framing_bytes = 40;
+constexpr std::size_t max_result_framing_bytes = 3;  // Larger results have a digest.
 
 // Consecutive operations that a site runs as one proto::Part, and so locks in key order.
 struct Segment {
@@ -95,6 +96,11 @@ class PartEncoder {
     visit_operations([&](const kv::Operation& operation) { operation.append_to_part(part); });
     kv::append_part_options(part, segment.rollback_savepoint, segment.savepoint,
                             new_part != nullptr && new_part->may_decline);
+    if (unsent.empty()) return;
+    std::size_t result_byte_count = 0;
+    for (const ListedOperation& listed : unsent)
+      result_byte_count += listed.expected_result.size() + max_result_framing_bytes;
+    destination.mutable_expected_results()->reserve(result_byte_count);
     for (const ListedOperation& listed : unsent) {
       CHECK(listed.error_code.empty());
       kv::append_bytes_field(*destination.mutable_expected_results(),
