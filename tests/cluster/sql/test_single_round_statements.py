@@ -118,8 +118,7 @@ def test_transaction_commits_with_one_definition(cluster):
             # Having read this, the replacement cannot follow the other transaction.
             assert replacer.execute("SELECT note FROM seats WHERE site = 2 AND id = 2").fetchall()
         is_replaced = True
-    except (psycopg.errors.LockNotAvailable, psycopg.errors.TransactionRollback,
-            psycopg.errors.SerializationFailure):
+    except (psycopg.errors.DeadlockDetected, psycopg.errors.SerializationFailure):
         is_replaced = False
     try:
         assert connection.execute(FARE, [1, 1], prepare=True).fetchall() == [(50,)]
