@@ -21,6 +21,21 @@ namespace {
 constexpr std::uint64_t max_chunk_byte_count = std::uint64_t{2} << 20;
 constexpr std::size_t max_query_chunk_count = 32;  // In one step, at all sites together.
 constexpr std::size_t max_description_bytes = 200;
+constexpr std::string_view null_literal = "NULL";
+
+// Compares `column` with `literal` in the order of keys, in which NULL follows every value. A row
+// key can hold NULL in a former site column.
+std::string format_key_comparison(const Column& column, std::string_view comparison,
+                                  std::string_view literal) {
+  const std::string name = quote_identifier(column.name);
+  if (literal == null_literal) {
+    if (comparison == ">") return "false";
+    return fmt::format("{} IS {}NULL", name, comparison == "<" ? "NOT " : "");
+  }
+  std::string condition = fmt::format("{} {} {}", name, comparison, literal);
+  if (column.is_not_null || !comparison.starts_with('>')) return condition;
+  return fmt::format("({} OR {} IS NULL)", condition, name);
+}
 
 }  // namespace
 
@@ -79,9 +94,12 @@ std::string format_chunk_condition(const Table& table, const SiteSpan& chunk) {
   const auto list_literals = [&](std::string_view key) {
     Literals literals;
     key.remove_prefix(kv::key_space_size);
-    for (const std::uint32_t column : columns)
-      literals.push_back(
-          quote_literal(format_text(consume_key_value(key), table.columns[column].type)));
+    for (const std::uint32_t column : columns) {
+      const Value value = consume_key_value(key);
+      literals.push_back(value.is_null()
+                             ? std::string(null_literal)
+                             : quote_literal(format_text(value, table.columns[column].type)));
+    }
     return literals;
   };
   const Literals begin =
@@ -89,8 +107,7 @@ std::string format_chunk_condition(const Table& table, const SiteSpan& chunk) {
   const Literals end = chunk.span.end != all_rows.end ? list_literals(chunk.span.end) : Literals();
   const auto compare = [&](std::size_t index, std::string_view comparison, const Literals& bound) {
     if (bound.empty()) return std::string();
-    return fmt::format(" AND {} {} {}", quote_identifier(table.columns[columns[index]].name),
-                       comparison, bound[index]);
+    return " AND " + format_key_comparison(table.columns[columns[index]], comparison, bound[index]);
   };
 
   std::size_t first = 0;  // The first column in which the bounds differ.
