@@ -11,7 +11,7 @@ namespace {
 
 // The intervals between batches, for up to `unscaled_site_count` sites. A batch costs both ends a
 // system call and a wake-up, so they grow with more sites.
-constexpr Duration active_interval = 5ms;
+constexpr Duration active_interval = 8ms;     // Two ticks.
 constexpr Duration idle_interval = 20ms;      // Also for a batch without entries.
 constexpr Duration standby_interval = 100ms;  // Below mirror::MirrorStatus::max_extra_lag.
 constexpr Duration unversioned_interval = 500ms;

@@ -62,8 +62,8 @@ class RowBuffer::KeyCursor final : public Cursor {
 RowBuffer::RowBuffer(std::size_t capacity)
     : capacity_(capacity),
       slot_mask_(std::bit_ceil(capacity / buffer_bytes_per_slot + 4) - 1),
-      records_(map_memory(capacity)),
-      slot_memory_(map_memory((slot_mask_ + 1) * sizeof(std::uint64_t))),
+      records_(map_memory(capacity, true)),
+      slot_memory_(map_memory((slot_mask_ + 1) * sizeof(std::uint64_t), true)),
       slots_(reinterpret_cast<std::uint64_t*>(slot_memory_.get())) {
   CHECK(capacity < none);
 }

@@ -20,6 +20,8 @@ namespace {
 
 // A scan may have to sort the keys of a whole buffer.
 constexpr std::size_t max_row_buffer_bytes = std::size_t{32} << 20;
+// A store with few writes has buffers of this size, which take no huge pages.
+constexpr std::size_t small_row_buffer_bytes = std::size_t{1} << 20;
 constexpr std::size_t max_sealed_buffer_count = 2;
 // However little a layer holds, each read searches it.
 constexpr std::size_t max_buffer_layer_count = 64;
@@ -66,7 +68,7 @@ class RunStore final : public kv::MirrorStore {
         checkpoint_(directory_.get_checkpoint()),
         blocks_(options.memory_bytes - (max_sealed_buffer_count + 1) * buffer_bytes_,
                 options.on_failure),
-        active_buffer_(std::make_shared<RowBuffer>(buffer_bytes_)),
+        active_buffer_(std::make_shared<RowBuffer>(choose_capacity(0))),
         layers_(std::make_shared<StoreLayers>(
             StoreLayers{{{active_buffer_}}, directory_.get_table()})) {}
 
@@ -112,8 +114,7 @@ class RunStore final : public kv::MirrorStore {
   kv::Checkpoint get_checkpoint() const override { return checkpoint_; }
 
   void save_checkpoint(kv::Checkpoint checkpoint, std::function<void()> on_durable) override {
-    if (const std::lock_guard lock(mutex_); active_buffer_->get_size() != 0)
-      seal_buffer({}, buffer_bytes_);
+    if (const std::lock_guard lock(mutex_); active_buffer_->get_size() != 0) seal_buffer();
     add_task([this, saved = std::move(checkpoint), on_durable = std::move(on_durable)]() mutable {
       saved.encode_state();
       directory_.set_checkpoint(saved);
@@ -232,14 +233,20 @@ class RunStore final : public kv::MirrorStore {
       for (const auto& [write, hash] : std::span(group).first(write_count)) {
         if (write.kind == kv::WriteKind::put) empty_ranges_.record_put(write.key);
         while (!active_buffer_->append_write(write, hash))
-          seal_buffer({}, std::max(buffer_bytes_, RowBuffer::measure_write(write)));
+          seal_buffer({}, RowBuffer::measure_write(write));
       }
-      if (!erased_ranges.empty()) seal_buffer(std::move(erased_ranges), buffer_bytes_);
+      if (!erased_ranges.empty()) seal_buffer(std::move(erased_ranges));
     }
   }
 
+  std::size_t choose_capacity(std::size_t previous_size) const {
+    return previous_size >= small_row_buffer_bytes / 4
+               ? buffer_bytes_
+               : std::min(buffer_bytes_, small_row_buffer_bytes);
+  }
+
   // Requires mutex_.
-  void seal_buffer(std::vector<kv::KeyRange> erased_ranges, std::size_t next_capacity) {
+  void seal_buffer(std::vector<kv::KeyRange> erased_ranges = {}, std::size_t min_capacity = 0) {
     auto layers = std::make_shared<StoreLayers>(*layers_);
     layers->buffers.front().erased_ranges = std::move(erased_ranges);
     add_task([this, sealed = layers->buffers.front()] {
@@ -248,7 +255,8 @@ class RunStore final : public kv::MirrorStore {
       publish_table(Change::flushed_buffer);
       if (!sealed.erased_ranges.empty()) directory_.save_manifest();  // This frees their space.
     });
-    active_buffer_ = std::make_shared<RowBuffer>(next_capacity);
+    active_buffer_ = std::make_shared<RowBuffer>(
+        std::max(min_capacity, choose_capacity(active_buffer_->get_size())));
     layers->buffers.insert(layers->buffers.begin(), {active_buffer_});
     layers_ = std::move(layers);
   }
