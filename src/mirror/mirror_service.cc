@@ -36,8 +36,10 @@ class Service final : public MirrorService {
   }
 
   void receive_message(NodeAddress source, proto::StreamMessage message) override {
-    if (!sources_.contains(source.site)) return;
-    use_mirror(source.site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
+    const SiteId site =
+        source.site == options_.own_site ? SiteId{message.batch().source_site()} : source.site;
+    if (site > max_site_count || !sources_.contains(site)) return;
+    use_mirror(site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
   }
 
  private:

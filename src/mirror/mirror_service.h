@@ -15,16 +15,18 @@
 namespace interlock::mirror {
 
 inline constexpr Duration configuration_interval = 100ms;
+inline constexpr std::size_t default_unversioned_bytes_per_second = std::size_t{512} << 10;
 
 struct MirrorOptions {
   SiteId own_site;
-
   mvcc::VersionStoreOptions versions;  // For each source.
   // A checkpoint starts after this much of the source's log. It must be well below what the source
   // retains, or a restart rebuilds the mirror.
   std::size_t checkpoint_log_bytes = std::size_t{32} << 20;
   std::size_t max_copy_bytes = std::size_t{8} << 20;  // For each request.
-  std::uint64_t seed = 0;                             // Must differ after every restart.
+  // From this rate of the log on, a relay sends standby mirrors rows without their versions.
+  std::size_t min_unversioned_bytes_per_second = default_unversioned_bytes_per_second;
+  std::uint64_t seed = 0;  // Must differ after every restart.
 };
 
 // What the mirrors need from their process. They run on a thread of their own.
@@ -36,6 +38,8 @@ class MirrorEnvironment {
   virtual TimePoint get_time() const = 0;
   // Best effort: the message may be lost, delayed, reordered or repeated.
   virtual void send_stream_message(NodeAddress destination, proto::StreamMessage message) = 0;
+  // Likewise, to the mirrors of `node` of the own site.
+  virtual void relay_batch(NodeId node, const proto::ChangeBatch& batch) = 0;
   // Returns the store for the rows of `source`. Returns null if there is none, unless `may_create`,
   // and while the disk has no room for it.
   virtual std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create) = 0;
@@ -54,6 +58,9 @@ struct MirrorConfiguration {
   // By SiteId: the node to follow, or 0 to leave that mirror as it is.
   std::vector<NodeId> source_nodes;
   proto::Subscription::Urgency urgency = proto::Subscription::ACTIVE;
+  // As in proto::Subscription. A leader is the relay of the followers in its region.
+  NodeId relay_node = 0;
+  bool is_relay = false;
 };
 
 // Keeps a node's mirrors of all other sites.

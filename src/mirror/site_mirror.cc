@@ -18,6 +18,7 @@ namespace {
 constexpr std::uint32_t state_format_version = 2;
 // Copied rows count less toward a checkpoint, because the source keeps them for ever.
 constexpr std::uint64_t copied_bytes_divisor = 8;
+constexpr Duration relay_retry_delay = 10s;
 
 void decode_message(std::string_view encoded, google::protobuf::MessageLite& message) {
   if (!parse_message(encoded, message))
@@ -30,6 +31,7 @@ void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
   const kv::KeySpaceSet& key_spaces = configuration.key_spaces;
   const NodeId source_node = configuration.source_nodes.at(source_);
   CHECK(!key_spaces.empty());
+  relay_.run_timers();
   if (rows_ == nullptr) {
     rows_ = environment_.open_store(source_, source_node != 0);
     if (rows_ == nullptr) return;
@@ -51,17 +53,30 @@ void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
     update_ready_key_spaces();
     schedule_erasure();
   }
-  const bool is_more_urgent =
-      configuration.urgency < std::exchange(urgency_, configuration.urgency);
-  if (source_node_ == 0) {
-    reader_.reset();
-  } else if (is_changed) {
-    start_subscription();
-  } else if (is_more_urgent || reader_->needs_keepalive(environment_.get_time())) {
-    send_subscription();
-  }
+  follow_source(configuration, is_changed);
   continue_copy();
   publish_status();
+}
+
+void SiteMirror::follow_source(const MirrorConfiguration& configuration, bool is_changed) {
+  const TimePoint now = environment_.get_time();
+  const bool is_relayed = reader_ && reader_->is_relayed();
+  const bool is_stalled = reader_ && reader_->is_stalled(now);
+  if (is_stalled && preferences_.relay_node != 0) relay_retry_time_ = now + relay_retry_delay;
+  const StreamReader::Preferences previous =
+      std::exchange(preferences_, {configuration.urgency,
+                                   now < relay_retry_time_ ? NodeId{} : configuration.relay_node,
+                                   configuration.is_relay});
+  // The previous relay may have failed with batches that it held.
+  const bool has_left_relay = is_relayed && preferences_.relay_node != previous.relay_node;
+  if (source_node_ == 0) {
+    reader_.reset();
+    early_batches_.clear();
+  } else if (is_changed || has_left_relay || (is_stalled && !early_batches_.empty())) {
+    start_subscription();
+  } else if (preferences_ != previous || reader_->needs_keepalive(now)) {
+    send_subscription();
+  }
 }
 
 bool SiteMirror::restore_checkpoint() {
@@ -94,21 +109,22 @@ bool SiteMirror::restore_checkpoint() {
 void SiteMirror::start_subscription() {
   reader_.emplace(random_.draw_bits(), position_, key_spaces_);
   listed_prepares_.clear();
+  early_batches_.clear();
   send_subscription();
 }
 
 void SiteMirror::send_subscription() {
   environment_.send_stream_message(
       {source_, source_node_},
-      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded(), urgency_));
+      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded(), preferences_));
 }
 
 void SiteMirror::receive_message(proto::StreamMessage& message) {
   if (!reader_) return;
   if (message.has_batch()) {
-    kv::decompress_bytes(*message.mutable_batch()->mutable_entry(),
-                         message.batch().uncompressed_bytes());
-    receive_batch(message.batch());
+    proto::ChangeBatch& batch = *message.mutable_batch();
+    relay_.relay_batch(batch);
+    receive_batch(batch);
   } else {
     kv::decompress_bytes(*message.mutable_copy_reply()->mutable_rows(),
                          message.copy_reply().uncompressed_bytes());
@@ -127,9 +143,10 @@ void SiteMirror::follow_progress() {
   publish_status();
 }
 
-void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
+void SiteMirror::receive_batch(proto::ChangeBatch& batch) {
   const StreamReader::Verdict verdict = reader_->check_batch(batch, environment_.get_time());
   if (verdict == StreamReader::Verdict::broken) start_subscription();
+  if (verdict == StreamReader::Verdict::early) early_batches_.push_back(std::move(batch));
   if (verdict != StreamReader::Verdict::accepted) return;
 
   if (batch.kind() != proto::ChangeBatch::CHANGES) {
@@ -139,6 +156,8 @@ void SiteMirror::receive_batch(const proto::ChangeBatch& batch) {
     apply_changes(batch);
   }
   if (reader_->needs_acknowledgement()) send_subscription();
+  for (proto::ChangeBatch& early_batch : std::exchange(early_batches_, {}))
+    receive_batch(early_batch);
 }
 
 void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {

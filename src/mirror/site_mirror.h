@@ -4,9 +4,11 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/lifetime.h"
 #include "base/random.h"
+#include "mirror/batch_relay.h"
 #include "mirror/entry_format.h"
 #include "mirror/mirror_service.h"
 #include "mirror/row_copier.h"
@@ -35,11 +37,12 @@ class SiteMirror {
   }
   // Returns false, and changes nothing, if the store's state has another format version.
   bool restore_checkpoint();
+  void follow_source(const MirrorConfiguration& configuration, bool is_changed);
   void start_subscription();
   void send_subscription();
   // Call it after each batch and each page.
   void follow_progress();
-  void receive_batch(const proto::ChangeBatch& batch);
+  void receive_batch(proto::ChangeBatch& batch);
   void apply_changes(const proto::ChangeBatch& batch);
   void apply_record(const RecordView& record, const proto::ChangeBatch& batch);
   void apply_start_point(const proto::ChangeBatch& batch);
@@ -57,11 +60,14 @@ class SiteMirror {
   MirrorEnvironment& environment_;
   Random& random_;
   const Lifetime lifetime_;
+  BatchRelay relay_{source_, options_, environment_};
 
   kv::KeySpaceSet key_spaces_;
   NodeId source_node_ = 0;
-  proto::Subscription::Urgency urgency_ = proto::Subscription::ACTIVE;
+  StreamReader::Preferences preferences_;
+  TimePoint relay_retry_time_;  // After a relay has stalled, batches come directly until then.
   std::optional<StreamReader> reader_;
+  std::vector<proto::ChangeBatch> early_batches_;
   std::string listed_prepares_;  // An entry with those of the subscription's start point.
 
   std::shared_ptr<kv::MirrorStore> rows_;  // Null until a table is mirrored.

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "mirror/standby_batches.h"
+
 namespace interlock::mirror {
 namespace {
 
 constexpr std::uint64_t acknowledgement_bytes = std::uint64_t{1} << 20;
 constexpr Duration keepalive_interval = 500ms;
+constexpr Duration max_batch_delay = 200ms;
 constexpr Duration round_trip_window = 10s;
 
 }  // namespace
@@ -26,12 +29,18 @@ StreamReader::Verdict StreamReader::check_batch(const proto::ChangeBatch& batch,
   if (subscription_.received_count() == 0) stream_id_ = batch.stream_id();
   if (batch.stream_id() != stream_id_) return Verdict::broken;
   if (batch.sequence() <= subscription_.received_count()) return Verdict::ignored;
-  if (batch.sequence() != subscription_.received_count() + 1) return Verdict::broken;
+  const bool is_relayed = batch.source_site() != 0;
+  if (batch.sequence() - batch.earlier_count() != subscription_.received_count() + 1)
+    return is_relayed != is_relayed_ && subscription_.received_count() != 0 ? Verdict::early
+                                                                            : Verdict::broken;
 
   subscription_.set_received_count(batch.sequence());
   if (batch.has_position()) *subscription_.mutable_position() = batch.position();
   subscription_.clear_key_spaces();
-  received_bytes_ += batch.entry().size();
+  received_bytes_ += is_relayed ? batch.source_bytes() : batch.entry().size();
+  is_relayed_ = is_relayed;
+  stall_time_ =
+      now + (batch.lacks_versions() ? unversioned_interval : standby_interval) + max_batch_delay;
   if (now >= window_end_time_) {
     window_end_time_ = now + round_trip_window;
     previous_round_trip_time_ = std::exchange(min_round_trip_time_, Duration::max());
@@ -51,8 +60,10 @@ bool StreamReader::needs_keepalive(TimePoint now) const {
 }
 
 proto::StreamMessage StreamReader::make_subscription(TimePoint now, bool has_consumed,
-                                                     proto::Subscription::Urgency urgency) {
-  subscription_.set_urgency(urgency);
+                                                     const Preferences& preferences) {
+  subscription_.set_urgency(preferences.urgency);
+  subscription_.set_relay_node(preferences.relay_node);
+  subscription_.set_is_relay(preferences.is_relay);
   if (has_consumed) subscription_.set_consumed_bytes(received_bytes_);
   subscription_.set_reader_time_us(now.time_since_epoch().count());
   proto::StreamMessage message;

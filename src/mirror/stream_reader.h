@@ -14,12 +14,25 @@ namespace interlock::mirror {
 // measures their age. After any loss, its owner starts another subscription. Not thread-safe.
 class StreamReader {
  public:
-  enum class Verdict { accepted, ignored, broken };
+  // An early batch has come by another route than the last one, and may have passed others.
+  enum class Verdict { accepted, ignored, early, broken };
+
+  // As in proto::Subscription. They may change within a stream.
+  struct Preferences {
+    bool operator==(const Preferences&) const = default;
+
+    proto::Subscription::Urgency urgency = proto::Subscription::ACTIVE;
+    NodeId relay_node = 0;
+    bool is_relay = false;
+  };
 
   StreamReader(std::uint64_t subscription_id, const proto::StreamPosition& position,
                const kv::KeySpaceSet& key_spaces);
 
   Verdict check_batch(const proto::ChangeBatch& batch, TimePoint now);
+  bool is_relayed() const { return is_relayed_; }  // Of the last accepted batch.
+  // True if the next batch is overdue.
+  bool is_stalled(TimePoint now) const { return now > stall_time_; }
   // True if the publisher may soon run out of credit.
   bool needs_acknowledgement() const;
   // True if the stream has not started, or the publisher should hear from this reader again.
@@ -27,7 +40,7 @@ class StreamReader {
   // Returns the message that starts the stream or keeps it alive. Unless `has_consumed`, it gives
   // the publisher no new credit.
   proto::StreamMessage make_subscription(TimePoint now, bool has_consumed,
-                                         proto::Subscription::Urgency urgency);
+                                         const Preferences& preferences);
 
   // Both are valid once a batch is accepted.
   Duration get_one_way_delay() const {
@@ -40,6 +53,8 @@ class StreamReader {
   proto::Subscription subscription_;
   std::uint64_t stream_id_ = 0;
   std::uint64_t received_bytes_ = 0;
+  bool is_relayed_ = false;
+  TimePoint stall_time_ = TimePoint::max();
   // The least of the current window, and of the one before it.
   Duration min_round_trip_time_ = Duration::max();
   Duration previous_round_trip_time_ = Duration::max();

@@ -8,6 +8,7 @@
 
 #include "node/threads.h"
 #include "proto/peer.pb.h"
+#include "site/replica.h"
 
 namespace interlock::node {
 namespace {
@@ -29,7 +30,8 @@ mirror::MirrorOptions make_mirror_options(SiteId own_site, SiteId site_count) {
 }  // namespace
 
 MirrorThread::MirrorThread(const Resources& resources, const Settings& settings)
-    : send_message_(resources.send_message),
+    : site_(resources.network.address.site),
+      send_message_(resources.send_message),
       thread_(resources.tls, resources.network,
               std::bind_front(&MirrorThread::receive_message, this)),
       stores_(resources.directory,
@@ -50,6 +52,13 @@ void MirrorThread::receive_message(NodeAddress source, std::string_view payload)
   if (auto message = parse_peer_message(source, payload)) {
     service_->receive_message(source, std::move(*message->mutable_stream()));
   }
+}
+
+void MirrorThread::relay_batch(NodeId node, const proto::ChangeBatch& batch) {
+  proto::PeerMessage message;
+  *message.mutable_stream()->mutable_batch() = batch;
+  thread_.get_network().send_message({site_, node},
+                                     static_cast<std::uint8_t>(site::StreamKind::changes), message);
 }
 
 void MirrorThread::log_event(std::string_view message) { spdlog::info("{}", message); }

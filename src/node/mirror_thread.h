@@ -38,6 +38,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override {
     send_message_(destination, std::move(message));
   }
+  void relay_batch(NodeId node, const proto::ChangeBatch& batch) override;
   std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create) override {
     return stores_.open_store(source, may_create, get_time());
   }
@@ -51,6 +52,7 @@ class MirrorThread final : private mirror::MirrorEnvironment {
 
   void receive_message(NodeAddress source, std::string_view payload);
 
+  const SiteId site_;
   const std::function<void(NodeAddress, proto::StreamMessage)> send_message_;
   NetworkThread thread_;
   MirrorStores stores_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "kv/compression.h"
+#include "mirror/standby_batches.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
@@ -32,8 +33,8 @@ EncodedEntry BatchEncoder::encode_entries(
   }
   mirror::EntryTimestamps timestamps{request.closed_timestamp};
   std::string entry = filter_entries(payloads, key_spaces, timestamps);
-  if (request.lacks_versions) entry = merge_transactions(entry);
   mirror::append_timestamps(entry, timestamps);
+  if (request.lacks_versions) entry = mirror::merge_transactions(entry);
   EncodedEntry encoded = encode_entry(std::move(entry), request.may_compress);
   encoded.closed_timestamp = timestamps.closed_timestamp;
   if (encoded.bytes.size() >= min_cached_batch_bytes && request.closed_timestamp == 0) {

@@ -1,7 +1,5 @@
 #include "site/change_filter.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -11,9 +9,6 @@
 
 namespace interlock::site {
 namespace {
-
-// A reader copies a record once before it applies it, so merged ones should fit its CPU caches.
-constexpr std::size_t max_merged_record_bytes = std::size_t{128} << 10;
 
 using RecordKind = mirror::RecordView::Kind;
 
@@ -82,45 +77,6 @@ std::string filter_entries(std::span<const std::shared_ptr<const std::string>> p
     });
   }
   return entry;
-}
-
-std::string merge_transactions(std::string_view entry) {
-  std::string output;
-  output.reserve(entry.size());
-  std::string merged;
-  const auto finish_record = [&] {
-    if (!merged.empty()) mirror::append_record(output, {.writes = merged});
-    merged.clear();
-  };
-  const auto append_writes = [&](std::string_view writes) {
-    if (merged.size() + writes.size() > max_merged_record_bytes) finish_record();
-    kv::visit_stored_writes(writes,
-                            [&](const kv::Write& write) { kv::append_write(merged, write); });
-  };
-  std::vector<mirror::RecordView> prepares;
-  absl::flat_hash_map<TransactionId, std::size_t> undecided_indexes;  // Into `prepares`.
-  mirror::EntryTimestamps timestamps;
-  mirror::visit_records(entry, timestamps, [&](const mirror::RecordView& record) {
-    if (record.kind == RecordKind::prepare) {
-      undecided_indexes[record.id] = prepares.size();
-      prepares.push_back(record);
-    } else if (record.kind == RecordKind::commit) {
-      append_writes(record.writes);
-    } else if (const auto index = undecided_indexes.extract(record.id)) {
-      if (!record.is_committed) return;
-      append_writes(record.writes);
-      append_writes(prepares[index.mapped()].writes);
-    } else {
-      // The reader has its writes, which must keep their position among the others.
-      finish_record();
-      mirror::append_record(output, record);
-    }
-  });
-  finish_record();
-  for (const mirror::RecordView& prepare : prepares) {
-    if (undecided_indexes.contains(prepare.id)) mirror::append_record(output, prepare);
-  }
-  return output;
 }
 
 std::string filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,

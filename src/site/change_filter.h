@@ -19,11 +19,6 @@ namespace interlock::site {
 std::string filter_entries(std::span<const std::shared_ptr<const std::string>> payloads,
                            const kv::KeySpaceSet& key_spaces, mirror::EntryTimestamps& timestamps);
 
-// Returns the records of the filtered `entry`, with its commits, and the prepares that it also
-// decides, replaced by a few commit records that have only their writes. Applying those is much
-// cheaper, and leaves the same rows.
-std::string merge_transactions(std::string_view entry);
-
 // Returns an entry with the records of those `prepares` that write to `key_spaces`.
 std::string filter_prepares(std::span<const std::shared_ptr<const mvcc::WriteSet>> prepares,
                             const kv::KeySpaceSet& key_spaces);

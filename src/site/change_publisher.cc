@@ -4,17 +4,19 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "mirror/standby_batches.h"
 #include "site/change_filter.h"
 
 namespace interlock::site {
 namespace {
 
+using mirror::max_batch_bytes;
+using mirror::standby_interval;
+
 // The intervals between batches, for up to `unscaled_site_count` sites. A batch costs both ends a
 // system call and a wake-up, so they grow with more sites.
-constexpr Duration active_interval = 8ms;     // Two ticks.
-constexpr Duration idle_interval = 20ms;      // Also for a batch without entries.
-constexpr Duration standby_interval = 100ms;  // Below mirror::MirrorStatus::max_extra_lag.
-constexpr Duration unversioned_interval = 500ms;
+constexpr Duration active_interval = 8ms;  // Two ticks.
+constexpr Duration idle_interval = 20ms;   // Also for a batch without entries.
 constexpr int unscaled_site_count = 8;
 constexpr Duration unknown_age = 24h * 365;
 constexpr int max_queued_batch_count = 4;
@@ -25,7 +27,6 @@ constexpr Duration retention_timeout = 15min;
 constexpr Duration site_retention_timeout = 10s;
 constexpr std::uint64_t inherited_reader_id = 0;
 constexpr Duration max_required_age = 1s;
-constexpr std::size_t max_batch_bytes = std::size_t{2} << 20;  // A larger entry travels alone.
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
 
 Duration scale_interval(Duration interval, SiteSet sites) {
@@ -87,6 +88,8 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
   Stream& stream = *found->second;
   stream.consumed_bytes = std::max(stream.consumed_bytes, subscription.consumed_bytes());
   stream.heard_time = context_.now;
+  stream.relay_node = subscription.relay_node();
+  stream.is_relay = subscription.is_relay();
   if (subscription.urgency() < std::exchange(stream.urgency, subscription.urgency())) {
     stream.due_time = next_publish_time_ = context_.now;
   }
@@ -132,13 +135,14 @@ void ChangePublisher::publish_changes() {
            (stream.is_started && stream.position.index < base_index);
   });
 
+  assign_relays();
   std::vector<StreamList> groups;
   for (const auto& [reader, stream] : streams_) {
-    if (!stream->is_started || context_.now < stream->due_time) continue;
+    if (!stream->is_started || stream->is_relayed || context_.now < stream->due_time) continue;
     // A stream that is behind continues soon, whatever its urgency.
     stream->due_time = find_next_multiple(context_.now, active_interval);
     if (stream->output->queued_batch_count >= max_queued_batch_count) continue;
-    if (stream->output->sent_bytes > stream->consumed_bytes + max_unconsumed_bytes) {
+    if (!has_credit(*stream)) {
       // The sequence number tells the reader if the unconsumed batches were lost.
       if (context_.now - stream->sent_time >= standby_interval) {
         send_batch({stream}, {}, [] { return EncodedEntry(); });
@@ -149,17 +153,60 @@ void ChangePublisher::publish_changes() {
       const auto group = std::ranges::find_if(groups, [&stream = stream](const StreamList& list) {
         const Stream& first = *list.front();
         return !first.start_point && !stream->start_point && first.position == stream->position &&
-               first.urgency == stream->urgency &&
+               first.shared_urgency == stream->shared_urgency &&
                first.output->accepts_compression == stream->output->accepts_compression &&
                first.output->key_spaces == stream->output->key_spaces;
       });
       (group == groups.end() ? groups.emplace_back() : *group).push_back(stream);
     }
   }
-  for (const StreamList& group : groups) publish_entries(group);
+  for (const StreamList& group : groups) publish_entries(add_relayed_streams(group));
   for (const auto& [reader, stream] : streams_) {
-    if (stream->is_started) next_publish_time_ = std::min(next_publish_time_, stream->due_time);
+    if (stream->is_started && !stream->is_relayed)
+      next_publish_time_ = std::min(next_publish_time_, stream->due_time);
   }
+}
+
+bool ChangePublisher::has_credit(const Stream& stream) {
+  return stream.output->sent_bytes <= stream.consumed_bytes + max_unconsumed_bytes;
+}
+
+void ChangePublisher::assign_relays() {
+  const auto is_following = [](const Stream& stream) {
+    return stream.is_started && !stream.start_point && has_credit(stream);
+  };
+  for (const auto& [reader, stream] : streams_) stream->shared_urgency = stream->urgency;
+  for (const auto& [reader, stream] : streams_) {
+    stream->is_relayed = false;
+    const auto found = streams_.find({reader.site, stream->relay_node});
+    if (found == streams_.end() || stream->is_relay) continue;
+    Stream& relay = *found->second;
+    if (!relay.is_relay || !is_following(relay) || !is_following(*stream) ||
+        relay.output->key_spaces != stream->output->key_spaces) {
+      continue;
+    }
+    stream->is_relayed = stream->position == relay.position;
+    if (stream->is_relayed) {
+      relay.shared_urgency = std::min(relay.shared_urgency, stream->urgency);
+    } else {
+      // Streams that are published together reach the same position.
+      stream->due_time = std::min(stream->due_time, relay.due_time);
+    }
+  }
+}
+
+ChangePublisher::StreamList ChangePublisher::add_relayed_streams(const StreamList& streams) const {
+  StreamList result;
+  for (const auto& relay : streams) {
+    result.push_back(relay);
+    const auto [site, node] = relay->output->reader;
+    for (auto entry = streams_.lower_bound({site, 0});
+         entry != streams_.end() && entry->first.site == site; ++entry) {
+      if (entry->second->is_relayed && entry->second->relay_node == node)
+        result.push_back(entry->second);
+    }
+  }
+  return result;
 }
 
 void ChangePublisher::retain_unread_entries() {
@@ -223,10 +270,9 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     if (!entry->payload->empty()) payloads.push_back(entry->payload);
   }
   const Duration elapsed = context_.now - first.sent_time;
-  const bool lacks_versions =
-      first.urgency == proto::Subscription::STANDBY &&
-      byte_count > resources_.min_unversioned_bytes_per_second *
-                       std::clamp(elapsed, standby_interval, unversioned_interval) / 1s;
+  const bool lacks_versions = first.shared_urgency == proto::Subscription::STANDBY &&
+                              mirror::should_omit_versions(
+                                  byte_count, elapsed, resources_.min_unversioned_bytes_per_second);
   for (const auto& stream : streams) {
     stream->lacks_versions = lacks_versions;
     if (position.index == applied_index && !stream->start_point) {
@@ -258,31 +304,44 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
 }
 
 Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
-  if (stream.lacks_versions) return unversioned_interval;
-  if (stream.urgency == proto::Subscription::STANDBY) return standby_interval;
+  if (stream.lacks_versions) return mirror::unversioned_interval;
+  if (stream.shared_urgency == proto::Subscription::STANDBY) return standby_interval;
   return scale_interval(
-      stream.urgency == proto::Subscription::ACTIVE ? active_interval : idle_interval,
+      stream.shared_urgency == proto::Subscription::ACTIVE ? active_interval : idle_interval,
       context_.get_sites());
 }
 
 void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
                                  std::function<EncodedEntry()> make_entry) {
-  std::vector<std::pair<std::shared_ptr<Output>, proto::ChangeBatch>> headers;
+  std::vector<std::pair<NodeAddress, proto::ChangeBatch>> headers;
+  std::vector<std::shared_ptr<Output>> outputs;
   headers.reserve(streams.size());
+  outputs.reserve(streams.size());
   for (const auto& stream : streams) {
-    proto::ChangeBatch& header = headers.emplace_back(stream->output, batch).second;
-    header.set_subscription_id(stream->subscription_id);
-    header.set_stream_id(stream->stream_id);
-    header.set_sequence(++stream->sent_count);
-    header.set_echoed_time_us((stream->reader_time + (context_.now - stream->heard_time)).count());
+    const auto set_stream_fields = [&](auto& header) {
+      header.set_subscription_id(stream->subscription_id);
+      header.set_stream_id(stream->stream_id);
+      header.set_sequence(++stream->sent_count);
+      header.set_echoed_time_us(
+          (stream->reader_time + (context_.now - stream->heard_time)).count());
+    };
+    if (stream->is_relayed) {
+      proto::ChangeBatch::Recipient& recipient = *headers.back().second.add_recipients();
+      recipient.set_node(stream->output->reader.node);
+      recipient.set_is_standby(stream->urgency == proto::Subscription::STANDBY);
+      set_stream_fields(recipient);
+    } else {
+      set_stream_fields(headers.emplace_back(stream->output->reader, batch).second);
+    }
     stream->sent_time = context_.now;
-    ++stream->output->queued_batch_count;
+    ++outputs.emplace_back(stream->output)->queued_batch_count;
   }
   // A leader whose next bound is overdue may have been deposed, and then lacks later commits.
   const LogicalTime bound = context_.log.get_clock_bound();
   const LogicalTime confirmed_timestamp =
       bound - std::min<LogicalTime>(bound, resources_.min_clock_bound_lead.count());
   resources_.environment.run_on_publisher([confirmed_timestamp, headers = std::move(headers),
+                                           outputs = std::move(outputs),
                                            clock = context_.read_clock(),
                                            first_timestamp = resources_.first_timestamp,
                                            make_entry = std::move(make_entry)](MessageSender send) {
@@ -295,13 +354,15 @@ void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeB
             : unknown_age;
     proto::PeerMessage message;
     proto::ChangeBatch& sent = *message.mutable_stream()->mutable_batch();
-    for (const auto& [output, header] : headers) {
+    for (const auto& [reader, header] : headers) {
       sent = header;
       sent.set_closed_age_us(closed_age.count());
       sent.set_uncompressed_bytes(entry.uncompressed_bytes);
       sent.mutable_entry()->swap(entry.bytes);
-      send(output->reader, StreamKind::changes, message);
+      send(reader, StreamKind::changes, message);
       sent.mutable_entry()->swap(entry.bytes);
+    }
+    for (const auto& output : outputs) {
       output->sent_bytes += std::max<std::size_t>(entry.bytes.size(), entry.uncompressed_bytes);
       --output->queued_batch_count;
     }

@@ -81,7 +81,14 @@ class ChangePublisher {
     raft::LogCursor cursor;
     bool is_started = false;  // It first waits for the leader's confirmation.
     proto::Subscription::Urgency urgency = proto::Subscription::ACTIVE;
-    bool lacks_versions = false;  // Of its last batch.
+    // As in proto::Subscription.
+    NodeId relay_node = 0;
+    bool is_relay = false;
+    // These two are set for each round of publishing.
+    bool is_relayed = false;  // It gets the batches of its relay's stream.
+    proto::Subscription::Urgency shared_urgency =
+        proto::Subscription::ACTIVE;  // With those that it relays to.
+    bool lacks_versions = false;      // Of its last batch.
     TimePoint due_time;
     std::optional<StartPoint> start_point;  // Until its last prepare is sent.
     std::uint64_t sent_count = 0;
@@ -96,8 +103,12 @@ class ChangePublisher {
   void receive_subscription(NodeAddress reader, const proto::Subscription& subscription);
   void start_stream(Stream& stream);
   void retain_unread_entries();
+  static bool has_credit(const Stream& stream);
+  void assign_relays();
+  // Returns `streams`, each followed by those that it relays to.
+  StreamList add_relayed_streams(const StreamList& streams) const;
   void publish_prepares(const std::shared_ptr<Stream>& stream);
-  // `streams` have one position and one set of key spaces.
+  // `streams` have one position and one set of key spaces. A relayed one follows its relay.
   void publish_entries(const StreamList& streams);
   Duration get_batch_interval(const Stream& stream) const;
   // Sends `batch` to `streams`, with the entry that `make_entry` returns on the publisher thread.

@@ -15,7 +15,7 @@ constexpr Duration demand_duration = 10s;
 
 }  // namespace
 
-void MirrorController::update_mirrors(TimePoint now, bool is_leader,
+void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId relay_node,
                                       bool has_mirrors_on_followers) {
   if (resources_.views.take_demand()) demand_end_time_ = now + demand_duration;
   next_update_time_ = now + mirror::configuration_interval;
@@ -32,6 +32,8 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader,
   }
   const txn::FailureDetector& detector = resources_.failure_detector;
   mirror::MirrorConfiguration configuration{key_spaces_, std::vector<NodeId>(max_site_count + 1)};
+  configuration.relay_node = relay_node;
+  configuration.is_relay = is_leader;
   if (!has_demand(now)) {
     configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
   }

@@ -29,8 +29,9 @@ class MirrorController {
   bool is_update_due(TimePoint now) const {
     return resources_.mirrors != nullptr && now >= next_update_time_;
   }
-  // The rows must be current.
-  void update_mirrors(TimePoint now, bool is_leader, bool has_mirrors_on_followers);
+  // The rows must be current. `relay_node` is as in mirror::MirrorConfiguration.
+  void update_mirrors(TimePoint now, bool is_leader, NodeId relay_node,
+                      bool has_mirrors_on_followers);
   // True if this node's clients have recently read its views.
   bool has_demand(TimePoint now) const { return now < demand_end_time_; }
   // True until this node has a complete copy of each healthy site that it follows.

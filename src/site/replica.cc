@@ -353,11 +353,21 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       leader_->receive_stream_message(source, std::move(message));
   }
 
+  // A leader in another region would only add a hop over the WAN.
+  NodeId find_relay_node() const {
+    const kv::Topology& topology = *topology_.get_known();
+    const NodeAddress leader{options_.address.site, leader_node_};
+    const bool is_usable = leader != options_.address && topology.find_node(leader) != nullptr &&
+                           !topology.are_in_different_regions(options_.address, leader);
+    return is_usable ? leader_node_ : NodeId{};
+  }
+
   // Until a node has caught up, its catalog may be older than its mirrors.
   void update_mirrors() {
     const TimePoint now = environment_.get_time();
     if (!mirror_controller_.is_update_due(now) || !state_.get_versions().has_started()) return;
-    mirror_controller_.update_mirrors(now, leader_ != nullptr, options_.has_mirrors_on_followers);
+    mirror_controller_.update_mirrors(now, leader_ != nullptr, find_relay_node(),
+                                      options_.has_mirrors_on_followers);
     raft_log_->set_has_readers(mirror_controller_.has_demand(now));
     mirror_reads_.sweep_timeouts();
   }

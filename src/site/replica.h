@@ -49,7 +49,7 @@ struct ReplicaOptions {
   // Off, only a site's leader keeps mirrors, and a new leader must first build them.
   bool has_mirrors_on_followers = true;
   // From this rate of the log on, standby mirrors get rows without their versions.
-  std::size_t min_unversioned_bytes_per_second = std::size_t{512} << 10;
+  std::size_t min_unversioned_bytes_per_second = mirror::default_unversioned_bytes_per_second;
   std::size_t worker_thread_count = 8;
   // Of the large results that wait for the log, or for one node's gateways.
   std::size_t max_reply_bytes = std::size_t{512} << 20;

@@ -67,6 +67,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
   if (scenario.has_mirrors) {
     mirror::MirrorOptions options = scenario.mirror;
     options.own_site = machine.address.site;
+    options.min_unversioned_bytes_per_second = scenario.min_unversioned_bytes_per_second;
 
     options.seed = context.random.draw_bits();
     mirrors_ = mirror::create_mirror_service(options, views_, *this);
@@ -118,7 +119,8 @@ void Process::receive_message(NodeAddress source, proto::PeerMessage message) {
     // A slow disk stands for one that fails, or that is nearly full.
     if (context_.get_time() < machine_.slow_disk_end_time && context_.random.draw_chance(0.002)) {
       ++context_.statistics["mirror stores failed"];
-      discard_store(source.site);
+      const SiteId relayed_site = message.stream().batch().source_site();
+      discard_store(relayed_site != 0 ? relayed_site : source.site);
     }
     mirrors_->receive_message(source, std::move(*message.mutable_stream()));
   });
@@ -184,6 +186,14 @@ void Process::send_stream_message(NodeAddress destination, proto::StreamMessage 
   proto::PeerMessage envelope;
   *envelope.mutable_stream() = std::move(message);
   send_message(destination, site::StreamKind::control, std::move(envelope));
+}
+
+void Process::relay_batch(NodeId node, const proto::ChangeBatch& batch) {
+  ++context_.statistics[batch.earlier_count() == 0 ? "mirror batches relayed"
+                                                   : "mirror batches joined"];
+  proto::PeerMessage envelope;
+  *envelope.mutable_stream()->mutable_batch() = batch;
+  send_message({machine_.address.site, node}, site::StreamKind::changes, std::move(envelope));
 }
 
 void Process::run_on_publisher(std::function<void(site::MessageSender)> work) {

@@ -100,6 +100,7 @@ class Process final : site::ReplicaEnvironment,
     schedule_task(thread_latency_,
                   [this, task = std::move(task)] { context_.gateway_meter->measure_work(task); });
   }
+  void relay_batch(NodeId node, const proto::ChangeBatch& batch) override;
   void send_stream_message(NodeAddress destination, proto::StreamMessage message) override;
   std::shared_ptr<kv::MirrorStore> open_store(SiteId source, bool may_create) override;
   void discard_store(SiteId source) override;

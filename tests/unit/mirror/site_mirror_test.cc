@@ -50,6 +50,7 @@ class SiteMirrorTest : public storage::StorageFixture, public MirrorEnvironment 
   void post_task(std::function<void()> task) override { task(); }
   TimePoint get_time() const override { return {}; }
   void log_event(std::string_view) override {}
+  void relay_batch(NodeId, const proto::ChangeBatch&) override {}
   void discard_store(SiteId) override { is_discarded_ = true; }
   bool is_store_discarded(SiteId) const override { return is_discarded_; }
 

@@ -4,6 +4,7 @@
 
 #include "base/serialization.h"
 #include "kv/write_batch.h"
+#include "mirror/standby_batches.h"
 #include "proto/records.pb.h"
 
 namespace interlock::site {
@@ -36,7 +37,7 @@ TEST(ChangeFilterTest, MergedTransactionsKeepTheOrderOfTheirWrites) {
   add_decision(1, true);
   entry.add_records()->mutable_commit()->set_writes(make_put("last"));
 
-  ASSERT_TRUE(parse_message(merge_transactions(serialize_message(entry)), entry));
+  ASSERT_TRUE(parse_message(mirror::merge_transactions(serialize_message(entry)), entry));
   ASSERT_EQ(entry.records_size(), 4);
   EXPECT_EQ(entry.records(0).commit().writes(), make_put("first") + make_put("second"));
   EXPECT_EQ(entry.records(1).decision().transaction_id(), 1);
