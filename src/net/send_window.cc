@@ -33,7 +33,7 @@ void SendWindow::record_acknowledgement(std::uint64_t byte_count, TimePoint now)
   const bool is_prompt =
       byte_count - std::exchange(acknowledged_byte_count_, byte_count) >= acknowledgement_bytes;
   while (!chunks_.empty() && chunks_.front().end_offset < byte_count) chunks_.pop_front();
-  if (!is_prompt || chunks_.empty()) return;
+  if (!is_prompt || byte_count <= unpaced_byte_count_) return;
   round_trip_time_ = std::min(round_trip_time_, now - chunks_.front().send_time);
   if (byte_count > round_end_offset_) finish_round(now);
 }

@@ -19,8 +19,10 @@ class SendWindow {
 
   // Returns how many of `byte_count` waiting bytes may be sent now, and counts them as sent.
   std::size_t take_bytes(std::size_t byte_count, TimePoint now);
-  // Counts bytes that are sent regardless of the window.
-  void record_sent_bytes(std::size_t byte_count) { sent_byte_count_ += byte_count; }
+  // Counts bytes that are sent regardless of the window, before any that it lets pass.
+  void record_sent_bytes(std::size_t byte_count) {
+    unpaced_byte_count_ = sent_byte_count_ += byte_count;
+  }
   // `byte_count` is the total that the receiver has.
   void record_acknowledgement(std::uint64_t byte_count, TimePoint now);
 
@@ -38,6 +40,7 @@ class SendWindow {
 
   std::size_t window_bytes_ = initial_window_bytes;
   std::uint64_t sent_byte_count_ = 0;
+  std::uint64_t unpaced_byte_count_ = 0;  // Their send times are not known.
   std::uint64_t acknowledged_byte_count_ = 0;
   std::deque<Chunk> chunks_;  // Unacknowledged.
   TimePoint limited_time_;    // When the window last held bytes back.

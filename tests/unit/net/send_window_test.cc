@@ -28,11 +28,24 @@ class SendWindowTest : public testing::Test {
     return byte_count;
   }
 
+  // The acknowledgement of unpaced bytes arrives `delay` after the first paced ones have left.
+  void start_unpaced(Duration delay, Duration round_trip_time) {
+    window_.record_sent_bytes(100'000);
+    const std::size_t paced_byte_count = window_.take_bytes(50'000, now_);
+    window_.record_acknowledgement(sent_byte_count_ += 100'000, now_ + delay);
+    window_.record_acknowledgement(sent_byte_count_ += paced_byte_count, now_ += round_trip_time);
+  }
+
  private:
   SendWindow window_;
   TimePoint now_ = TimePoint{} + 60s;
   std::uint64_t sent_byte_count_ = 0;
 };
+
+TEST_F(SendWindowTest, UnpacedBytesGiveNoRoundTripTime) {
+  start_unpaced(55ms, 100ms);
+  EXPECT_GE(send_for(2s, 100ms), std::size_t{16} << 20);
+}
 
 TEST_F(SendWindowTest, AdoptsALongerRouteWithinTenMinutes) {
   const std::size_t initial_byte_count = send_for(10s, 20ms);
