@@ -16,6 +16,11 @@ constexpr Duration max_protection_age = 1500ms;  // A leader notices a silent no
 constexpr std::array region_fault_names = {"destroy region", "roll back region", "crash region",
                                            "pause region",   "isolate region",   "cut region link"};
 
+// Each of these may take a site's protection away at any time.
+bool has_other_faults(const Scenario& scenario) {
+  return !scenario.fault_kinds.empty() || scenario.has_node_changes || scenario.has_upgrade;
+}
+
 }  // namespace
 
 RegionFaultInjector::RegionFaultInjector(Context& context, const Scenario& scenario,
@@ -45,8 +50,7 @@ Task<> RegionFaultInjector::inject_faults(TimePoint end_time) {
     const TimePoint fault_end_time = context_.get_time() + duration;
     const TimePoint wait_end_time = context_.get_time() + std::max(duration, max_protection_age);
     inject_fault(kind, region, duration);
-    // A change of nodes may take a site's protection away at any time.
-    if (scenario_.fault_kinds.empty() && !scenario_.has_node_changes && kind != Kind::cut_link)
+    if (!has_other_faults(scenario_) && kind != Kind::cut_link)
       co_await check_service(region, fault_end_time);
     co_await context_.sleep_for(std::max<Duration>(wait_end_time - context_.get_time(), 0s));
   }
@@ -73,7 +77,7 @@ bool RegionFaultInjector::are_sites_protected() {
 
 // Other faults can delay a leader's report for any time, and change the voters meanwhile.
 bool RegionFaultInjector::can_replace_disks() {
-  if (scenario_.fault_kinds.empty() && !scenario_.has_node_changes) return true;
+  if (!has_other_faults(scenario_)) return true;
   const kv::Topology& topology = cluster_.get_topology();
   std::erase_if(replaced_disk_nodes_, [&](NodeAddress address) {
     const Node& node = cluster_.get_nodes().at(address);
