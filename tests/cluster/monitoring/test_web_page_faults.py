@@ -1,7 +1,7 @@
 """What the web page says about faults, in a real browser."""
 from browser import (count_elements, count_line_segments, get_text, open_web_page, set_viewport,
                      wait_for_health)
-from http_client import fetch_path, fetch_status
+from http_client import fetch_path, fetch_status, get_credentials
 from local_cluster import wait_until
 
 
@@ -14,6 +14,20 @@ def test_page_names_the_node_that_blocks_a_recovery(start_cluster):
         with open_web_page(cluster, nodes[node]) as driver:
             wait_for_health(driver, "bad", "no leader: its recovery waits for node 3$")
             assert "--force-recovery" in get_text(driver, "#remedy")
+
+
+def test_page_and_metrics_report_an_unprotected_site(start_cluster):
+    cluster = start_cluster(1, 3, survival="voters")
+    leader = cluster.wait_for_leader(1)
+    with open_web_page(cluster, leader) as driver:
+        wait_until(lambda: "Every site is protected" in get_text(driver, "#survival"))
+        cluster.run_command("kill", "--region=3")
+        wait_for_health(driver, "warning", "Site 1 is unprotected: node 3 in region 3 does not")
+        assert get_text(driver, "#survival") == ""
+    labels = f'{{site="1",node="{leader["node"]}"}}'
+    expected_lines = {f"interlock_protected{labels} 0", f"interlock_survival_required{labels} 1"}
+    wait_until(lambda: expected_lines <= set(
+        fetch_path(cluster, leader, "/metrics", get_credentials(cluster))[1].splitlines()))
 
 
 def test_page_reports_cut_links_and_their_repair(start_cluster):
