@@ -95,8 +95,8 @@ class LocalCluster:
         return [node for node in self.get_nodes() if node["region"] == region]
 
     def wait_until_protected(self) -> None:
-        wait_until(lambda: sum(node["is_protected"] for node in self.get_nodes()) ==
-                   self.site_count)
+        wait_until(lambda: {node["site"] for node in self.get_nodes() if node["is_protected"]} >=
+                   {node["site"] for node in self.get_nodes()})
 
     def wait_for_leader(self, site: int) -> dict[str, Any]:
         return wait_until(lambda: next((node for node in self.get_nodes(site)
