@@ -92,9 +92,11 @@ add_test(NAME simulation_with_survival
          COMMAND simulate --survival --seeds 1:200 --require "fault: destroy region=20"
                  --require "fault: roll back region=20" --require "one-way cuts of regions=25"
                  --require "schema changes without a region=25")
-add_test(NAME simulation_with_survival_and_every_client
+add_test(NAME simulation_with_survival_and_mirrors
          COMMAND simulate --survival --mirrors --limit-clients --statement-clients --column-clients
-                 --sequence-clients --catalog-clients --job-clients --seeds 1:20)
+                 --sequence-clients --seeds 1:20)
+add_test(NAME simulation_with_survival_and_jobs
+         COMMAND simulate --survival --catalog-clients --job-clients --seeds 1:20)
 add_test(NAME simulation_with_survival_and_node_changes
          COMMAND simulate --survival --node-changes --seeds 1:60 --require "sites moved=10")
 add_test(NAME simulation_of_site_loss
