@@ -44,6 +44,8 @@ A rewrite was a `truncate` with all rows in one line. The switch has no rows, an
 - *Equal entries of a global key cancel out.* They do only once every row has its entry. If a visited and an unvisited row exchange values, the net change is empty and one entry stays missing.
 - *A chunk of a query can be `(a, b) >= (...) AND (a, b) < (...)`.* The planner takes only the lower bound from that: 20 rows of 600,000 took as long as all of them. The condition is now a union of exact ranges.
 - *Chunks of 5,000 rows suit every pass.* A global key on 2 million random values had not finished after 6 minutes. An insert of over 1,000 rows locks the range that encloses its keys, so only one chunk of 16 committed in each step. Such passes now take 1,000 rows.
+- *5,000 rows stay below lock escalation.* Not with a unique index, whose entry is read and then written: 10,000 requests became one range, and the chunks of a site excluded each other. The local index of 2 million random values took 27 s.
+  An ordinary unique index build had the same limit. Chunks now have at most 8,000 requests.
 - *A scan of the copies' range gives a chunk one lock.* It does only on the second run. The first asked for a lock on each copy too, and the lock table took most of 2.5 µs a row on the replica thread. The range is now declared.
 - The simulation's executors had the site number 0, which means a predicted run. So its writers kept no copies, and the first run reported `changed rows`. They now have their site.
 - GCC 12 miscompiled `if (!co_await f())` in a function without local variables again.

@@ -197,7 +197,9 @@ Task<> IndexBuild::backfill_next_chunks(JobSteps& steps) {
     Arguments arguments{.spans = {&span.span, 1}};
     if (!span.is_chunk) {
       arguments.series.last = concurrent_chunk_count - 1;
-      arguments.limit = steps.get_step_row_count();
+      arguments.limit =
+          limit_chunk_rows(steps.get_step_row_count(),
+                           {&table_->indexes[find_index_position(*table_, key_space_)], 1});
     }
     round_spans[index].push_back(span);
     rounds[index].push_back({span.site});

@@ -43,6 +43,15 @@ std::size_t get_query_chunk_count(std::size_t site_count) {
   return std::clamp<std::size_t>(max_query_chunk_count / site_count, 1, max_site_chunk_count);
 }
 
+std::uint32_t limit_chunk_rows(std::uint32_t row_count, std::span<const Index> indexes) {
+  constexpr std::size_t max_lock_request_count = 8000;
+  // The entry of a unique index is read and then written.
+  const std::size_t request_count =
+      indexes.size() + std::ranges::count_if(indexes, &Index::is_unique);
+  return std::min<std::size_t>(row_count,
+                               max_lock_request_count / std::max<std::size_t>(request_count, 1));
+}
+
 Task<SpanList> split_span(JobContext& context, SiteSpan span, std::uint64_t row_count,
                           std::uint64_t chunk_count) {
   SiteOperations operations;

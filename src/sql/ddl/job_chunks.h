@@ -20,6 +20,11 @@ inline constexpr std::size_t max_site_chunk_count = 16;  // In one step.
 // Returns how many chunks of each site a step runs, if their rows pass through the job's node.
 std::size_t get_query_chunk_count(std::size_t site_count);
 
+// Returns at most `row_count`, and so few rows that a chunk which fills `indexes` keeps its locks
+// on single entries. A site would replace more with a range, which excludes other chunks and
+// writers.
+std::uint32_t limit_chunk_rows(std::uint32_t row_count, std::span<const Index> indexes);
+
 // Returns the first `chunk_count` chunks of `span`, and then its rest. Throws Error.
 Task<SpanList> split_span(JobContext& context, SiteSpan span, std::uint64_t row_count,
                           std::uint64_t chunk_count);

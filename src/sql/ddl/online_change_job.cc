@@ -38,6 +38,18 @@ std::string encode_pending_parts(const Table& table) {
       {.indexes = table.indexes, .foreign_keys = table.foreign_keys, .pending = table.pending});
 }
 
+// Returns the indexes in which the local pass locks each entry.
+std::vector<Index> list_filled_indexes(const Table& table) {
+  std::vector<Index> indexes(table.indexes.begin() + table.pending->index_count,
+                             table.indexes.end());
+  if (const ShadowTable* shadow = find_shadow_table(table, /*moves_rows=*/false)) {
+    const std::vector<Index>& rebuilt = shadow->table.indexes;
+    indexes.insert(indexes.end(), rebuilt.begin() + (shadow->key_map == KeySpace{} ? 1 : 0),
+                   rebuilt.end());
+  }
+  return indexes;
+}
+
 class OnlineChangeJob final : public Job {
  public:
   OnlineChangeJob(LeaderJobContext& context, const SystemObjects& system_objects)
@@ -114,6 +126,8 @@ class OnlineChangeJob final : public Job {
                                   ? max_site_chunk_count
                                   : get_query_chunk_count(spans_by_site.size());
     std::uint32_t row_count = steps.get_step_row_count();
+    if (pass.kind == OnlinePass::Kind::local)
+      row_count = limit_chunk_rows(row_count, list_filled_indexes(*table_));
     if (pass.kind == OnlinePass::Kind::global_key || pass.kind == OnlinePass::Kind::moved_rows) {
       chunk_count *= std::max(row_count / max_scattered_row_count / 2, 1U);
       row_count = std::min(row_count, max_scattered_row_count);
