@@ -13,3 +13,6 @@ The other key types that it tried did, among them enums with renamed labels, NaN
 
 `format_key_comparison()` now follows the order of keys. A nullable column's lower bound is a disjunction, so a chunk of
 such a table may read more than its range. The test is `test_job_visits_rows_with_null_in_key`.
+
+The same NULL had a second effect. During a change of the site column, a write erased a row's copy by comparing its key, so a deleted row came back at the switch.
+`ShadowPlan` now erases by the encoded key. The test is `test_row_with_null_in_its_key_is_deleted_during_a_move`.

@@ -118,8 +118,10 @@ class PartitionedWriteJob final : public Job {
             ExpressionBinder(bind_context, scope, {"WHERE"}).bind_condition(*condition.node)}};
     std::vector<Type> types;
     for (const proto::Type& type : job_.parameter_types()) types.push_back(decode_type(type));
-    return prepare_chunk_statement(parse_query(job_.statement().text()).front(), environment,
-                                   types);
+    ParsedStatement parsed = parse_query(job_.statement().text()).front();
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_PREPARE_STMT)
+      parsed.node = parsed.node->prepare_stmt->query;
+    return prepare_chunk_statement(parsed, environment, types);
   }
 
   // Returns the number of rows that this or an earlier attempt has changed.

@@ -17,7 +17,8 @@ namespace interlock::sql {
 class ShadowPlan {
  public:
   struct Changes {
-    KeySet erased_keys;
+    // Encoded, because a row key may have a NULL, which no condition equals.
+    absl::btree_map<SiteId, std::vector<KeySpan>> erased_keys;
     absl::btree_map<SiteId, std::vector<Row>> inserted_rows;
     std::vector<GlobalKeyPlan::EntryChanges> entries;  // For each global key.
   };
@@ -39,7 +40,7 @@ class ShadowPlan {
   std::shared_ptr<const Table> table_;
   std::deque<GlobalKeyPlan> global_keys_;
   Program insert_program_;
-  KeyedProgram erase_program_;
+  Program erase_program_;
 };
 
 }  // namespace interlock::sql

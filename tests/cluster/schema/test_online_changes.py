@@ -4,8 +4,8 @@ import pytest
 
 from local_cluster import poll_until, wait_until
 from log_readers import create_backup
-from support import (BY_SITE, SUCCESS, fetch_value, format_result, run_replica, start_call,
-                     try_statement)
+from support import (BY_SITE, RETRYABLE_ABORTS, SUCCESS, fetch_value, format_result, run_replica,
+                     start_call, try_statement)
 
 SCHEMA = f"""
     CREATE TABLE depots (id integer PRIMARY KEY); INSERT INTO depots VALUES (1), (2);
@@ -164,6 +164,23 @@ def test_switch_follows_changes_that_committed_during_the_job(start_cluster):
         cluster.execute(statement)
         reader.execute("COMMIT")
         assert change.result() == expected
+
+
+def test_row_with_null_in_its_key_is_deleted_during_a_move(start_cluster):
+    cluster, connection = create_tickets(start_cluster, 1, "20")
+    connection.execute(f"""
+        CREATE TABLE wagons (id integer PRIMARY KEY, site integer, depot integer) {BY_SITE};
+        ALTER TABLE wagons RESET (site_column); ALTER TABLE wagons ALTER site DROP NOT NULL;
+        INSERT INTO wagons SELECT id, 1, 1 + id % 2 FROM generate_series(1, 200) id""")
+    writer = cluster.connect()
+    for actions in ("SET (site_column = 'depot')", "RESET (site_column)"):
+        change = start_call(try_statement, connection, f"ALTER TABLE wagons {actions}")
+        while not change.done():
+            sqlstate = try_statement(
+                writer, "INSERT INTO wagons VALUES (0, NULL, 2); DELETE FROM wagons WHERE id = 0")
+            assert sqlstate in (SUCCESS, *RETRYABLE_ABORTS)
+        assert change.result() == SUCCESS
+        assert fetch_value(writer, "SELECT sum(1) FROM wagons WHERE depot > 0") == 200
 
 
 def test_replica_follows_rewrites_from_any_moment(start_cluster, postgresql):

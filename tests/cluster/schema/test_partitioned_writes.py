@@ -37,7 +37,8 @@ INSERT INTO holds SELECT site, id FROM seats; INSERT INTO classes SELECT generat
 UPDATE seats SET price = price + 1 FROM classes WHERE classes.id = seats.id
 DELETE FROM seats WHERE price = 2
 DELETE FROM price_changes WHERE change ->> 'site' = '2'
-UPDATE classes SET rank = rank + 1
+PREPARE promote (integer) AS UPDATE classes SET rank = rank + $1
+EXECUTE promote(1)
 SELECT (SELECT count(*) FROM holds), (SELECT count(*) FROM price_changes), sum(price),
   (SELECT sum(rank) FROM classes), (SELECT count(*) FROM interlock_jobs) FROM seats
 -- expected: 20 | 9 | 18 | 9 | 5
