@@ -56,10 +56,12 @@ class LocalCluster:
     settings: tuple[str, ...] = ()  # KEY=VALUE
     executable: Path = EXECUTABLE  # Also of the nodes that a command starts.
     survival: str | None = None  # With "voters", `nodes_per_site` must be 3, or 5 or more.
+    retired_sites: tuple[int, ...] = ()  # `site_count` excludes them.
 
     @property
-    def sites(self) -> range:
-        return range(1, self.site_count + 1)
+    def sites(self) -> list[int]:
+        return [site for site in range(1, self.site_count + len(self.retired_sites) + 1)
+                if site not in self.retired_sites]
 
     def run_command(self, command: str, *arguments: object, site: int | None = None,
                     node: int | None = None) -> str:
@@ -79,6 +81,17 @@ class LocalCluster:
                          "--rtt-ms", self.rtt_ms, "--base-port", self.base_port,
                          *([f"--survival={self.survival}"] if self.survival else []),
                          *(f"--set={setting}" for setting in self.settings))
+
+    def add_site(self, base_port: int) -> int:
+        """Returns the new site's number. Its nodes use 3 ports each, from `base_port`."""
+        self.run_command("add-site", "--nodes", self.nodes_per_site, "--base-port", base_port)
+        self.site_count += 1
+        return self.sites[-1]
+
+    def remove_site(self, site: int, *options: object) -> None:
+        self.run_command("remove-site", *options, site=site)
+        self.site_count -= 1
+        self.retired_sites += (site,)
 
     def stop(self) -> None:
         self.run_command("down")

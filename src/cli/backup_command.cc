@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.h"
 #include "base/serialization.h"
@@ -31,13 +32,14 @@ struct BackupArguments {
 };
 
 SiteFileSummary copy_site(SiteClient client, const std::string& backup_id,
-                          const std::filesystem::path& directory,
-                          const std::stop_token& stop_token) {
+                          const std::filesystem::path& directory, const std::stop_token& stop_token,
+                          const std::function<void()>& on_marked) {
   const SiteId site = client.get_site();
   SiteFile file(directory, site, O_WRONLY | O_CREAT | O_TRUNC);
   for (std::uint64_t page_index = 0; !stop_token.stop_requested(); ++page_index) {
     const std::string text =
         client.call_site(kv::site_call::read_backup_page, backup_id, std::to_string(page_index));
+    if (page_index == 0) on_marked();
     if (text.empty()) break;
     std::string bytes;
     proto::BackupPage page;
@@ -52,63 +54,93 @@ SiteFileSummary copy_site(SiteClient client, const std::string& backup_id,
 }
 
 // Returns each site's value.
-std::vector<std::string> call_sites(const ClusterEndpoints& endpoints, SiteId site_count,
+std::vector<std::string> call_sites(const ClusterEndpoints& endpoints, SiteSet sites,
                                     Duration timeout, std::string_view name,
                                     const std::string& argument = {}) {
-  std::vector<std::string> values(site_count);
-  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
-    values[index] = SiteClient(endpoints, index + 1, stop_token, timeout).call_site(name, argument);
+  std::vector<std::string> values(sites.get_max());
+  run_at_sites(sites, [&](SiteId site, const std::stop_token& stop_token) {
+    values[site - 1] = SiteClient(endpoints, site, stop_token, timeout).call_site(name, argument);
   });
   return values;
 }
 
-std::vector<SiteFileSummary> copy_cut(const ClusterEndpoints& endpoints, SiteId site_count,
-                                      Duration cut_timeout,
+// True if the topologies differ at most in their nodes.
+bool have_same_sites(const kv::Topology& first, const kv::Topology& second) {
+  return std::ranges::equal(first.sites, second.sites, [](const auto& left, const auto& right) {
+    return left.state == right.state && left.successor == right.successor &&
+           left.removal_mode == right.removal_mode;
+  });
+}
+
+// `topology` was committed before the cut. A step that the cut has committed was applied by its
+// coordinator before that site's mark, and so before this call.
+void check_sites_unchanged(const ClusterEndpoints& endpoints, const kv::Topology& topology,
+                           SiteId site, const std::stop_token& stop_token) {
+  try {
+    if (have_same_sites(topology,
+                        SiteClient(endpoints, site, stop_token, progress_timeout).fetch_topology()))
+      return;
+  } catch (const Error& error) {
+    if (error.code == error_code::undefined_function ||
+        error.code == error_code::insufficient_privilege)
+      return;  // Release 0.3.1.
+    throw;
+  }
+  throw Error(error_code::object_not_in_prerequisite_state, "the sites have changed");
+}
+
+std::vector<SiteFileSummary> copy_cut(const ClusterEndpoints& endpoints,
+                                      const kv::Topology& topology, Duration cut_timeout,
                                       const std::filesystem::path& directory) {
   // A failed backup may have marked only some sites. Its id would give their old state, so the new
   // id is above that of every site.
   std::uint64_t backup_id = 0;
-  for (const std::string& id :
-       call_sites(endpoints, site_count, cut_timeout, kv::site_call::get_next_backup_id)) {
-    backup_id = std::max<std::uint64_t>(backup_id, std::stoull(id));
+  for (const std::string& id : call_sites(endpoints, topology.get_data_sites(), cut_timeout,
+                                          kv::site_call::get_next_backup_id)) {
+    if (!id.empty()) backup_id = std::max<std::uint64_t>(backup_id, std::stoull(id));
   }
   storage::create_durable_directory(directory);
-  std::vector<SiteFileSummary> sites(site_count);
-  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
-    sites[index] = copy_site({endpoints, index + 1, stop_token, progress_timeout},
-                             std::to_string(backup_id), directory, stop_token);
+  std::vector<SiteFileSummary> sites(topology.sites.size());
+  run_at_sites(topology.get_data_sites(), [&](SiteId site, const std::stop_token& stop_token) {
+    sites[site - 1] = copy_site(
+        {endpoints, site, stop_token, progress_timeout}, std::to_string(backup_id), directory,
+        stop_token, [&] { check_sites_unchanged(endpoints, topology, site, stop_token); });
   });
   return sites;
 }
 
 // Any one site that hears of the backup is enough for the alert on its age.
-void record_backup(const ClusterEndpoints& endpoints, SiteId site_count, Duration age) {
+void record_backup(const ClusterEndpoints& endpoints, SiteSet sites, Duration age) {
   try {
-    call_sites(endpoints, site_count, first_cut_timeout, kv::site_call::record_backup,
+    call_sites(endpoints, sites, first_cut_timeout, kv::site_call::record_backup,
                std::to_string(age / 1ms));
   } catch (const Error& error) {
     fmt::print(stderr, "warning: not every site has recorded the backup: {}\n", error.message);
   }
 }
 
+// Returns the summaries of the files that it has written.
 std::vector<SiteFileSummary> copy_cluster(const ClusterEndpoints& endpoints,
                                           const std::filesystem::path& directory) {
-  const SiteId site_count = endpoints.fetch_site_count();
   for (int cut_count = 1;; ++cut_count) {
+    const kv::Topology topology = endpoints.fetch_topology();
     try {
       const TimePoint cut_time = net::read_clock();
       std::vector<SiteFileSummary> sites = copy_cut(
-          endpoints, site_count, cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
-      write_manifest(directory, sites);
-      record_backup(endpoints, site_count, net::read_clock() - cut_time);
+          endpoints, topology, cut_count == 1 ? first_cut_timeout : progress_timeout, directory);
+      write_manifest(directory, sites, topology);
+      record_backup(endpoints, topology.get_data_sites(), net::read_clock() - cut_time);
+      std::erase(sites, SiteFileSummary());
       return sites;
     } catch (const Error& error) {
       // The directory stays usable for another command.
-      for (SiteId site = 1; site <= site_count; ++site) {
+      for (const SiteId site : topology.get_data_sites())
         std::filesystem::remove(get_site_file_path(directory, site));
-      }
-      if (error.code != error_code::object_not_in_prerequisite_state || cut_count == max_cut_count)
-        throw;
+      // A site that has retired meanwhile is an invalid argument of its calls.
+      const bool can_restart =
+          error.code == error_code::object_not_in_prerequisite_state ||
+          (error.code == error_code::invalid_parameter_value && topology.find_changing_site() != 0);
+      if (!can_restart || cut_count == max_cut_count) throw;
       fmt::print(stderr, "The backup was interrupted, and starts again: {}\n", error.message);
     }
   }

@@ -26,6 +26,8 @@ void add_archive_command(CLI::App& application);
 void add_site_restore_commands(CLI::App& application);
 void add_changes_command(CLI::App& application);
 void add_status_command(CLI::App& application);
+void add_site_removal_options(CLI::App& command, std::optional<SiteId>& target_site,
+                              bool& is_forced);
 void add_topology_commands(CLI::App& application);
 
 // These add an option of the commands that change nodes. The variable must outlive `command`.

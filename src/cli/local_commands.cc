@@ -21,6 +21,9 @@ struct LocalArguments {
   std::optional<kv::RegionId> region;
   LocalAddition addition;
   NodeSet removed_nodes;
+  LocalAddition site_addition{.node_count = 0};
+  std::optional<SiteId> target_site;
+  bool is_forced = false;
   bool is_wan_only = false;
   bool is_json = false;
   bool is_recovery_forced = false;
@@ -158,6 +161,23 @@ void add_node_change_commands(const LocalCommandBuilder& builder) {
       });
   add_node_set_option(*removal, "--node", values.removed_nodes, "One or more nodes: NODE,...")
       ->required();
+
+  CLI::App* site_addition = builder.add_cluster_command(
+      "add-site", "Add a site with the next number, and wait until it serves",
+      [](auto& cluster, auto& arguments) { add_local_site(cluster, arguments.site_addition); });
+  site_addition
+      ->add_option("--nodes", values.site_addition.node_count,
+                   "Default: as many as the first site has")
+      ->check(CLI::Range(std::size_t{1}, kv::max_nodes_per_site));
+  site_addition
+      ->add_option("--base-port", values.site_addition.base_port,
+                   "The first of 3 ports for each new node. Default: after the cluster's last")
+      ->check(CLI::Range(1, UINT16_MAX));
+  CLI::App* site_removal = builder.add_site_command(
+      "remove-site", "Retire a site, and stop its nodes", [](auto& cluster, auto& arguments) {
+        remove_local_site(cluster, arguments.site, arguments.target_site, arguments.is_forced);
+      });
+  add_site_removal_options(*site_removal, values.target_site, values.is_forced);
 }
 
 void add_survival_commands(const LocalCommandBuilder& builder) {

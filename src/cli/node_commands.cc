@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
+#include "cli/backup/restored_topology.h"
 #include "cli/commands.h"
 #include "cli/common/address_parser.h"
 #include "cli/common/cluster_directory.h"
@@ -18,6 +20,7 @@ struct InitArguments {
   std::vector<std::string> sites;
   std::optional<kv::Survival> survival;
   std::vector<std::string> settings;
+  std::optional<std::string> backup_directory;
 };
 
 struct NodeArguments {
@@ -54,6 +57,9 @@ void initialize_cluster(const InitArguments& arguments) {
   });
   config.topology.survival =
       arguments.survival.value_or(has_remote_voters ? kv::Survival::voters : kv::Survival::none);
+  if (arguments.backup_directory)
+    config.topology =
+        make_restored_topology(read_backup_topology(*arguments.backup_directory), config.topology);
   for (const std::string& setting : arguments.settings) {
     node::assign_setting(config.settings, setting);
   }
@@ -62,9 +68,10 @@ void initialize_cluster(const InitArguments& arguments) {
   fmt::print(
       "Wrote {} and the certificates of {} nodes.\n"
       "The password of user {} is in {}.\n{}\n"
-      "On each node, run `interlock bootstrap` once, then `interlock node`.\n",
+      "On each node, run `interlock {}` once, then `interlock node`.\n",
       directory.get_config_path().string(), config.list_nodes().size(), config.administrator_name,
-      directory.get_password_path().string(), describe_survival(config.topology.survival));
+      directory.get_password_path().string(), describe_survival(config.topology.survival),
+      arguments.backup_directory ? "restore" : "bootstrap");
 }
 
 void add_init_command(CLI::App& application) {
@@ -83,6 +90,8 @@ void add_init_command(CLI::App& application) {
   add_survival_option(*command, "--survival", arguments->survival,
                       "none or voters. Default: voters if a site has nodes in several regions");
   command->add_option("--set", arguments->settings, "A setting: KEY=VALUE");
+  command->add_option("--backup", arguments->backup_directory,
+                      "Number the sites as in this backup, for `interlock restore`");
   command->callback([arguments] { initialize_cluster(*arguments); });
 }
 
@@ -151,7 +160,7 @@ void add_node_commands(CLI::App& application) {
   restore->callback([arguments] {
     const node::NodeOptions options = arguments->load_options();
     restore_node(arguments->backup_directory, options,
-                 arguments->recovery.find_target(options.config.topology.sites.size()));
+                 arguments->recovery.find_target(options.config.topology.get_data_sites()));
   });
 
   CLI::App* run = application.add_subcommand("node", "Run one node until SIGTERM or SIGINT");

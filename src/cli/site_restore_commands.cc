@@ -76,9 +76,8 @@ void restore_sites(const SiteRestoreArguments& arguments) {
       "start the node.\n",
       arguments.plan_path, fmt::join(arguments.get_sites(), " and "));
   print_fenced_sites(plan);
-  finish_restore(endpoints,
-                 {static_cast<SiteId>(config.topology.sites.size()), arguments.get_sites(),
-                  arguments.archive_directory, planner.get_prepared_writes()});
+  finish_restore(endpoints, {config.topology.get_data_sites(), arguments.get_sites(),
+                             arguments.archive_directory, planner.get_prepared_writes()});
 }
 
 void restore_site_node(const SiteRestoreArguments& arguments) {
@@ -151,13 +150,13 @@ void restore_local_sites(const SiteRestoreArguments& arguments) {
     }
   }
   finish_restore(endpoints,
-                 {static_cast<SiteId>(config.topology.sites.size()), arguments.get_sites(),
+                 {config.topology.get_data_sites(), arguments.get_sites(),
                   arguments.archive_directory, planner.get_prepared_writes(), check_nodes});
 }
 
 void list_losses(const SiteRestoreArguments& arguments) {
   const ClusterEndpoints endpoints(arguments.connection.list_connection_strings());
-  print_loss_report(endpoints, {endpoints.fetch_site_count(), arguments.get_sites(),
+  print_loss_report(endpoints, {endpoints.fetch_topology().get_data_sites(), arguments.get_sites(),
                                 arguments.archive_directory});
 }
 

@@ -15,6 +15,8 @@ struct TopologyArguments {
   std::optional<kv::RegionId> region;
   std::optional<kv::Survival> survival;
   NodeSet removed_nodes;
+  std::optional<SiteId> target_site;
+  bool is_forced = false;
   bool is_detached = false;
 };
 
@@ -36,11 +38,33 @@ void print_start_instructions(const node::ClusterConfig& config, const std::stri
   fmt::print("\n");
 }
 
+void print_bootstrap_instructions(const node::ClusterConfig& config,
+                                  const std::string& config_path) {
+  for (const SiteId site :
+       config.topology.get_sites(kv::SiteState::joining, kv::SiteState::joining)) {
+    fmt::print(
+        "Copy {}, and from {} ca.crt and the node's own certificate and key, to each new node as "
+        "docs/operations.md describes. Run, as root:\n",
+        config_path, config.certificate_directory.string());
+    for (const NodeId node : config.topology.get_site(site).get_connected_nodes()) {
+      fmt::print(
+          "\n  # On {0}, with site{1}-node{2}.crt and site{1}-node{2}.key\n"
+          "  printf 'SITE={1}\\nNODE={2}\\n' > /etc/interlock/node.env\n"
+          "  runuser -u interlock -- interlock bootstrap --config /etc/interlock/cluster.toml "
+          "--site {1} --node {2} --data-dir /var/lib/interlock/data\n"
+          "  systemctl enable --now interlock\n",
+          config.get_node({site, node}).host, site, node);
+    }
+    fmt::print("\n");
+  }
+}
+
 void run_topology_change(const TopologyArguments& arguments, const ChangeRequest& request) {
   TopologyClient client(arguments.config_path);
   const node::ClusterConfig previous = client.get_config();
   client.start_change(request);
   print_start_instructions(client.get_config(), arguments.config_path);
+  print_bootstrap_instructions(client.get_config(), arguments.config_path);
   if (arguments.is_detached) return;
   client.finish_change(request);
   for (const NodeAddress address : previous.list_nodes()) {
@@ -50,16 +74,32 @@ void run_topology_change(const TopologyArguments& arguments, const ChangeRequest
   }
 }
 
+std::vector<kv::NewNode> parse_added_nodes(const TopologyArguments& arguments) {
+  std::vector<kv::NewNode> nodes;
+  if (!arguments.added_nodes) return nodes;
+  for (const auto& [endpoints, region] : parse_nodes(*arguments.added_nodes))
+    nodes.push_back({endpoints, region ? region : arguments.region});
+  return nodes;
+}
+
 void change_site_nodes(const TopologyArguments& arguments) {
   if (!arguments.added_nodes && arguments.removed_nodes.empty())
     throw CLI::RequiredError("--add or --remove");
-  std::vector<kv::NewNode> added_nodes;
-  if (arguments.added_nodes) {
-    for (const auto& [endpoints, region] : parse_nodes(*arguments.added_nodes))
-      added_nodes.push_back({endpoints, region ? region : arguments.region});
-  }
-  run_topology_change(arguments,
-                      request_node_change(arguments.site, added_nodes, arguments.removed_nodes));
+
+  run_topology_change(arguments, request_node_change(arguments.site, parse_added_nodes(arguments),
+                                                     arguments.removed_nodes));
+}
+
+void add_cluster_site(const TopologyArguments& arguments) {
+  run_topology_change(arguments, request_site_addition(parse_added_nodes(arguments)));
+  if (!arguments.is_detached) print_backup_advice();
+}
+
+void remove_cluster_site(const TopologyArguments& arguments) {
+  run_topology_change(arguments, arguments.is_forced
+                                     ? request_site_abandonment(arguments.site)
+                                     : request_site_removal(arguments.site, arguments.target_site));
+  if (!arguments.is_detached) print_backup_advice();
 }
 
 void cancel_running_change(const TopologyArguments& arguments) {
@@ -106,9 +146,18 @@ CLI::Option* add_region_option(CLI::App& command, std::optional<kv::RegionId>& r
       ->check(CLI::Range(1U, kv::max_region_id.get_value()));
 }
 
+void add_site_removal_options(CLI::App& command, std::optional<SiteId>& target_site,
+                              bool& is_forced) {
+  CLI::Option* target =
+      command.add_option("--move-to", target_site,
+                         "The site that gets its rows. Without it, a site with rows is refused");
+  command.add_flag("--force", is_forced, "The site is gone for good, and its rows are lost")
+      ->excludes(target);
+}
+
 void add_topology_commands(CLI::App& application) {
-  CLI::App* parent =
-      application.add_subcommand("topology", "Add and remove the nodes of a running cluster");
+  CLI::App* parent = application.add_subcommand(
+      "topology", "Add and remove the sites and nodes of a running cluster");
   parent->require_subcommand(1);
   const auto arguments = std::make_shared<TopologyArguments>();
   using Action = void (*)(const TopologyArguments&);
@@ -123,6 +172,17 @@ void add_topology_commands(CLI::App& application) {
     command->add_flag("--no-wait", arguments->is_detached, "Return once the change has started");
     return command;
   };
+  CLI::App* addition =
+      add_change_command("add-site", "Add a site with the next number", add_cluster_site);
+  addition
+      ->add_option("--nodes", arguments->added_nodes,
+                   "Its nodes: HOST[:PORT],... as for `interlock init`")
+      ->required();
+  addition->add_option("--region", arguments->region, "Of its nodes. Default: the site's number")
+      ->check(CLI::Range(1U, kv::max_region_id.get_value()));
+  CLI::App* removal = add_change_command("remove-site", "Retire a site", remove_cluster_site);
+  removal->add_option("--site", arguments->site, "The site, from 1")->required();
+  add_site_removal_options(*removal, arguments->target_site, arguments->is_forced);
   CLI::App* nodes = add_change_command(
       "change-nodes", "Add nodes to a site, and then remove others", change_site_nodes);
   nodes->add_option("--site", arguments->site, "The site, from 1")->required();

@@ -68,7 +68,7 @@ std::span<const SystemView> get_system_views() {
 bool is_replication_call(std::string_view name) {
   using namespace site_call;
   return name == record_backup || name == get_next_backup_id || name == read_backup_page ||
-         name == read_log_page || name == list_site_ids;
+         name == read_log_page || name == list_site_ids || name == read_topology;
 }
 
 }  // namespace interlock::kv

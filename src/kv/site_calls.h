@@ -46,6 +46,18 @@ inline constexpr std::string_view read_topology = "read_topology";
 inline constexpr std::string_view list_members = "interlock_members";
 // Cluster version 5. Likewise.
 inline constexpr std::string_view read_survival = "interlock_survival";
+// Cluster version 5. One value: the site's proto::LogReaders, which is the argument of the second.
+// That makes a site keep its later log for those readers.
+inline constexpr std::string_view read_log_readers = "read_log_readers";
+inline constexpr std::string_view add_log_readers = "add_log_readers";
+// Cluster version 5. The first argument is an epoch of the topology, and the answer has no row
+// until the site has applied it. The second is 0, or a lost site, which the call fences. A
+// transaction is *orphaned* if its home site is that one, or has no nodes any more. Returns the
+// number of the undecided ones, and proto::CommitStamps of those that have committed.
+inline constexpr std::string_view list_orphaned_commits = "list_orphaned_commits";
+// The further arguments are such stamps. The site commits those transactions, and aborts the
+// others.
+inline constexpr std::string_view decide_orphaned_transactions = "decide_orphaned_transactions";
 // Cluster version 5. Returns one value: a proto::SiteHistory in Base64.
 inline constexpr std::string_view read_site_history = "read_site_history";
 // Cluster version 5. Argument: a proto::HeardPosition in Base64, with a restore term. The site

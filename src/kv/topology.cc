@@ -112,6 +112,14 @@ SiteSet Topology::get_sites(SiteState first, SiteState last) const {
   return result;
 }
 
+SiteSet Topology::get_sites() const {
+  SiteSet result;
+  for (const SiteId site : get_sites(SiteState::joining, SiteState::closed)) {
+    if (!get_site(site).is_lost()) result.insert(site);
+  }
+  return result;
+}
+
 SiteId Topology::get_founding_site_count() const {
   return std::ranges::count(sites, false, &Site::is_added);
 }
@@ -123,6 +131,14 @@ std::vector<NodeAddress> Topology::list_nodes(NodeState first, NodeState last) c
       addresses.push_back({site, node});
   }
   return addresses;
+}
+
+std::string_view Topology::describe_state(NodeAddress address) const {
+  const SiteState site_state = get_site(address.site).state;
+  const NodeState node_state = find_node(address)->state;
+  return site_state != SiteState::active && node_state != NodeState::removed
+             ? get_state_name(site_state)
+             : get_state_name(node_state);
 }
 
 bool Topology::is_removed(NodeAddress address) const {
@@ -143,6 +159,8 @@ bool Topology::are_in_different_regions(NodeAddress first, NodeAddress second) c
 }
 
 SiteId Topology::find_changing_site() const {
+  const SiteSet lost_sites = get_sites(SiteState::draining, SiteState::draining) - get_sites();
+  if (!lost_sites.empty()) return lost_sites.get_min();
   for (const SiteId id : get_sites()) {
     const Site& site = get_site(id);
     if (site.state != SiteState::active ||
@@ -209,7 +227,8 @@ Topology decode_topology(const proto::Topology& encoded) {
       site.nodes.push_back(decode_node(node));
     check_topology_field(site.nodes.size() <= max_node_id && site.founding_node_count >= 1 &&
                              site.founding_node_count <= site.nodes.size() &&
-                             site.get_target_voters().empty() == (site.state == SiteState::retired),
+                             site.get_target_voters().empty() ==
+                                 (site.state == SiteState::retired || site.is_lost()),
                          "node count");
   }
   check_topology_field(!topology.sites.empty() && topology.sites.size() <= max_site_count,

@@ -35,8 +35,9 @@ enum class SiteState : std::uint8_t {
 // What becomes of the rows of a site that is removed. The values are stored.
 enum class RemovalMode : std::uint8_t {
   require_empty = 0,
-  move_rows = 1,     // They move to the successor.
-  discard_rows = 2,  // The site is lost.
+  move_rows = 1,  // They move to the successor.
+  move_keys = 2,  // It has no rows left. The entries of global keys move, so there is no way back.
+  discard_rows = 3,  // The site is lost. Its nodes are removed at once.
 };
 
 // What the site's Raft group should make of a node. The values are stored.
@@ -89,6 +90,7 @@ struct Topology {
     NodeSet get_target_voters() const { return get_nodes(NodeState::joining, NodeState::active); }
     // Returns the voters of a site that is restored from a backup.
     NodeSet get_restored_voters() const { return get_nodes(NodeState::active, NodeState::leaving); }
+    bool is_lost() const { return removal_mode == RemovalMode::discard_rows; }
     // For example "active nodes 1, 2, 3 and joining node 4".
     std::string describe_nodes() const;
     bool operator==(const Site&) const = default;
@@ -98,7 +100,7 @@ struct Topology {
     NodeId founding_node_count = 0;
     SiteState state = SiteState::active;
     bool is_added = false;  // The cluster was founded without it.
-    // These are set from `draining` on. A site that has never been active has no successor.
+    // These are set from `draining` on.
     SiteId successor = 0;
     RemovalMode removal_mode = RemovalMode::require_empty;
     RegionId home_region = 0;  // 0 stands for that of node 1. See get_home_region().
@@ -114,19 +116,33 @@ struct Topology {
   const Site& get_site(SiteId site) const;
   Site& get_site(SiteId site);
 
+  // Returns the sites that have nodes: all but the retired and the lost ones.
+  SiteSet get_sites() const;
   // Returns the sites whose state is from `first` to `last`.
-  SiteSet get_sites(SiteState first = SiteState::joining, SiteState last = SiteState::closed) const;
+  SiteSet get_sites(SiteState first, SiteState last) const;
+  // Returns those of get_sites() that have had the catalog, and so a log with data.
+  SiteSet get_data_sites() const {
+    return get_sites() - get_sites(SiteState::joining, SiteState::joining);
+  }
+  // True if no site was ever added or removed.
+  bool has_founding_sites() const {
+    return get_sites(SiteState::active, SiteState::active) == SiteSet::from_count(sites.size()) &&
+           get_founding_site_count() == sites.size();
+  }
   // The sites from 1 to this are those of epoch 0. It never changes.
   SiteId get_founding_site_count() const;
   // Returns the nodes whose state is from `first` to `last`, in order.
   std::vector<NodeAddress> list_nodes(NodeState first = NodeState::joining,
                                       NodeState last = NodeState::leaving) const;
+  // Returns the name of the node's state, or that of its site's if the site is not active.
+  std::string_view describe_state(NodeAddress address) const;
   // An unknown node is neither.
   bool is_removed(NodeAddress address) const;
   bool is_connected(NodeAddress address) const;
   // True if both nodes are known, and their link crosses the WAN.
   bool are_in_different_regions(NodeAddress first, NodeAddress second) const;
-  // Returns the site whose nodes are changing, or 0. One change runs at a time.
+  // Returns the site whose state or nodes are changing, or 0. One change runs at a time, but the
+  // removal of a lost site interrupts any other.
   SiteId find_changing_site() const;
 
   bool operator==(const Topology&) const = default;

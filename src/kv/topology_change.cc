@@ -35,12 +35,103 @@ void replace_node_states(Topology::Site& site, NodeState after_joining, NodeStat
   }
 }
 
+void check_active(const Topology& topology, SiteId site) {
+  if (const SiteState state = topology.get_site(site).state; state != SiteState::active)
+    throw_error(error_code::invalid_parameter_value, "site {} is {}", site, get_state_name(state));
+}
+
+// The next active site in a ring, so that successive removals do not all load one site.
+SiteId choose_successor(const Topology& topology, SiteId site) {
+  const SiteSet others = topology.get_sites(SiteState::active, SiteState::active) - SiteSet{site};
+  if (others.empty())
+    throw_error(error_code::invalid_parameter_value, "site {} is the only active site", site);
+  const SiteSet later = others - SiteSet::from_count(site);
+  return (later.empty() ? others : later).get_min();
+}
+
+void remove_all_nodes(Topology::Site& site) {
+  for (Topology::Node& node : site.nodes) node.state = NodeState::removed;
+}
+
+// For a site that has no data of its own, and whose decisions no other site awaits.
+void retire_site(Topology& topology, SiteId id) {
+  Topology::Site& site = topology.get_site(id);
+  if (site.successor == 0) site.successor = choose_successor(topology, id);
+  site.state = SiteState::retired;
+  remove_all_nodes(site);
+}
+
+void restore_active_state(Topology::Site& site) {
+  site.state = SiteState::active;
+  site.successor = 0;
+  site.removal_mode = RemovalMode::require_empty;
+}
+
 }  // namespace
+
+Topology add_site(Topology topology, std::span<const NewNode> nodes) {
+  start_change(topology);
+  if (topology.sites.size() == max_site_count) {
+    throw_error(error_code::program_limit_exceeded,
+                "a cluster can have {} sites, including retired ones", max_site_count);
+  }
+  Topology::Site& site = topology.sites.emplace_back();
+  site.founding_node_count = nodes.size();
+  site.state = SiteState::joining;
+  site.is_added = true;
+  for (const NewNode& node : nodes) {
+    site.nodes.push_back(
+        {NodeState::active, node.region.value_or(topology.sites.size()), node.endpoints});
+  }
+  validate_topology(topology);
+  return topology;
+}
+
+Topology remove_site(Topology topology, SiteId site, std::optional<SiteId> target) {
+  topology.get_site(site);
+  start_change(topology);
+  check_active(topology, site);
+  if (target == site)
+    throw_error(error_code::invalid_parameter_value,
+                "the rows of site {} must move to another site", site);
+  if (target) check_active(topology, *target);
+  Topology::Site& removed = topology.get_site(site);
+  removed.successor = target ? *target : choose_successor(topology, site);
+  removed.removal_mode = target ? RemovalMode::move_rows : RemovalMode::require_empty;
+  removed.state = SiteState::draining;
+  return topology;
+}
+
+Topology abandon_site(Topology topology, SiteId site) {
+  Topology::Site& lost = topology.get_site(site);
+  if (!topology.get_sites().contains(site))
+    throw_error(error_code::invalid_parameter_value, "site {} was already removed", site);
+  if (const SiteId other = topology.find_changing_site();
+      other != 0 && topology.get_site(other).is_lost())
+    start_change(topology);
+  ++topology.epoch;
+  if (lost.state != SiteState::active && lost.state != SiteState::draining) {
+    retire_site(topology, site);
+    return topology;
+  }
+  if (lost.successor == 0) lost.successor = choose_successor(topology, site);
+  lost.state = SiteState::draining;
+  lost.removal_mode = RemovalMode::discard_rows;
+  remove_all_nodes(lost);
+  for (const SiteId id : topology.get_sites(SiteState::draining, SiteState::draining)) {
+    Topology::Site& other = topology.get_site(id);
+    if (other.successor != site) continue;
+    other.successor = lost.successor;
+    if (other.removal_mode != RemovalMode::move_keys) restore_active_state(other);
+  }
+  return topology;
+}
 
 Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> added_nodes,
                       NodeSet removed_nodes) {
   Topology::Site& changed = topology.get_site(site);
   start_change(topology);
+  check_active(topology, site);
   if (added_nodes.empty() && removed_nodes.empty())
     throw Error(error_code::invalid_parameter_value, "the change adds and removes no node");
   if (changed.get_connected_nodes().size() + added_nodes.size() > max_nodes_per_site ||
@@ -90,12 +181,33 @@ Topology move_site(Topology topology, SiteId site, RegionId region) {
 }
 
 Topology advance_change(Topology topology) {
-  replace_node_states(continue_change(topology), NodeState::active, NodeState::removed);
+  const SiteId id = topology.find_changing_site();
+  Topology::Site& site = continue_change(topology);
+  if (site.state == SiteState::active) {
+    replace_node_states(site, NodeState::active, NodeState::removed);
+  } else if (site.state == SiteState::closed || site.is_lost()) {
+    retire_site(topology, id);
+  } else if (site.state == SiteState::draining && site.removal_mode != RemovalMode::move_keys) {
+    site.removal_mode = RemovalMode::move_keys;
+  } else {
+    site.state = static_cast<SiteState>(static_cast<int>(site.state) + 1);
+  }
   return topology;
 }
 
 Topology cancel_change(Topology topology) {
-  replace_node_states(continue_change(topology), NodeState::leaving, NodeState::joining);
+  const SiteId id = topology.find_changing_site();
+  Topology::Site& site = continue_change(topology);
+  if (site.state == SiteState::active) {
+    replace_node_states(site, NodeState::leaving, NodeState::joining);
+  } else if (site.state < SiteState::active) {
+    retire_site(topology, id);
+  } else if (site.removal_mode < RemovalMode::move_keys) {
+    restore_active_state(site);
+  } else {
+    throw_error(error_code::object_not_in_prerequisite_state,
+                "site {} has no rows left, so its removal can no longer be canceled", id);
+  }
   return topology;
 }
 

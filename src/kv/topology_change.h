@@ -24,6 +24,13 @@ Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> a
 Topology change_survival(Topology topology, Survival survival);
 Topology move_site(Topology topology, SiteId site, RegionId region);
 
+// Starts to add a site with the next number. A node's region is by default that number.
+Topology add_site(Topology topology, std::span<const NewNode> nodes);
+// Starts to retire `site`. With a `target`, its rows move there.
+Topology remove_site(Topology topology, SiteId site, std::optional<SiteId> target);
+// Removes the nodes of `site`, which is gone for good, and starts to retire it without its rows.
+Topology abandon_site(Topology topology, SiteId site);
+
 // Takes the running change to its next state.
 Topology advance_change(Topology topology);
 // Reverses the running change. The reversal is itself a running change.

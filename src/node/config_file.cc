@@ -95,12 +95,39 @@ void read_settings(const toml::node& node, const std::string& key, SettingValues
   }
 }
 
+// Returns no key for an active founding site.
+std::string format_site_state(const kv::Topology::Site& site) {
+  std::string text = site.is_added ? "is_added = true\n" : "";
+  if (site.state != kv::SiteState::active)
+    text += fmt::format("state = \"{}\"\n", kv::get_state_name(site.state));
+  if (site.successor != 0) text += fmt::format("successor = {}\n", site.successor);
+  if (site.removal_mode != kv::RemovalMode::require_empty)
+    text += fmt::format("removal_mode = {}\n", static_cast<int>(site.removal_mode));
+  return text;
+}
+
+// The checksum detects a wrong value.
+void read_site_state(const TableReader& table, kv::Topology::Site& site) {
+  using enum kv::SiteState;
+  site.is_added = table.contains("is_added");
+  for (const kv::SiteState state : {joining, copying, draining, closed, retired}) {
+    if (table.contains("state") && kv::get_state_name(state) == table.get_string("state"))
+      site.state = state;
+  }
+  if (table.contains("successor"))
+    site.successor = table.get_positive_integer("successor", max_site_count);
+  if (table.contains("removal_mode")) {
+    site.removal_mode = static_cast<kv::RemovalMode>(table.get_positive_integer(
+        "removal_mode", static_cast<int>(kv::RemovalMode::discard_rows)));
+  }
+}
+
 // Covers what only a change of the topology may alter. Hosts and ports can be edited.
 std::string compute_checksum(const kv::Topology& topology) {
   std::string text = std::to_string(topology.epoch);
   if (topology.survival != kv::Survival::none) text += kv::get_survival_name(topology.survival);
   for (const kv::Topology::Site& site : topology.sites) {
-    text += fmt::format("\n{}", site.founding_node_count);
+    text += fmt::format("\n{}", site.founding_node_count) + format_site_state(site);
     if (site.home_region != 0) text += fmt::format("@{}", site.home_region);
     for (const kv::Topology::Node& node : site.nodes)
       text += fmt::format(" {} {}", kv::get_state_name(node.state), node.region);
@@ -146,9 +173,11 @@ void read_topology(const TableReader& root, ClusterConfig& config) {
     topology.survival = kv::parse_survival(root.get_string("survival"));
   bool is_founding = true;
   for (const toml::node& value : root.get_array("sites")) {
-    const TableReader table(value, {"site", "founding_node_count", "home_region", "nodes"});
+    const TableReader table(value, {"site", "state", "is_added", "successor", "removal_mode",
+                                    "founding_node_count", "home_region", "nodes"});
     kv::Topology::Site& site = topology.sites.emplace_back();
     table.check_integer("site", std::ssize(topology.sites));
+    read_site_state(table, site);
     for (const toml::node& node : table.get_array("nodes")) read_node(node, config);
     if (table.contains("home_region"))
       site.home_region = table.get_positive_integer("home_region", kv::max_region_id);
@@ -156,7 +185,8 @@ void read_topology(const TableReader& root, ClusterConfig& config) {
         table.contains("founding_node_count")
             ? table.get_positive_integer("founding_node_count", kv::max_node_id)
             : std::ssize(site.nodes);
-    is_founding = is_founding && site.founding_node_count == site.nodes.size() &&
+    is_founding = is_founding && format_site_state(site).empty() &&
+                  site.founding_node_count == site.nodes.size() &&
                   std::ranges::all_of(site.nodes, [](const kv::Topology::Node& node) {
                     return node.state == kv::NodeState::active;
                   });
@@ -223,9 +253,9 @@ std::string format_topology(const ClusterConfig& config) {
         "[topology]\nepoch = {}\nchecksum = \"{}\"\n",
         topology.epoch, compute_checksum(topology));
   }
-  for (const SiteId id : topology.get_sites()) {
+  for (const SiteId id : SiteSet::from_count(topology.sites.size())) {
     const kv::Topology::Site& site = topology.get_site(id);
-    text += fmt::format("\n[[sites]]\nsite = {}\n", id);
+    text += fmt::format("\n[[sites]]\nsite = {}\n", id) + format_site_state(site);
     if (site.founding_node_count != site.nodes.size())
       text += fmt::format("founding_node_count = {}\n", site.founding_node_count);
     if (site.home_region != 0) text += fmt::format("home_region = {}\n", site.home_region);

@@ -18,8 +18,11 @@ TimePoint MaintenanceService::finish_turn(TimePoint now) {
 }
 
 void MaintenanceService::poll_replica() {
-  const site::ReplicaStatus status = replica_.get_report().status;
-  if (!status.is_serving || status.raft.role != raft::Role::leader) {
+  const ReplicaReport report = replica_.get_report();
+  const site::ReplicaStatus& status = report.status;
+  const bool has_rows = report.topology->get_sites(kv::SiteState::active, kv::SiteState::draining)
+                            .contains(gateway_.get_service().get_home_site());
+  if (!has_rows || !status.is_serving || status.raft.role != raft::Role::leader) {
     return maintenance_.reset();
   }
   if (!maintenance_ || term_ != status.raft.term) {

@@ -115,9 +115,10 @@ class Node {
       return start_draining();
     }
     if (report.status.is_replaced != sql_server_.is_leaving()) {
-      spdlog::info(report.status.is_replaced
-                       ? "disconnecting clients: this node is leaving its site"
-                       : "accepting clients again");
+      spdlog::info(
+          report.status.is_replaced
+              ? "disconnecting clients: this node is leaving its site, or the site is not active"
+              : "accepting clients again");
       sql_server_.set_leaving(report.status.is_replaced);
     }
     const bool is_drained =
@@ -181,7 +182,9 @@ storage::NodeIdentity make_identity(const NodeOptions& options) {
 
 void initialize_data_directory(const NodeOptions& options) {
   const storage::NodeIdentity identity = make_identity(options);
-  if (options.config.topology.epoch != 0) {
+  const kv::Topology& topology = options.config.topology;
+  if (topology.epoch != 0 &&
+      topology.get_site(options.address.site).state != kv::SiteState::joining) {
     throw Error(error_code::object_not_in_prerequisite_state,
                 "the cluster has already been bootstrapped, because its topology has changed. "
                 "Start the node with an empty data directory: it copies its site's data");

@@ -261,8 +261,9 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   if (context.connection_options.is_node_isolated)
     throw make_isolation_error(error_code::cannot_connect_now);
   if (context.connection_options.is_node_leaving) {
-    throw Error(error_code::cannot_connect_now,
-                "this node is leaving its site: connect to another node of the site");
+    throw Error(
+        error_code::cannot_connect_now,
+        "this node is leaving its site, or the site is not active: connect to another node");
   }
   const ServerOptions& options = context.server_options;
   sql::User user{.is_administrator = true};

@@ -18,13 +18,44 @@ void InDoubtResolver::append_record(proto::RecoveryRecord record,
   resources_.log.append_record(std::move(envelope), std::move(on_applied));
 }
 
+void InDoubtResolver::set_sites(SiteSet sites, SiteSet removed_sites) {
+  other_sites_ = (sites - SiteSet{context_.site}).get_mask();
+  removed_sites_ = removed_sites;
+  if (unanswered_sites_ != 0 && (unanswered_sites_ &= other_sites_) == 0) propose_resolution();
+}
+
+std::vector<TransactionId> InDoubtResolver::list_orphaned_ids(SiteSet fenced_sites) const {
+  const SiteSet sites = removed_sites_ | fenced_sites;
+  std::vector<TransactionId> ids = resources_.state.list_prepared_ids();
+  std::erase_if(ids, [&](TransactionId id) { return !sites.contains(get_home_site(id)); });
+  return ids;
+}
+
+proto::CommitStamps InDoubtResolver::list_orphaned_commits(SiteSet fenced_sites) const {
+  proto::CommitStamps commits;
+  for (const SiteId site : removed_sites_ | fenced_sites) {
+    for (const kv::CommitStamp& stamp : resources_.state.get_recovery().get_retained_commits(site))
+      append_stamp(commits, stamp);
+  }
+  return commits;
+}
+
+void InDoubtResolver::decide_orphaned_transactions(SiteSet fenced_sites,
+                                                   const std::vector<kv::CommitStamp>& commits) {
+  for (const TransactionId id : list_orphaned_ids(fenced_sites)) {
+    const auto commit = std::ranges::find(commits, id, &kv::CommitStamp::id);
+    proto::Decision decision;
+    decision.set_transaction_id(to_integer(id));
+    decision.set_outcome(commit != commits.end() ? proto::OUTCOME_COMMIT : proto::OUTCOME_ABORT);
+    if (commit != commits.end()) decision.set_timestamp(commit->timestamp);
+    resources_.participant.receive_decision(decision);
+  }
+}
+
 void InDoubtResolver::start_term(Term recovery_term, const raft::Log& raft_log) {
   const RecoveryState& logged = resources_.state.get_recovery();
-  for (const SiteId site : context_.get_sites()) {
-    if (site == context_.site) continue;
-    other_sites_ |= txn::get_site_bit(site);
+  for (const SiteId site : SiteSet::from_mask(other_sites_))
     resources_.participant.set_recovery_term(site, logged.get_noticed_term(site));
-  }
   recovery_term_ = std::max<Term>(recovery_term, logged.get_point().recovery_term());
   has_point_ = logged.get_point().recovery_term() == recovery_term_;
   is_resolved_ = has_point_ ? recovery_term_ == 0 || logged.get_point().is_resolved()

@@ -47,6 +47,16 @@ class InDoubtResolver {
   Term get_unresolved_term() const { return is_resolved_ ? Term() : recovery_term_; }
   void stamp_message(proto::SiteMessage& message) const;
 
+  // `sites` may have decisions of this site. Call it before start_term(), and when they change.
+  void set_sites(SiteSet sites, SiteSet removed_sites);
+  // These are for the transactions whose home site is removed or fenced; see kv/site_calls.h. No
+  // message decides one, so a commit that no remaining site has logged can never appear.
+  std::vector<TransactionId> list_orphaned_ids(SiteSet fenced_sites) const;
+  proto::CommitStamps list_orphaned_commits(SiteSet fenced_sites) const;
+  void decide_orphaned_transactions(SiteSet fenced_sites,
+                                    const std::vector<kv::CommitStamp>& commits);
+  bool has_undelivered_commits() const { return !resources_.delivery.empty(); }
+
  private:
   void append_record(proto::RecoveryRecord record, std::function<void()> on_applied = nullptr);
   proto::RecoveryPoint find_recovery_point(const raft::Log& raft_log) const;
@@ -64,6 +74,7 @@ class InDoubtResolver {
   bool has_point_ = true;  // The log has the RecoveryPoint of `recovery_term_`, or soon will.
   bool is_resolved_ = true;
   bool is_finished_ = true;
+  SiteSet removed_sites_;
   txn::SiteMask other_sites_ = 0;
   txn::SiteMask unanswered_sites_ = 0;
   absl::btree_map<TransactionId, LogicalTime> adopted_commits_;

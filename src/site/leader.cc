@@ -82,7 +82,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       exporter_(
           {context_, resources.raft_log, resources.state, resources.row_store, resources.executor,
            resources.environment,
-           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); }}),
+           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); },
+           resources.topology}),
       call_handler_{resources.options.address.node,
                     resources.node_monitor,
                     context_,
@@ -101,6 +102,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     resources.lineage_guard,
                     resolver_} {
   resources.failure_detector.record_leadership_start(term, context_.now);
+  follow_topology();
   // A new cluster has no nodes of an earlier release to wait for.
   log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version
                                                              : min_active_cluster_version);
@@ -118,6 +120,20 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   for (const SiteId site : context_.get_sites()) {
     if (site != context_.site) context_.outbox.get_message(site).set_lists_earlier_commits(true);
   }
+}
+
+void Leader::follow_topology() {
+  const kv::Topology& topology = *resources_.topology.get_known();
+  context_.follow_sites(topology.sites.size());
+  const SiteSet removed_sites = SiteSet::from_count(topology.sites.size()) - topology.get_sites();
+  for (const SiteId site : removed_sites) {
+    context_.round_trip_times.forget_site(site);
+    tuner_.set_site_reachable(site, true);
+  }
+  reported_unreachable_sites_ &= ~removed_sites.get_mask();
+  tuner_.set_site_count(topology.get_sites().size());
+  delivery_.set_removed_sites(removed_sites.get_mask());
+  resolver_.set_sites(topology.get_data_sites(), removed_sites);
 }
 
 void Leader::update_time() {

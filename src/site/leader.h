@@ -37,7 +37,7 @@ struct LeaderResources {
   kv::RowStore& row_store;
   kv::OperationExecutor& executor;
   txn::FailureDetector& failure_detector;
-  const TopologyTracker& topology;
+  TopologyTracker& topology;
   const MembershipController& membership;
   const NodeMonitor& node_monitor;
   const SupportedVersions& supported_versions;
@@ -73,6 +73,8 @@ class Leader {
   LogIndex get_needed_index() const { return exporter_.get_needed_index(); }
 
   // Aborts the transactions of the clients of `node`, except those that are committing.
+  // Call it when the known topology has changed.
+  void follow_topology();
   void abort_node_transactions(NodeId node);
   // Aborts the process if an invariant is broken. Call it between events.
   void check_invariants() const;

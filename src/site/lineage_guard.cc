@@ -100,14 +100,26 @@ LineageGuard::LineageGuard(const Options& options, const ReplicatedState& state,
                            std::function<void(std::string_view)> log_event)
     : options_(options),
       state_(state),
+      other_sites_(SiteSet::from_count(options.site_count) - SiteSet{options.address.site}),
       log_event_(std::move(log_event)),
       peers_(options.site_count),
-      is_accepted_(options.site_count == 1),
-      needs_acceptance_(!is_accepted_),
-      is_acceptance_confirmed_(is_accepted_),
+      is_accepted_(false),
+      needs_acceptance_(true),
+      is_acceptance_confirmed_(false),
       copy_state_(options.copy_state) {
-  if (options.site_count == 1) set_copy_kind(CopyKind::original);
   if (copy_state_.kind == CopyKind::copy) copy_state_.branch_id = options.seed | 1;
+}
+
+void LineageGuard::set_topology(const kv::Topology& topology) {
+  if (topology.sites.size() > peers_.size()) next_record_time_ = {};
+  peers_.resize(topology.sites.size());
+  other_sites_ = topology.get_data_sites() - SiteSet{options_.address.site};
+  is_site_added_ = topology.get_site(options_.address.site).is_added;
+  refusing_sites_ &= topology.get_sites().get_mask();
+  if (!other_sites_.empty()) return;
+  is_accepted_ = is_acceptance_confirmed_ = true;
+  needs_acceptance_ = false;
+  set_copy_kind(CopyKind::original);
 }
 
 std::string LineageGuard::describe_refusal() const {
@@ -201,7 +213,7 @@ void LineageGuard::record_leadership_start(const raft::Status& status, TimePoint
 
 std::uint64_t LineageGuard::get_origin() const {
   const std::uint64_t fingerprint = state_.get_lineage().backup_fingerprint();
-  if (fingerprint != 0) return fingerprint;
+  if (fingerprint != 0 || is_site_added_) return fingerprint;
   return state_.is_initial() && !leadership_ ? 0 : bootstrap_origin;
 }
 
@@ -251,7 +263,7 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
     log_event_(fmt::format("this node does not serve: {}", describe_refusal()));
   }
   if (!is_own_site) {
-    return source.site >= 1 && source.site <= options_.site_count &&
+    return source.site >= 1 && source.site <= peers_.size() &&
            admit_site_message(source.site, stamp, status, now);
   }
   has_log_entries_ = status.last_index != 0;
@@ -335,6 +347,12 @@ proto::LineageConflict LineageGuard::find_node_conflict(const proto::LineageStam
 
 bool LineageGuard::admit_site_message(SiteId source, const proto::LineageStamp& stamp,
                                       const raft::Status& status, TimePoint now) {
+  // An added site may join a restored cluster. It logs that origin before it takes any data.
+  if (is_awaiting_origin()) {
+    if (stamp.origin() != 0 && std::exchange(heard_origin_, stamp.origin()) == 0)
+      next_record_time_ = now;
+    return false;
+  }
   merge_logged_position(source);
   Peer& peer = peers_[source - 1];
   const proto::SitePosition& position = stamp.position();
@@ -433,8 +451,7 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
     record_acceptance(status.term, now);
     refusing_sites_ &= ~bit;
     accepting_sites_ |= bit;
-    if (refusing_sites_ == 0 && std::cmp_equal(std::popcount(accepting_sites_) + 1, peers_.size()))
-      set_copy_kind(CopyKind::original);
+    if (refusing_sites_ == 0 && is_accepted_by_all()) set_copy_kind(CopyKind::original);
   } else if ((std::exchange(refusing_sites_, refusing_sites_ | bit) & bit) == 0) {
     refusal_ = stamp.conflict();
     problem_ = describe_site_conflict(options_.address.site, source, refusal_);
@@ -452,9 +469,10 @@ void LineageGuard::record_acceptance(Term term, TimePoint now) {
 std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
   if (is_copy() && !is_awaiting_acceptance(now)) problem_ = describe_refusal();
   if (now < next_record_time_) return std::nullopt;
-  next_record_time_ = options_.site_count > 1 ? now + record_interval : TimePoint::max();
+  next_record_time_ = peers_.size() > 1 ? now + record_interval : TimePoint::max();
   proto::SiteLineage lineage;
-  lineage.set_backup_fingerprint(state_.get_lineage().backup_fingerprint());
+  lineage.set_backup_fingerprint(is_awaiting_origin() ? heard_origin_
+                                                      : state_.get_lineage().backup_fingerprint());
   lineage.set_restore_term(state_.get_lineage().restore_term());
   lineage.set_is_fenced(is_fenced());
   lineage.set_earlier_release_term(leadership_->earlier_release_term);
@@ -464,16 +482,15 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
                                            : state_.get_lineage().sites();
   const std::uint64_t site_id = state_.get_lineage().site_id();
   lineage.set_site_id(site_id != 0 ? site_id : options_.seed | 1);
-  for (SiteId site = 1; site <= options_.site_count; ++site) {
+  for (SiteId site = 1; site <= peers_.size(); ++site) {
     merge_logged_position(site);
     *lineage.add_sites() = peers_[site - 1].position;
     *lineage.add_pre_recovery_sites() = kv::get_pre_recovery_position(
         state_.get_lineage(), site, peers_[site - 1].forced_recovery_term.get_value());
   }
   auto& starts = *lineage.mutable_term_starts() = state_.get_lineage().term_starts();
-  const auto accepting_count = std::ranges::count_if(peers_, &Peer::has_accepted_leader);
-  if (std::cmp_equal(accepting_count + 1, peers_.size()) &&
-      starts.size() > retained_term_start_count)
+  const auto has_accepted = [this](SiteId site) { return peers_[site - 1].has_accepted_leader; };
+  if (std::ranges::all_of(other_sites_, has_accepted) && starts.size() > retained_term_start_count)
     starts.erase(starts.begin(), starts.end() - retained_term_start_count);
   if (starts.empty() || starts.rbegin()->term() != leadership_->term) {
     if (starts.size() == max_term_start_count) starts.RemoveLast();
@@ -486,7 +503,7 @@ std::optional<proto::SiteLineage> LineageGuard::take_record(TimePoint now) {
 }
 
 void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
-  for (SiteId site = 1; site <= options_.site_count; ++site) {
+  for (SiteId site = 1; site <= peers_.size(); ++site) {
     merge_logged_position(site);
     Peer& peer = peers_[site - 1];
     const bool is_same_leader = have_same_leader(peer.position, peer.proposed_position);
@@ -504,8 +521,7 @@ void LineageGuard::add_heard_positions(proto::EntryPayload& entry) {
 
 bool LineageGuard::is_awaiting_acceptance(TimePoint now) const {
   const bool may_get_objection =
-      now < objection_deadline_ &&
-      (has_silent_node_ || std::cmp_less(std::popcount(accepting_sites_) + 1, peers_.size()));
+      now < objection_deadline_ && (has_silent_node_ || !is_accepted_by_all());
   return (needs_acceptance_ || may_get_objection || is_copy()) && refusing_sites_ == 0 &&
          !is_fenced() && leadership_ && now < leadership_->start_time + acceptance_timeout;
 }

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "kv/topology.h"
 #include "proto/peer.pb.h"
 #include "raft/status.h"
 #include "site/replicated_state.h"
@@ -33,8 +34,8 @@ class LineageGuard {
  public:
   struct Options {
     NodeAddress address;
-    SiteId site_count = 0;
-    NodeId node_count = 0;  // The founding count, which is the same in every topology.
+    SiteId site_count = 0;  // The founding counts, which are the same in every topology.
+    NodeId node_count = 0;
     std::uint64_t seed = 0;
     CopyState copy_state;  // These two are as in ReplicaOptions.
     std::function<void(CopyState)> on_copy_state_changed;
@@ -44,6 +45,9 @@ class LineageGuard {
 
   LineageGuard(const Options& options, const ReplicatedState& state,
                std::function<void(std::string_view)> log_event);
+
+  // Until it is called, the cluster has its founding sites.
+  void set_topology(const kv::Topology& topology);
 
   void record_leadership_start(const raft::Status& status, TimePoint now);
   void record_leadership_end() { leadership_.reset(); }
@@ -125,6 +129,10 @@ class LineageGuard {
   void receive_verdict(SiteId source, const proto::LineageStamp& stamp, const raft::Status& status,
                        TimePoint now);
   void record_acceptance(Term term, TimePoint now);
+  bool is_accepted_by_all() const { return (other_sites_.get_mask() & ~accepting_sites_) == 0; }
+  bool is_awaiting_origin() const {
+    return is_site_added_ && state_.get_lineage().backup_fingerprint() == 0;
+  }
   bool is_copy() const { return copy_state_.kind != CopyKind::original; }
   bool is_fenced() const { return is_fenced_ || state_.get_lineage().is_fenced(); }
   bool lacks_required_acceptance() const {
@@ -142,6 +150,9 @@ class LineageGuard {
 
   const Options options_;
   const ReplicatedState& state_;
+  SiteSet other_sites_;  // Those whose verdict counts.
+  bool is_site_added_ = false;
+  std::uint64_t heard_origin_ = 0;  // For an added site that has not logged the cluster's.
   const std::function<void(std::string_view)> log_event_;
   std::vector<Peer> peers_;  // In site order.
   std::optional<Leadership> leadership_;

@@ -58,6 +58,18 @@ void LogExporter::read_page(std::string_view argument, Callback on_page) {
       !absl::Base64Unescape(to_absl(argument), &bytes) || !parse_message(bytes, request)) {
     return on_page(Error(error_code::invalid_parameter_value, "the page request is malformed"));
   }
+  const kv::Topology& topology = *resources_.topology.get_known();
+  if (!request.follows_sites() &&
+      topology.get_sites(kv::SiteState::active, kv::SiteState::draining) !=
+          SiteSet::from_count(topology.get_founding_site_count())) {
+    return on_page(Error(error_code::feature_not_supported,
+                         "the cluster's sites have changed, and this interlock program is too old "
+                         "to follow that: upgrade it, and start it again"));
+  }
+  if (request.is_heartbeat() && request.needed_index() == released_index) {
+    drop_reader(request.reader().id());
+    return on_page(std::string());
+  }
   if (get_history_id() == 0) {
     return on_page(Error(error_code::serialization_failure,
                          fmt::format("site {} has not logged its history id yet", context_.site)));
@@ -269,6 +281,17 @@ void LogExporter::sweep_timeouts() {
   proto::Record record;
   *record.mutable_log_readers() = std::move(*readers);
   context_.log.append_record(std::move(record), nullptr);
+}
+
+void LogExporter::add_readers(const proto::LogReaders& readers) {
+  for (proto::LogReader reader : readers.readers()) {
+    if (!reader.retains_log() ||
+        std::ranges::count(get_readers().readers(), reader.id(), &proto::LogReader::id) != 0)
+      continue;
+    reader.set_needed_index(resources_.raft_log.get_status().applied_index);
+    registry_.update_reader(std::move(reader), resources_.environment.get_wall_time());
+  }
+  sweep_timeouts();
 }
 
 void LogExporter::record_backup(Duration age) {

@@ -17,6 +17,7 @@
 #include "site/reader_registry.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
+#include "site/topology_tracker.h"
 #include "txn/leader_context.h"
 
 namespace interlock::site {
@@ -36,6 +37,7 @@ class LogExporter {
     const ReplicaEnvironment& environment;
     // Closes a timestamp as of the last applied entry, without a record. Returns 0 if it cannot.
     std::function<LogicalTime()> close_timestamp;
+    const TopologyTracker& topology;
   };
 
   explicit LogExporter(Resources resources);
@@ -49,6 +51,9 @@ class LogExporter {
 
   // Records that a backup with the state of `age` ago is complete.
   void record_backup(Duration age);
+  const proto::LogReaders& get_readers() const { return registry_.get_readers(); }
+  // Keeps the later entries for those of another site's `readers` that it lacks, and logs that.
+  void add_readers(const proto::LogReaders& readers);
   bool drop_reader(std::uint32_t reader_id) { return registry_.drop_reader(reader_id); }
   proto::TextTable get_reader_rows() const;
   LogIndex get_needed_index() const { return site::get_needed_index(registry_.get_readers()); }

@@ -10,6 +10,9 @@
 // What a site and the readers of its log compute alike.
 namespace interlock::site {
 
+// The needed_index with which a reader lets a closed site retire.
+inline constexpr std::uint64_t released_index = UINT64_MAX;
+
 // The SQLSTATE of a position that the site's log does not have, and never will.
 inline constexpr std::string_view invalid_position = "IL080";
 // That of a copy whose timestamp can no longer be read.

@@ -110,13 +110,14 @@ std::string MembershipController::describe_change_wait(const raft::Status& statu
   return {};
 }
 
-proto::TextTable MembershipController::get_member_rows() const {
+proto::TextTable MembershipController::get_member_rows(const std::string& site_wait) const {
+  const kv::SiteState state = topology_.get_own_site().state;
   const raft::Status status = raft_log_.get_status();
   const std::optional<kv::Topology>& applied = topology_.get_applied();
   proto::TextTable table;
-  kv::add_text_row(table, address_.site, applied ? applied->epoch : 0, "active",
+  kv::add_text_row(table, address_.site, applied ? applied->epoch : 0, kv::get_state_name(state),
                    fmt::join(status.voters, ","), fmt::join(status.learners, ","),
-                   describe_change_wait(status));
+                   state == kv::SiteState::active ? describe_change_wait(status) : site_wait);
   return table;
 }
 

@@ -28,8 +28,8 @@ class MembershipController {
 
   // True if this node is leaving, and the remaining nodes are ready for its clients.
   bool is_own_node_replaced() const { return is_own_node_replaced_; }
-  // Returns the row of the view interlock_members.
-  proto::TextTable get_member_rows() const;
+  // Returns the row of the view interlock_members. `site_wait` is from describe_site_wait().
+  proto::TextTable get_member_rows(const std::string& site_wait) const;
   // These are as in ProtectionMonitor.
   bool is_protected() const {
     return protection_.find_problem(*topology_.get_known(), raft_log_.get_status()).empty();

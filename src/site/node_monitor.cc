@@ -53,7 +53,7 @@ void NodeMonitor::set_topology(const kv::Topology& topology) {
   remote_sites_.resize(topology.sites.size());
   heard_times_.resize(topology.sites.size());
   site_nodes_.clear();
-  for (const SiteId site : topology.get_sites()) {
+  for (const SiteId site : SiteSet::from_count(topology.sites.size())) {
     heard_times_[site - 1].resize(topology.get_site(site).nodes.size());
     site_nodes_.push_back(topology.get_site(site).get_connected_nodes());
   }

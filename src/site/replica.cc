@@ -222,7 +222,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             node_monitor_.get_silent_nodes(),
             node_monitor_.get_recovering_nodes(),
             lineage_guard_.get_repair_term(),
-            membership_.is_own_node_replaced(),
+            membership_.is_own_node_replaced() ||
+                topology_.get_own_site().state != kv::SiteState::active,
             get_recovery_status().description,
             leader_ != nullptr && is_protected_};
   }
@@ -327,6 +328,12 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     raft_log_->set_known_voters(site.get_nodes(kv::NodeState::active));
     supported_versions_.set_nodes(site.get_connected_nodes());
     node_monitor_.set_topology(*topology_.get_known());
+    const kv::Topology& known = *topology_.get_known();
+    failure_detector_.set_sites(known.get_sites());
+    supported_versions_.set_sites(known.get_sites());
+    lineage_guard_.set_topology(known);
+    options_.views->publish_sites(known.get_data_sites());
+    if (leader_) leader_->follow_topology();
   }
 
   void update_membership() {
@@ -395,11 +402,18 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         (is_fenced && environment_.get_time() < recovery_wait_deadline_)) {
       return early_requests_.push_back(std::move(request));
     }
-    const bool is_refused = lineage_guard_.is_site_refused() || is_fenced;
+    // The jobs of a draining site must end before it closes.
+    const kv::SiteState site_state = topology_.get_own_site().state;
+    const bool is_inactive = site_state != kv::SiteState::active && !request.has_call() &&
+                             !(site_state == kv::SiteState::draining && request.is_maintenance());
+    const bool is_refused = lineage_guard_.is_site_refused() || is_fenced || is_inactive;
     if (!is_refused || !(starts_data_access(request) || request.has_position_request_number()))
       return leader_->receive_gateway_request(std::move(request));
     const proto::Error error = kv::encode_error(
-        lineage_guard_.is_site_refused()
+        is_inactive ? Error(error_code::serialization_failure,
+                            fmt::format("site {} is {}, and starts no transaction",
+                                        options_.address.site, kv::get_state_name(site_state)))
+        : lineage_guard_.is_site_refused()
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
             : txn::make_recovering_site_error(options_.address.site, get_recovery_status()));
     proto::GatewayReply reply;

@@ -12,6 +12,7 @@
 #include "kv/site_calls.h"
 #include "kv/text_table.h"
 #include "kv/write_batch.h"
+#include "site/topology_calls.h"
 
 namespace interlock::site {
 namespace {
@@ -64,7 +65,8 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
   const txn::ContentionStatistics& statistics = rounds.get_waits().get_statistics();
   const auto describe_key = [&](std::string_view key) { return rounds.describe_key(key); };
   if (name == "interlock_sites") return get_site_rows(handler);
-  if (name == kv::site_call::list_members) return handler.membership.get_member_rows();
+  if (name == kv::site_call::list_members)
+    return handler.membership.get_member_rows(describe_site_wait(handler));
   if (name == kv::site_call::read_survival) return handler.membership.get_survival_rows();
   if (name == "interlock_lock_waits") return rounds.get_waits().get_lock_wait_rows();
   if (name == kv::site_call::list_locks || name == kv::site_call::list_waiting_locks) {
@@ -273,9 +275,7 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
     return on_result(read_prepared_writes(*this, call));
   if (call.name() == kv::site_call::read_lineage)
     return on_result(make_value_table(serialize_message(state.get_lineage())));
-  if (call.name() == kv::site_call::read_topology)
-    return on_result(
-        make_value_table(absl::Base64Escape(serialize_message(topology.encode_known()))));
+  if (run_topology_call(*this, call, on_result)) return;
   if (call.name() == kv::site_call::list_site_ids)
     return on_result(make_value_table(format_site_ids(state.get_lineage(), context.site)));
   if (call.name() == kv::site_call::read_site_history) return read_site_history(*this, on_result);

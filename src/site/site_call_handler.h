@@ -39,11 +39,11 @@ struct SiteCallHandler {
   const MirrorController& mirror_controller;
   LogExporter& exporter;
   const ReplicatedState& state;
-  const TopologyTracker& topology;
+  TopologyTracker& topology;
   const MembershipController& membership;
   const LeaderLog& log;
   LineageGuard& lineage_guard;
-  const InDoubtResolver& resolver;
+  InDoubtResolver& resolver;
 };
 
 }  // namespace interlock::site

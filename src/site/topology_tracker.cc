@@ -53,7 +53,8 @@ void TopologyTracker::adopt_topology(const proto::Topology& committed) {
   newest_committed_ = committed;
   // It lacks this node or a site only if the cluster file is wrong. The others then ignore it.
   if (topology.epoch <= known_->epoch || topology.find_node(address_) == nullptr ||
-      topology.sites.size() != known_->sites.size()) {
+      topology.get_founding_site_count() != known_->get_founding_site_count() ||
+      topology.sites.size() < known_->sites.size()) {
     return;
   }
   known_ = std::make_shared<const kv::Topology>(kv::merge_endpoints(std::move(topology), *known_));

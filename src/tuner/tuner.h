@@ -45,6 +45,8 @@ class Tuner {
   Tuner(const TunerOptions& options, SiteId site, SiteId site_count, const proto::TunerState& state,
         std::uint64_t seed, TimePoint now);
 
+  void set_site_count(SiteId site_count) { site_count_ = site_count; }
+
   // Call when an attempt's first round reaches the coordinator, before any backoff. `retry_delay`
   // is the time since the abort of the attempt that it retries, or zero.
   void record_attempt_start(TimePoint now, Duration retry_delay);

@@ -47,6 +47,13 @@ inline Error make_in_doubt_error(TransactionId id, std::string_view table_name,
   return error;
 }
 
+// The gateway has planned with an earlier topology, or the site is lost and still has rows.
+inline Error make_removed_site_error(SiteId site) {
+  Error error(error_code::stale_catalog, fmt::format("site {} was removed", site));
+  error.hint = "Retry the transaction.";
+  return error;
+}
+
 inline Error make_unreachable_error(SiteId site) { return make_site_error(site, "is unreachable"); }
 
 inline Error make_leader_change_error(SiteId site) {

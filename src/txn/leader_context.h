@@ -71,9 +71,8 @@ struct LeaderContext {
     return {(start_time_us << 16U) ^ term, now - term_start_time, may_have_lost_leases};
   }
   SiteSet get_sites() const { return failure_detector.get_all_sites(); }
-  // Call it when get_sites() has changed.
-  void follow_sites() {
-    const SiteId max_site = get_sites().get_max();
+  // `max_site` is the highest number that a site has ever had.
+  void follow_sites(SiteId max_site) {
     outbox.reserve_sites(max_site);
     if (vote_times.size() < max_site) vote_times.resize(max_site, log.get_clock_bound());
   }

@@ -82,6 +82,13 @@ add_test(NAME simulation_of_upgrades_with_node_changes_and_integrity_clients
 add_test(NAME simulation_of_generated_transactions
          COMMAND simulate --generated --seeds 1:200 --require "statements answered at home=5000"
                  --require "generated commits=1000" --require "generated aborts=500")
+add_test(NAME simulation_with_site_changes
+         COMMAND simulate --site-changes --seeds 1:60 --require "sites added=8")
+add_test(NAME simulation_with_site_retirements
+         COMMAND simulate --site-retirements --seeds 1:100 --require "sites retired=90"
+                 --require "sites removed by force=2" --require "audits of moved rows=1000")
+add_test(NAME simulation_with_site_retirements_and_mirrors
+         COMMAND simulate --site-retirements --mirrors --seeds 1:30 --require "sites retired=25")
 add_test(NAME simulation_with_node_changes
          COMMAND simulate --node-changes --seeds 1:200 --require "node changes finished=120"
                  --require "node changes canceled=20" --require "removed nodes restarted=100")

@@ -39,6 +39,10 @@ void Cluster::add_nodes() {
     network_.add_node(address, topology.find_node(address)->region);
     Node& node = nodes_.emplace(address, Node{{address, Clock(context_)}}).first->second;
     node.machine.cluster_file = topology;
+    // `interlock bootstrap` initializes the nodes of a new site.
+    if (topology.get_site(address.site).is_added &&
+        address.node <= topology.get_site(address.site).founding_node_count)
+      node.machine.disk.log.hard_state.is_initialized = true;
     if (topology.epoch > 0) continue;
     node.machine.disk.log.hard_state.is_initialized = true;
     if (scenario_.has_upgrade) node.machine.supported_version = min_active_cluster_version;
@@ -61,7 +65,8 @@ void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
   }
   if (!is_newest) return;
   const SiteId site = topology.find_changing_site();
-  context_.trace_event("TOPOLOGY epoch={}: changing site={} {}", topology.epoch, site,
+  context_.trace_event("TOPOLOGY epoch={}: changing site={} {} {}", topology.epoch, site,
+                       site == 0 ? "" : kv::get_state_name(topology.get_site(site).state),
                        site == 0 ? "" : topology.get_site(site).describe_nodes());
   if (site == 0) ++context_.statistics["node changes finished"];
   add_nodes();

@@ -43,7 +43,7 @@ Task<> FaultInjector::inject_faults(TimePoint end_time) {
     const Duration interval = context_.draw_exponential(scenario_.mean_fault_interval);
     if (context_.get_time() + interval >= end_time) break;
     co_await context_.sleep_for(interval);
-    const SiteId site_count = scenario_.get_site_count();
+    const SiteId site_count = get_site_count();
     const SiteId site = 1 + context_.random.draw_below(site_count);
     if (context_.random.draw_chance(0.5)) {
       ++waiting_fault_count_;
@@ -84,7 +84,7 @@ void FaultInjector::observe_new_epoch(Node& reporter) {
   const SiteId changing_site = cluster_.get_topology().find_changing_site();
   const Node& node =
       changing_site == 0 || random.draw_chance(0.3) ? reporter : draw_node(changing_site);
-  const SiteId other_site = 1 + random.draw_below(scenario_.get_site_count());
+  const SiteId other_site = 1 + random.draw_below(get_site_count());
   schedule_fault(node.machine.address, other_site, random.draw_chance(0.4) ? 2ms : 1s);
 }
 
@@ -150,7 +150,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     }
     case FaultKind::isolate_site:
     case FaultKind::cut_site_link:
-      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
+      for (SiteId peer = 1; peer <= get_site_count(); ++peer) {
         if (peer == site || (kind == FaultKind::cut_site_link && peer != other_site)) continue;
         record_fault("cut site link", site, peer, duration);
         cut_links(site_nodes, cluster_.get_site_nodes(peer), duration);
@@ -173,7 +173,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     }
     case FaultKind::cut_node_from_other_sites:
       record_node_fault("cut node from other sites", node, duration);
-      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
+      for (SiteId peer = 1; peer <= get_site_count(); ++peer) {
         if (peer != site) cut_links({&node}, cluster_.get_site_nodes(peer), duration);
       }
       return;
@@ -188,7 +188,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
     }
     case FaultKind::lose_node_packets:
       record_node_fault("lose packets of node", node, duration + 1s);
-      for (SiteId peer = 1; peer <= scenario_.get_site_count(); ++peer) {
+      for (SiteId peer = 1; peer <= get_site_count(); ++peer) {
         add_link_faults({&node}, cluster_.get_site_nodes(peer), {.retransmission_probability = 0.1},
                         /*is_one_way=*/false, duration);
       }
@@ -201,7 +201,7 @@ void FaultInjector::inject_fault(FaultKind kind, Node& node, SiteId other_site) 
       return isolate_new_leader(node);
     case FaultKind::hide_lock_loss:
       // The auditor, at the last site, is the client most likely to hold a lock at site 1.
-      if (random.draw_chance(0.7)) return hide_lock_loss(1, scenario_.get_site_count());
+      if (random.draw_chance(0.7)) return hide_lock_loss(1, get_site_count());
       return hide_lock_loss(site, other_site);
   }
 }
@@ -213,6 +213,7 @@ Node& FaultInjector::draw_node(SiteId site) {
   std::erase_if(nodes, [this](const Node* node) {
     return !node->process && cluster_.get_topology().is_removed(node->machine.address);
   });
+  if (nodes.empty()) return *cluster_.get_site_nodes(site).front();
   return *nodes[context_.random.draw_below(nodes.size())];
 }
 

@@ -29,6 +29,8 @@ class FaultInjector {
 
   // Affects `node`, its site, or their links to `other_site`.
   void inject_fault(FaultKind kind, Node& node, SiteId other_site);
+  // Retired sites count too.
+  SiteId get_site_count() const { return cluster_.get_topology().sites.size(); }
   FaultKind draw_fault_kind();
   // Injects a waiting fault just after a step of the commit protocol, at either end of the message.
   void observe_message(Network::Link link, const proto::PeerMessage& message);

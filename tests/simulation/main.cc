@@ -19,6 +19,7 @@
 #include "simulation/scripted_races.h"
 #include "simulation/simulation.h"
 #include "simulation/site_loss.h"
+#include "simulation/site_simulation.h"
 
 namespace interlock::simulation {
 namespace {
@@ -34,6 +35,7 @@ struct RunnerOptions : SimulationOptions {
   bool runs_overload = false;
   bool runs_site_loss = false;
   bool forces_recoveries = false;
+  bool retires_sites = false;
   std::vector<std::pair<std::string, std::uint64_t>> min_counts;
   bool runs_generated_transactions = false;
 };
@@ -89,6 +91,7 @@ class SeedRunner {
         : options_.runs_overload     ? run_overload_script(seed)
         : options_.runs_site_loss    ? run_site_loss(seed, options_)
         : options_.forces_recoveries ? run_recovery_simulation(seed, options_)
+        : options_.retires_sites     ? run_site_simulation(seed, options_)
         : options_.runs_generated_transactions
             ? run_generated_transactions(seed, options_.trace_level)
             : run_simulation(seed, options_);
@@ -142,6 +145,10 @@ int main(int argument_count, char** arguments) {
                        "Add the job runner, and clients that check jobs");
   application.add_flag("--online-changes", options.has_online_changes,
                        "Add online schema changes, and clients that write to their table");
+  application.add_flag("--site-changes", options.has_site_changes,
+                       "Also add sites, and retire those again");
+  application.add_flag("--site-retirements", options.retires_sites,
+                       "Add, retire and destroy any site, with clients whose rows move");
   application.add_flag("--node-changes", options.has_node_changes,
                        "Add and remove nodes under load");
   application.add_flag("--survival", options.has_survival,

@@ -40,7 +40,11 @@ void MaintenanceService::send_request(proto::GatewayRequest request) {
 
 void MaintenanceService::poll_replica() {
   const site::ReplicaStatus status = process_.get_status();
-  if (!status.is_serving || status.raft.role != raft::Role::leader) return maintenance_.reset();
+  const bool has_rows = process_.get_topology()
+                            .get_sites(kv::SiteState::active, kv::SiteState::draining)
+                            .contains(process_.machine_.address.site);
+  if (!has_rows || !status.is_serving || status.raft.role != raft::Role::leader)
+    return maintenance_.reset();
   if (!maintenance_ || term_ != status.raft.term) {
     term_ = status.raft.term;
     maintenance_.emplace(

@@ -63,7 +63,7 @@ Process::Process(Context& context, const Scenario& scenario, Network& network, M
       row_store_(machine.disk.rows, disk_environment_),
       executor_(sql::create_operation_executor(kv::get_unlimited_resources(), machine.address.site,
                                                [this] { return get_wall_time(); })),
-      views_(machine.address.site, SiteSet::from_count(scenario.get_site_count())) {
+      views_(machine.address.site, machine.cluster_file.get_sites()) {
   if (scenario.has_mirrors) {
     mirror::MirrorOptions options = scenario.mirror;
     options.own_site = machine.address.site;

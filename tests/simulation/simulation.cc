@@ -23,6 +23,7 @@
 #include "simulation/region_fault_injector.h"
 #include "simulation/schema_client.h"
 #include "simulation/sequence_clients.h"
+#include "simulation/site_clients.h"
 #include "simulation/statement_clients.h"
 #include "simulation/transaction_client.h"
 
@@ -38,7 +39,8 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   if (options.has_survival) add_survival(random, scenario);
   scenario.has_node_changes = options.has_node_changes;
   scenario.has_upgrade = options.has_upgrade;
-  scenario.has_job_runner = options.has_node_changes || options.has_integrity_clients;
+  scenario.has_job_runner =
+      options.has_node_changes || options.has_site_changes || options.has_integrity_clients;
   if (options.has_integrity_clients) {
     // Their statements take several rounds each, so they get more time and most of the CPU.
     scenario.load_duration = std::max<Duration>(scenario.load_duration, 12s);
@@ -80,6 +82,10 @@ class Simulation {
     context.trace_event("{}", format_scenario(scenario_));
     if (options.has_survival) region_faults_.emplace(context, scenario_, cluster_);
     if (options.has_node_changes) node_operator_.emplace(context, scenario_, cluster_);
+    if (options.has_site_changes) {
+      site_operator_.emplace(context, scenario_, cluster_, /*retires_founding_sites=*/false);
+      site_clients_.emplace(context, scenario_, cluster_, *site_operator_);
+    }
     if (options.has_statement_clients) statement_clients_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_catalog_clients) catalog_clients_.emplace(context, scenario_, cluster_);
@@ -155,6 +161,10 @@ class Simulation {
     if (node_operator_) {
       for (Task<>& task : node_operator_->create_tasks(end_time)) start_task(std::move(task));
     }
+    if (site_operator_) {
+      for (Task<>& task : site_operator_->create_tasks(end_time)) start_task(std::move(task));
+      for (Task<>& task : site_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     for (SqlClient& client : probe_clients_) {
       start_task(probe_availability(context_, scenario_, cluster_, client, end_time));
     }
@@ -194,6 +204,10 @@ class Simulation {
     if (integrity_clients_) {
       start_task(integrity_clients_->check_final_state());
       wait_for_tasks("unavailable: the final audit does not commit", 60s * get_slowdown());
+    }
+    if (site_clients_) {
+      start_task(site_clients_->check_final_state());
+      wait_for_tasks("unavailable: the final audits do not commit", 120s);
     }
     wait_until("diverged mirror: it is not ready, lags or has other rows than its source", 25s,
                [this] { return mirror_checker_.have_mirrors_converged(); });
@@ -285,6 +299,8 @@ class Simulation {
       std::ranges::move(integrity_clients_->draw_setup_statements(),
                         std::back_inserter(statements));
     }
+    if (site_clients_)
+      std::ranges::move(site_clients_->get_setup_statements(), std::back_inserter(statements));
     if (!limit_clients_.empty()) {
       std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
                         std::back_inserter(statements));
@@ -311,7 +327,7 @@ class Simulation {
   // One that has returned on an old disk, and knows only other removed nodes, never learns of its
   // removal. It has no leader, so the final checks must not connect to it.
   void stop_removed_nodes() {
-    for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
+    for (const SiteId site : SiteSet::from_count(cluster_.get_topology().sites.size())) {
       for (Node* node : cluster_.get_site_nodes(site)) {
         if (cluster_.get_topology().is_removed(node->machine.address)) cluster_.stop_node(*node);
       }
@@ -322,7 +338,7 @@ class Simulation {
     const std::string query =
         "SELECT active_transactions, prepared_transactions, locks FROM interlock_sites";
     const Row idle_row = {"0", "0", "0"};
-    const std::vector<Row> expected(scenario_.get_site_count(), idle_row);
+    const std::vector<Row> expected(cluster_.get_topology().get_sites().size(), idle_row);
     while (true) {
       const Response response = co_await administrator_.execute_query(query);
       if (response.is_success() && response.results.at(0).rows == expected) break;
@@ -355,6 +371,8 @@ class Simulation {
   std::optional<SequenceClients> sequence_clients_;
   std::optional<IntegrityClients> integrity_clients_;
   std::optional<NodeOperator> node_operator_;
+  std::optional<SiteOperator> site_operator_;
+  std::optional<SiteClients> site_clients_;
   std::optional<RegionFaultInjector> region_faults_;
   std::vector<Task<>> tasks_;
 };

@@ -23,6 +23,7 @@ struct SimulationOptions {
   bool has_mirrors = false;            // So does mirroring the tables.
   bool has_upgrade = false;
   bool has_node_changes = false;
+  bool has_site_changes = false;
   bool has_survival = false;
   bool skips_invariants = false;  // Lets a defect reach the checks of the clients' history.
 };

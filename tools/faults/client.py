@@ -30,10 +30,19 @@ class Target:
     table_prefix: str
     start_time: float
     features: tuple[str, ...] = ()  # A subset of FEATURES.
+    # If so, one more value of the column `site` has tables whose site column is `host`.
+    has_moving_rows: bool = False
 
     @property
     def sites(self) -> range:
         return range(1, len(self.endpoints) + 1)
+
+    @property
+    def row_sites(self) -> range:
+        return range(1, len(self.endpoints) + 1 + self.has_moving_rows)
+
+    def get_table_name(self, kind: str, site: int) -> str:
+        return f"{self.table_prefix}_{'' if site in self.sites else 'moving_'}{kind}"
 
     def connect(self, site: int, first_node_index: int = 0) -> Connection:
         endpoints = self.endpoints[site - 1]
@@ -84,12 +93,12 @@ class Client:
 
     def _draw_site(self) -> int:
         is_local = self._random.random() < 0.4
-        return self._home_site if is_local else self._random.choice(self._target.sites)
+        return self._home_site if is_local else self._random.choice(self._target.row_sites)
 
     def _draw_operations(self, number: int) -> list[Operation]:
         draw = self._random
         site, group = self._draw_site(), self._draw_group()
-        ledger_site = site % len(self._target.sites) + 1
+        ledger_site = site % len(self._target.row_sites) + 1
         shape = draw.random()
         if shape < 0.25:
             operations = [Operation("take", site, group, value=draw.randint(1, 3)),
@@ -112,8 +121,8 @@ class Client:
         return operations
 
     def _build_statement(self, operation: Operation, allows_guard: bool) -> str:
-        lists, stocks = f"{self._target.table_prefix}_lists", f"{self._target.table_prefix}_stocks"
         site, group, row, value = *operation.list_key, operation.value
+        lists, stocks = (self._target.get_table_name(kind, site) for kind in ("lists", "stocks"))
         in_group = f"WHERE site = {site} AND group_id = {group}"
         is_variant = self._random.random() < 0.3
         match operation.kind:

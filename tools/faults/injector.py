@@ -20,7 +20,8 @@ def list_endpoints(cluster: LocalCluster) -> list[list[str]]:
 
 
 def export_credentials(cluster: LocalCluster) -> None:
-    os.environ.update({name: value for name, value in cluster.get_environment().items()
+    environment = cluster.get_environment(cluster.sites[0])
+    os.environ.update({name: value for name, value in environment.items()
                        if name in ("PGUSER", "PGPASSWORD", "PGDATABASE")})
 
 

@@ -20,24 +20,34 @@ LEFTOVER_TIMEOUT_SECONDS = 30
 STATUS_BATCH_SIZE = 100
 
 
-def create_target(endpoints: list[list[str]], features: tuple[str, ...]) -> Target:
-    """Creates the tables for one run."""
-    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time(), features)
-    storage = "site_column = 'site'" + (", mirrored = true" if "mirrors" in features else "")
-    lists, stocks = f"{target.table_prefix}_lists", f"{target.table_prefix}_stocks"
+def create_tables(target: Target, sites: range) -> None:
+    is_moving = sites[0] not in target.sites
+    storage = (f"site_column = '{'host' if is_moving else 'site'}'"
+               + (", mirrored = true" if "mirrors" in target.features else ""))
+    host = "host integer NOT NULL DEFAULT interlock_home_site(), " if is_moving else ""
+    lists, stocks = (target.get_table_name(kind, sites[0]) for kind in ("lists", "stocks"))
     stock_rows = ", ".join(f"({site}, {group}, {get_capacity(site, group)})"
-                           for site in target.sites for group in range(GROUP_COUNT))
+                           for site in sites for group in range(GROUP_COUNT))
     with contextlib.closing(target.connect(1)) as connection:
         for statement in (
                 f"CREATE TABLE {lists} (site integer, group_id integer, id integer, "
-                "indexed_group_id integer, elements text, PRIMARY KEY (site, group_id, id)) "
+                f"indexed_group_id integer, elements text, {host}PRIMARY KEY (site, group_id, id)) "
                 f"WITH ({storage})",
                 f"CREATE INDEX IF NOT EXISTS {lists}_index ON {lists} (indexed_group_id)",
-                f"CREATE TABLE {stocks} (site integer, group_id integer, "
-                "available integer CHECK (available >= 0), PRIMARY KEY (site, group_id)) "
-                f"WITH ({storage})",
+                f"CREATE TABLE {stocks} (site integer, group_id integer, available integer "
+                f"CHECK (available >= 0), {host}PRIMARY KEY (site, group_id)) WITH ({storage})",
                 f"INSERT INTO {stocks} VALUES {stock_rows}"):
             connection.fetch_rows(statement)
+
+
+def create_target(endpoints: list[list[str]], features: tuple[str, ...],
+                  has_moving_rows: bool = False) -> Target:
+    """Creates the tables for one run."""
+    target = Target(endpoints, f"history_{uuid.uuid4().hex[:8]}", get_time(), features,
+                    has_moving_rows)
+    create_tables(target, target.sites)
+    if has_moving_rows:
+        create_tables(target, target.row_sites[-1:])
     return target
 
 
@@ -98,15 +108,16 @@ def read_final_state(target: Target) -> FinalState:
     """Requires that all clients have stopped and that every site serves."""
     with contextlib.closing(target.connect(1)) as connection:
         leftovers = wait_for_quiescence(connection, target.sites)
-        lists = connection.fetch_rows(
-            f"SELECT site, group_id, id, elements FROM {target.table_prefix}_lists")
-        stocks = connection.fetch_rows(f"SELECT * FROM {target.table_prefix}_stocks")
+        lists, stocks = (
+            [row for table in {target.get_table_name(kind, site) for site in target.row_sites}
+             for row in connection.fetch_rows(f"SELECT site, group_id, {columns} FROM {table}")]
+            for kind, columns in (("lists", "id, elements"), ("stocks", "available")))
     return FinalState(
         get_time(),
         [(int(str(site)), int(str(group)), int(str(row)), parse_elements(text))
          for site, group, row, text in lists],
         [(int(str(site)), int(str(group)), int(str(stock))) for site, group, stock in stocks],
-        leftovers, initial_stock_count=len(target.sites) * GROUP_COUNT)
+        leftovers, initial_stock_count=len(target.row_sites) * GROUP_COUNT)
 
 
 def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:

@@ -157,19 +157,19 @@ bool is_same_position(const proto::LogPosition& left, const proto::LogPosition& 
 
 }  // namespace
 
-std::uint32_t open_archive_manifest(const fs::path& directory, SiteId site_count) {
+std::uint32_t open_archive_manifest(const fs::path& directory, SiteId founding_site_count) {
   std::optional<Manifest> manifest = read_archive_manifest(directory);
   if (!manifest) {
-    manifest = {generate_reader_id(), site_count};
+    manifest = {generate_reader_id(), founding_site_count};
     const nlohmann::ordered_json json = {{"format_version", archive_format_version},
                                          {"reader_id", manifest->reader_id},
                                          {"site_count", manifest->site_count}};
     storage::replace_file(directory / archive_manifest_name, json.dump(2) + "\n");
   }
-  if (manifest->site_count != site_count) {
+  if (manifest->site_count != founding_site_count) {
     throw_error(error_code::object_not_in_prerequisite_state,
                 "the archive \"{}\" is of another cluster: it has {} sites, and this one has {}",
-                directory.native(), manifest->site_count, site_count);
+                directory.native(), manifest->site_count, founding_site_count);
   }
   return manifest->reader_id;
 }

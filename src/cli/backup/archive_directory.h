@@ -16,7 +16,8 @@ namespace interlock::cli {
 using PagePredicate = absl::FunctionRef<bool(const proto::LogPage&)>;
 
 // Returns the id under which the sites know this archive. Creates the manifest if it is missing.
-std::uint32_t open_archive_manifest(const std::filesystem::path& directory, SiteId site_count);
+std::uint32_t open_archive_manifest(const std::filesystem::path& directory,
+                                    SiteId founding_site_count);
 
 // Visits the pages of `site` in order, until `visitor` returns false. It starts with the newest
 // file whose first page satisfies `can_start_at`, or else with the oldest. A page that an

@@ -1,5 +1,6 @@
 #include "cli/backup/backup_directory.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <boost/endian/buffers.hpp>
@@ -7,6 +8,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "base/serialization.h"
 #include "cli/backup/manifest_fields.h"
 #include "storage/io/checksummed_message.h"
 
@@ -16,13 +18,18 @@ namespace {
 using PageSize = boost::endian::little_uint32_buf_t;
 
 constexpr std::uint32_t backup_format_version = 1;
+constexpr std::uint32_t topology_backup_format_version = 2;  // Once the sites have changed.
 constexpr const char* manifest_name = "manifest.json";
 
 }  // namespace
 
 void write_manifest(const std::filesystem::path& directory,
-                    const std::vector<SiteFileSummary>& sites) {
+                    const std::vector<SiteFileSummary>& sites, const kv::Topology& topology) {
   nlohmann::ordered_json manifest = {{"format_version", backup_format_version}};
+  if (!topology.has_founding_sites()) {
+    manifest["format_version"] = topology_backup_format_version;
+    manifest["topology"] = absl::Base64Escape(serialize_message(kv::encode_topology(topology, 0)));
+  }
   for (const SiteFileSummary& site : sites) {
     manifest["sites"].push_back({{"byte_count", site.byte_count}, {"crc32", site.checksum}});
   }
@@ -38,10 +45,11 @@ std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& director
   }
   try {
     const auto manifest = nlohmann::json::parse(storage::read_file(path));
-    if (manifest.at("format_version") != backup_format_version) {
+    if (manifest.at("format_version") != backup_format_version &&
+        manifest.at("format_version") != topology_backup_format_version) {
       throw_error(error_code::feature_not_supported,
-                  "\"{}\" has format_version={}, but this build reads only {}", path.native(),
-                  manifest.at("format_version").dump(), backup_format_version);
+                  "\"{}\" has format_version={}, but this build reads only up to {}", path.native(),
+                  manifest.at("format_version").dump(), topology_backup_format_version);
     }
     std::vector<SiteFileSummary> sites;
     for (const auto& site : manifest.at("sites")) {
@@ -52,6 +60,20 @@ std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& director
   } catch (const nlohmann::json::exception& error) {
     throw_error(error_code::data_corrupted, "\"{}\" is malformed: {}", path.native(), error.what());
   }
+}
+
+kv::Topology read_backup_topology(const std::filesystem::path& directory) {
+  const std::size_t site_count = read_manifest(directory).size();
+  const auto manifest = nlohmann::json::parse(storage::read_file(directory / manifest_name));
+  if (manifest.at("format_version") == backup_format_version)
+    return kv::Topology::make_founding(std::vector<NodeId>(site_count, 1));
+  if (std::string bytes; manifest.contains("topology") && manifest["topology"].is_string() &&
+                         absl::Base64Unescape(manifest["topology"].get<std::string>(), &bytes)) {
+    kv::Topology topology = kv::decode_topology(kv::parse_topology(bytes));
+    if (topology.sites.size() == site_count) return topology;
+  }
+  throw_error(error_code::data_corrupted, "\"{}\" has no valid topology",
+              (directory / manifest_name).native());
 }
 
 std::filesystem::path get_site_file_path(const std::filesystem::path& directory, SiteId site) {

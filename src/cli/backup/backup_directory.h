@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "kv/topology.h"
 #include "proto/records.pb.h"
 #include "storage/io/file.h"
 
@@ -19,9 +20,12 @@ struct SiteFileSummary {
   bool operator==(const SiteFileSummary&) const = default;
 };
 
-// The manifest is written last, so it also marks the backup as complete.
+// The manifest is written last, so it also marks the backup as complete. `sites` is by site, and
+// only Topology::get_data_sites() have a file.
 void write_manifest(const std::filesystem::path& directory,
-                    const std::vector<SiteFileSummary>& sites);
+                    const std::vector<SiteFileSummary>& sites, const kv::Topology& topology);
+// Only the sites of the result are meaningful, and not their nodes.
+kv::Topology read_backup_topology(const std::filesystem::path& directory);
 std::vector<SiteFileSummary> read_manifest(const std::filesystem::path& directory);
 
 std::filesystem::path get_site_file_path(const std::filesystem::path& directory, SiteId site);

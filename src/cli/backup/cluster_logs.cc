@@ -51,7 +51,11 @@ ClusterLogs::ClusterLogs(const ClusterEndpoints& endpoints,
       histories_(std::move(histories)),
       archive_directory_(std::move(archive_directory)),
       oldest_positions_(histories_.size()) {
-  if (archive_directory_ && !std::filesystem::is_directory(*archive_directory_ / "site1")) {
+  const auto is_archived = [&](SiteId site) {
+    return std::filesystem::is_directory(*archive_directory_ / fmt::format("site{}", site));
+  };
+  if (archive_directory_ &&
+      std::ranges::none_of(SiteSet::from_count(histories_.size()), is_archived)) {
     throw_error(error_code::invalid_parameter_value, "\"{}\" is not an archive",
                 archive_directory_->native());
   }

@@ -43,14 +43,14 @@ bool is_recovery_finished(const SiteHistories& histories, SiteId site) {
                                          get_home_term(TransactionId{id}) < point.recovery_term());
   };
   return !recovered.is_recovering() && std::ranges::all_of(histories, [&](const auto& history) {
-    return (history->heard_sites() & txn::get_site_bit(site)) != 0 &&
-           std::ranges::none_of(history->prepared_ids(), is_in_doubt);
+    return !history || ((history->heard_sites() & txn::get_site_bit(site)) != 0 &&
+                        std::ranges::none_of(history->prepared_ids(), is_in_doubt));
   });
 }
 
 SiteHistories wait_for_recovery(const ClusterEndpoints& endpoints,
                                 const LossReportOptions& options) {
-  SiteHistories histories(options.site_count);
+  SiteHistories histories(options.sites.get_max());
   for (;; std::this_thread::sleep_for(recovery_poll_interval)) {
     options.check_progress();
     try {
@@ -61,8 +61,8 @@ SiteHistories wait_for_recovery(const ClusterEndpoints& endpoints,
                     "cluster version 5 became active",
                     site);
       }
-      run_in_parallel(histories.size(), [&](std::size_t index) {
-        histories[index] = read_site_history(endpoints, index + 1, history_timeout);
+      run_at_sites(options.sites, [&](SiteId site, const std::stop_token&) {
+        histories[site - 1] = read_site_history(endpoints, site, history_timeout);
       });
     } catch (const Error& error) {
       if (!is_transient_error(error)) throw;
@@ -82,10 +82,11 @@ class LossReport {
         options_(options),
         histories_(histories),
         logs_(endpoints, histories, options.archive_directory) {
-    run_in_parallel(options.site_count, [&](std::size_t index) { find_transactions(index + 1); });
+    run_at_sites(options.sites,
+                 [&](SiteId site, const std::stop_token&) { find_transactions(site); });
     for (const SiteId site : options.recovered_sites) find_forgotten_prepares(site);
     if (transactions_.empty()) return;
-    run_in_parallel(options.site_count, [&](std::size_t index) { collect_writes(index + 1); });
+    run_at_sites(options.sites, [&](SiteId site, const std::stop_token&) { collect_writes(site); });
   }
 
   void print_transactions() const {
@@ -175,7 +176,8 @@ class LossReport {
     for (const std::uint64_t id : point.prepared_ids()) {
       if (std::ranges::binary_search(point.known_commits().transaction_ids(), id)) continue;
       const SiteId home_site = get_home_site(TransactionId{id});
-      if (SiteClient(endpoints_, home_site, {}, status_timeout)
+      if (!options_.sites.contains(home_site) ||
+          SiteClient(endpoints_, home_site, {}, status_timeout)
               .call_site(kv::site_call::get_transaction_status, std::to_string(id))
               .empty())
         add_transaction(TransactionId{id}, site, false);
@@ -226,7 +228,7 @@ class LossReport {
 
 void print_loss_report(const ClusterEndpoints& endpoints, const LossReportOptions& options) {
   for (const SiteId site : options.recovered_sites) {
-    if (site < 1 || site > options.site_count)
+    if (!options.sites.contains(site))
       throw_error(error_code::invalid_parameter_value, "site {} does not exist", site);
   }
   const SiteHistories histories = wait_for_recovery(endpoints, options);

@@ -16,7 +16,7 @@ namespace interlock::cli {
 using PreparedWrites = absl::btree_map<SiteId, absl::btree_map<TransactionId, std::string>>;
 
 struct LossReportOptions {
-  SiteId site_count = 0;
+  SiteSet sites;
   absl::btree_set<SiteId> recovered_sites;
   std::optional<std::filesystem::path> archive_directory;
   PreparedWrites restored_prepares;  // A backup may be the only file that has them.

@@ -246,10 +246,10 @@ std::string format_recovery_time(WallTime time) {
 }
 
 RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directory,
-                                    SiteId site_count, WallTime time) {
+                                    SiteSet site_ids, WallTime time) {
   std::vector<SiteSearch> sites;
-  for (SiteId site = 1; site <= site_count; ++site)
-    sites.emplace_back(archive_directory, site, time);
+  const std::vector<SiteId> ids(site_ids.begin(), site_ids.end());
+  for (const SiteId site : ids) sites.emplace_back(archive_directory, site, time);
   const auto search_sites = [&](auto step, auto... arguments) {
     std::vector<decltype((sites[0].*step)(arguments...))> results(sites.size());
     run_in_parallel(sites.size(), [&](std::size_t index) {
@@ -259,10 +259,10 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
   };
 
   RecoveryTarget target{archive_directory};
-  target.backward_clock_steps = search_sites(&SiteSearch::read_clock_history);
+  const std::vector<Duration> clock_steps = search_sites(&SiteSearch::read_clock_history);
   const std::vector<Event> closings = search_sites(&SiteSearch::find_closing);
   const auto earliest = std::ranges::min_element(closings, {}, &Event::earliest_time);
-  const std::size_t earliest_site = earliest - closings.begin() + 1;
+  const SiteId earliest_site = ids[earliest - closings.begin()];
   if (earliest->earliest_time == WallTime()) {
     throw_error(error_code::invalid_parameter_value,
                 "the archive \"{}\" has no state of site {} with a known time",
@@ -280,9 +280,14 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
       &SiteSearch::limit_timestamp, std::ranges::max(closings, {}, &Event::timestamp).timestamp);
   const auto lowest_limit = std::ranges::min_element(limits);
   target.timestamp = *lowest_limit;
-  if (time == WallTime::max()) target.shortest_site = SiteId(lowest_limit - limits.begin() + 1);
+  if (time == WallTime::max()) target.shortest_site = ids[lowest_limit - limits.begin()];
   target.time = std::ranges::min(search_sites(&SiteSearch::find_complete_time, target.timestamp));
-  for (const SiteSearch& site : sites) target.history_ids.push_back(site.get_history_id());
+  target.history_ids.resize(ids.back());
+  target.backward_clock_steps.resize(ids.back());
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    target.history_ids[ids[index] - 1] = sites[index].get_history_id();
+    target.backward_clock_steps[ids[index] - 1] = clock_steps[index];
+  }
   return target;
 }
 

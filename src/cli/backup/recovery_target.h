@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/id_set.h"
 #include "base/time.h"
 
 // Translates a time of day into the timestamp to which an archive is replayed. Failures are thrown
@@ -17,7 +17,7 @@ struct RecoveryTarget {
   std::filesystem::path archive_directory;
   LogicalTime timestamp;
   WallTime time;  // Those include every transaction that had committed by then.
-  std::vector<std::uint32_t> history_ids;  // Of each site's archive, or 0 if it names none.
+  std::vector<std::uint32_t> history_ids;  // By site: that of its archive, or 0 if it names none.
   SiteId shortest_site = 0;  // For "latest": the site whose archive ends at `timestamp`.
   // For each site: how far its clock went back across the requested time.
   std::vector<Duration> backward_clock_steps;
@@ -30,6 +30,6 @@ std::string format_recovery_time(WallTime time);
 // Returns the last consistent state without a transaction that committed after `time`. Unless that
 // is WallTime::max(), the archive of every site must reach it.
 RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directory,
-                                    SiteId site_count, WallTime time);
+                                    SiteSet site_ids, WallTime time);
 
 }  // namespace interlock::cli

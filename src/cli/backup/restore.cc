@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/backup/archive_directory.h"
 #include "cli/backup/backup_directory.h"
+#include "cli/backup/restored_topology.h"
 #include "cli/common/parallel.h"
 #include "proto/storage.pb.h"
 #include "site/lineage_guard.h"
@@ -19,13 +20,11 @@
 namespace interlock::cli {
 namespace {
 
-void visit_chunks(const std::filesystem::path& backup_directory, SiteId site_count, SiteId site,
+void visit_chunks(const std::filesystem::path& backup_directory, SiteId site,
                   const storage::ChunkConsumer& consume_chunk) {
   const std::vector<SiteFileSummary> manifest = read_manifest(backup_directory);
-  if (manifest.size() != site_count) {
-    throw_error(error_code::invalid_parameter_value,
-                "the backup has {} sites, but the cluster has {}", manifest.size(), site_count);
-  }
+  if (!read_backup_topology(backup_directory).get_data_sites().contains(site))
+    throw_error(error_code::invalid_parameter_value, "the backup has no site {}", site);
   SiteFile file(backup_directory, site, O_RDONLY);
   while (std::optional<proto::BackupPage> page = file.read_page()) {
     for (std::string& chunk : *page->mutable_chunks()) consume_chunk(std::move(chunk));
@@ -39,10 +38,10 @@ void visit_chunks(const std::filesystem::path& backup_directory, SiteId site_cou
 }
 
 void verify_site(
-    const std::filesystem::path& backup_directory, SiteId site_count, SiteId site,
+    const std::filesystem::path& backup_directory, SiteId site,
     const storage::ChunkConsumer& consume_chunk = [](const std::string&) {}) {
   try {
-    visit_chunks(backup_directory, site_count, site, consume_chunk);
+    visit_chunks(backup_directory, site, consume_chunk);
   } catch (const storage::StorageError& error) {
     throw_error(error.code, "cannot read the backup: {}", error.cause);
   }
@@ -52,9 +51,9 @@ void install_backup(const std::filesystem::path& backup_directory, const node::N
                     storage::InitialSnapshot&& snapshot) {
   const storage::NodeIdentity identity = node::make_identity(options);
   const SiteId site = options.address.site;
-  verify_site(backup_directory, identity.site_count, site);
+  verify_site(backup_directory, site);
   snapshot.read_chunks = [&](const storage::ChunkConsumer& consume_chunk) {
-    visit_chunks(backup_directory, identity.site_count, site, consume_chunk);
+    visit_chunks(backup_directory, site, consume_chunk);
   };
   try {
     storage::initialize_data_directory(options.data_directory, identity, std::move(snapshot));
@@ -80,22 +79,23 @@ std::uint64_t count_later_commits(const RecoveryTarget& target, SiteId site) {
 }
 
 // `description` completes the sentence "... discards".
-void print_discarded_commits(std::string_view description, SiteId site_count) {
+void print_discarded_commits(std::string_view description, SiteSet sites) {
   fmt::print("Restoring the whole cluster discards {}.\n", description);
-  if (site_count == 1) return;
+  if (sites.size() == 1) return;
   fmt::print(
       "If only some sites are lost, `interlock restore-site` (or `interlock local restore-site`) "
       "rebuilds those, and the others keep all their rows.\n");
 }
 
-std::string describe_later_commits(const RecoveryTarget& target, SiteId site_count) {
-  std::vector<std::uint64_t> commit_counts(site_count);
-  run_in_parallel(site_count, [&](std::size_t index) {
-    commit_counts[index] = count_later_commits(target, index + 1);
+std::string describe_later_commits(const RecoveryTarget& target, SiteSet sites) {
+  std::vector<std::uint64_t> commit_counts(sites.get_max());
+  run_at_sites(sites, [&](SiteId site, const std::stop_token&) {
+    commit_counts[site - 1] = count_later_commits(target, site);
   });
   std::string text = "every later transaction, at all sites. The archive has";
-  for (SiteId site = 1; site <= site_count; ++site)
-    text += fmt::format("{} {} of site {}", site == 1 ? "" : ",", commit_counts[site - 1], site);
+  for (const SiteId site : sites)
+    text += fmt::format("{} {} of site {}", site == sites.get_min() ? "" : ",",
+                        commit_counts[site - 1], site);
   return text + ", and the sites' disks may have more";
 }
 
@@ -112,10 +112,9 @@ std::uint64_t read_backup_fingerprint(const std::filesystem::path& backup_direct
   return checksum.checksum();
 }
 
-kv::Checkpoint read_backup_checkpoint(const std::filesystem::path& backup_directory,
-                                      SiteId site_count, SiteId site) {
+kv::Checkpoint read_backup_checkpoint(const std::filesystem::path& backup_directory, SiteId site) {
   std::string encoded;
-  verify_site(backup_directory, site_count, site, [&](const std::string& encoded_chunk) {
+  verify_site(backup_directory, site, [&](const std::string& encoded_chunk) {
     proto::SnapshotFileChunk chunk;
     storage::decode_checksummed(encoded_chunk, "a chunk of the backup", chunk);
     if (chunk.file_name() == storage::manifest_name) encoded += chunk.data();
@@ -125,27 +124,27 @@ kv::Checkpoint read_backup_checkpoint(const std::filesystem::path& backup_direct
   return {manifest.index(), manifest.term(), manifest.state()};
 }
 
-void verify_backup(const std::filesystem::path& backup_directory, SiteId site_count) {
-  run_in_parallel(site_count,
-                  [&](std::size_t index) { verify_site(backup_directory, site_count, index + 1); });
+void verify_backup(const std::filesystem::path& backup_directory) {
+  run_at_sites(read_backup_topology(backup_directory).get_data_sites(),
+               [&](SiteId site, const std::stop_token&) { verify_site(backup_directory, site); });
 }
 
-std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteId site_count) const {
+std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteSet sites) const {
   if (!archive_directory) {
-    print_discarded_commits("every transaction after the backup, at all sites", site_count);
+    print_discarded_commits("every transaction after the backup, at all sites", sites);
     return std::nullopt;
   }
   const WallTime requested_time = parse_recovery_time(time);
-  RecoveryTarget target = find_recovery_target(*archive_directory, site_count, requested_time);
+  RecoveryTarget target = find_recovery_target(*archive_directory, sites, requested_time);
   fmt::print("Restoring the state of {}.\n", format_recovery_time(target.time));
-  print_discarded_commits(describe_later_commits(target, site_count), site_count);
+  print_discarded_commits(describe_later_commits(target, sites), sites);
   if (requested_time != WallTime::max() && requested_time > target.time + 1s) {
     fmt::print(stderr,
                "warning: that is {} s before --to-time. The archive has no later state that is "
                "consistent and certain to lack all commits after --to-time.\n",
                (requested_time - target.time) / 1s);
   }
-  for (SiteId site = 1; site <= site_count; ++site) {
+  for (const SiteId site : sites) {
     if (const Duration step = target.backward_clock_steps[site - 1]; step >= 1s) {
       fmt::print(stderr,
                  "warning: the clock of site {} went back by {} s, from after --to-time to before "
@@ -158,6 +157,7 @@ std::optional<RecoveryTarget> RecoveryOptions::find_target(SiteId site_count) co
 
 void restore_node(const std::filesystem::path& backup_directory, const node::NodeOptions& options,
                   const std::optional<RecoveryTarget>& target) {
+  check_backup_sites(backup_directory, options.config.topology);
   // Nodes that were restored to different times must refuse each other.
   const std::uint64_t fingerprint =
       read_backup_fingerprint(backup_directory) ^ (target ? target->timestamp.get_value() << 2 : 0);
@@ -165,6 +165,7 @@ void restore_node(const std::filesystem::path& backup_directory, const node::Nod
     kv::Checkpoint checkpoint =
         target ? replay_archive(*target, options.address.site, rows, wait_for_flush)
                : rows.get_checkpoint();
+    if (target) check_replayed_sites(rows, options.config.topology);
     checkpoint.state = site::reset_lineage(checkpoint.state, fingerprint);
     return checkpoint;
   };

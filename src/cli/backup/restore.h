@@ -10,12 +10,11 @@
 
 namespace interlock::cli {
 
-// Throws Error unless `backup_directory` is a complete and intact backup of `site_count` sites.
-void verify_backup(const std::filesystem::path& backup_directory, SiteId site_count);
+// Throws Error unless `backup_directory` is a complete and intact backup.
+void verify_backup(const std::filesystem::path& backup_directory);
 
 // As verify_backup(), for the file of `site`. Returns its checkpoint.
-kv::Checkpoint read_backup_checkpoint(const std::filesystem::path& backup_directory,
-                                      SiteId site_count, SiteId site);
+kv::Checkpoint read_backup_checkpoint(const std::filesystem::path& backup_directory, SiteId site);
 std::uint64_t read_backup_fingerprint(const std::filesystem::path& backup_directory);
 
 // As node::initialize_data_directory(), but the node starts with its site's part of the backup, or
@@ -36,7 +35,7 @@ void restore_planned_node(const RestoreSources& sources, const proto::RestorePla
 // The options --archive and --to-time.
 struct RecoveryOptions {
   // Prints the target that they select, if any, and what the restore discards. Throws Error.
-  std::optional<RecoveryTarget> find_target(SiteId site_count) const;
+  std::optional<RecoveryTarget> find_target(SiteSet sites) const;
 
   std::optional<std::string> archive_directory;
   std::string time;

@@ -47,10 +47,15 @@ RestorePlanner::RestorePlanner(const node::ClusterConfig& config, const ClusterE
       endpoints_(endpoints),
       sources_(std::move(sources)),
       lost_sites_(std::move(lost_sites)),
-      site_count_(config.topology.sites.size()),
-      histories_(site_count_) {
-  for (const SiteId site : lost_sites_) config.topology.get_site(site);
-  if (lost_sites_.size() == site_count_) {
+      sites_(config.topology.get_data_sites()),
+      histories_(sites_.get_max()) {
+  for (const SiteId site : lost_sites_) {
+    const kv::SiteState state = config.topology.get_site(site).state;
+    if (state == kv::SiteState::active || state == kv::SiteState::draining) continue;
+    throw_error(error_code::feature_not_supported, "site {} is {}, so it cannot be restored", site,
+                kv::get_state_name(state));
+  }
+  if (lost_sites_.size() == sites_.size()) {
     throw Error(error_code::invalid_parameter_value,
                 "--site names every site, so none would keep its rows. Restore the whole cluster "
                 "with `interlock restore` or `interlock local up --restore`");
@@ -79,8 +84,8 @@ void RestorePlanner::check_sites_are_down() {
                                               health.address.site, health.address.node));
   }
   const TimePoint deadline = net::read_clock() + silence_wait;
-  run_in_parallel(site_count_, [&](std::size_t index) {
-    const SiteId site = index + 1;
+  run_at_sites(sites_, [&](SiteId site, const std::stop_token&) {
+    const std::size_t index = site - 1;
     if (lost_sites_.contains(site)) return;
     for (;; std::this_thread::sleep_for(silence_poll_interval)) {
       try {
@@ -105,7 +110,7 @@ void RestorePlanner::check_sites_are_down() {
 
 // The voters of a restored site are those of the cluster file.
 void RestorePlanner::check_config_epoch() const {
-  run_in_parallel(site_count_, [&](std::size_t index) {
+  run_in_parallel(histories_.size(), [&](std::size_t index) {
     if (!histories_[index]) return;
     std::string row;
     absl::Base64Unescape(SiteClient(endpoints_, index + 1, {}, survivor_timeout)
@@ -139,8 +144,7 @@ void RestorePlanner::check_backup_origin(SiteId site, const proto::SiteLineage& 
 }
 
 void RestorePlanner::plan_site(SiteId site) {
-  const kv::Checkpoint backup =
-      read_backup_checkpoint(sources_.backup_directory, site_count_, site);
+  const kv::Checkpoint backup = read_backup_checkpoint(sources_.backup_directory, site);
   proto::SiteState state;
   if (!parse_message(backup.state, state))
     throw Error(error_code::data_corrupted, "the backup's checkpoint is malformed");
@@ -210,11 +214,11 @@ void RestorePlanner::find_known_commits() {
     if (!is_committed) aborted_ids.insert(id);
     commits[id] = std::max<LogicalTime>(commits[id], record.timestamp());
   };
-  run_in_parallel(site_count_, [&](std::size_t index) {
-    logs_->visit_entries(index + 1, [&](const LoggedEntry& entry) {
+  run_at_sites(sites_, [&](SiteId site, const std::stop_token&) {
+    logs_->visit_entries(site, [&](const LoggedEntry& entry) {
       if (entry.is_lost ||
           entry.position.index() >
-              site::find_surviving_index(plan_.notices(), index + 1, entry.position.term()))
+              site::find_surviving_index(plan_.notices(), site, entry.position.term()))
         return;
       for (const proto::Record& record : entry.payload.records()) {
         if (record.has_commit()) add_outcome(record.commit(), true);
@@ -241,8 +245,8 @@ const proto::RestorePlan& RestorePlanner::fence_sites() {
   for (const auto& [site, site_id] : site_ids_) {
     const std::string fence = absl::Base64Escape(
         serialize_message(site::add_fence(plan_, site, site_id, node::generate_seed())));
-    std::vector<LogicalTime> clocks(site_count_);
-    run_in_parallel(site_count_, [&](std::size_t index) {
+    std::vector<LogicalTime> clocks(histories_.size());
+    run_in_parallel(histories_.size(), [&](std::size_t index) {
       if (!histories_[index]) return;
       clocks[index] = std::stoull(SiteClient(endpoints_, index + 1, {}, fence_timeout)
                                       .call_site(kv::site_call::fence_site, fence));

@@ -40,7 +40,7 @@ class RestorePlanner {
   const ClusterEndpoints& endpoints_;
   const RestoreSources sources_;
   const absl::btree_set<SiteId> lost_sites_;
-  const SiteId site_count_;
+  const SiteSet sites_;
   std::vector<std::optional<proto::SiteHistory>> histories_;  // Of the surviving sites.
   absl::btree_map<SiteId, std::uint64_t> site_ids_;           // Of the lost sites.
   PreparedWrites prepared_writes_;

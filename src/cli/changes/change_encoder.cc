@@ -222,12 +222,14 @@ void ChangeEncoder::append_row_changes(const kv::CommitStamp& stamp, const SiteC
     }
     const KeySpaceUse& use = *found;
     if (!(kind == kv::WriteKind::put ? use.has_upserts : use.has_deletes)) return;
-    if (use.encoder->get_table().is_replicated && site.site != replicated_table_site) return;
+    const bool is_replicated = use.encoder->get_table().is_replicated;
+    if (is_replicated && site.site != copy_site_) return;
+    const SiteId shown_site = is_replicated ? replicated_table_site : site.site;
     start_change(stamp);
     if (kind == kv::WriteKind::put) {
-      use.encoder->append_upsert(output_, site.site, *use.key_index, write);
+      use.encoder->append_upsert(output_, shown_site, *use.key_index, write);
     } else {
-      use.encoder->append_delete(output_, site.site, *use.key_index, write);
+      use.encoder->append_delete(output_, shown_site, *use.key_index, write);
     }
   });
   for (const SiteChanges::Addition& addition : site.additions) {

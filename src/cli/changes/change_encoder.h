@@ -43,6 +43,8 @@ class ChangeEncoder {
   // Follows the catalog as start_line() does, with the same errors, and prints nothing.
   void skip_transaction(const CommittedTransaction& transaction);
   // Ends the line with `cursor`, or adds a line with only that.
+  // The changes of replicated tables are taken from the log of `site`.
+  void set_copy_site(SiteId site) { copy_site_ = site; }
   void finish_line(std::string_view cursor);
   void flush_output();
 
@@ -66,6 +68,7 @@ class ChangeEncoder {
                           kv::WriteKind kind);
 
   const std::function<void(std::string_view)> write_output_;
+  SiteId copy_site_ = 1;
   std::string output_;
   bool has_open_line_ = false;
   std::uint64_t catalog_version_ = 0;

@@ -18,6 +18,7 @@
 #include "cli/common/parallel.h"
 #include "net/event_loop.h"
 #include "site/log_page.h"
+#include "site/replicated_state.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 
@@ -30,6 +31,7 @@ constexpr Duration idle_cursor_interval = 10s;
 // A consumer stores a cursor some time after it is printed, so the sites keep the log for the
 // cursors of this long.
 constexpr Duration consumer_delay = 1min;
+constexpr Duration release_delay = 10s;  // Likewise, for a site whose removal waits for it.
 constexpr int max_scan_count = 20;
 constexpr Duration progress_interval = 250ms;
 constexpr Duration stall_report_interval = 30s;
@@ -41,11 +43,39 @@ void write_stdout(std::string_view text) {
   }
 }
 
-proto::ChangeCursor parse_cursor(const std::string& text, SiteId site_count) {
+SiteSet get_row_sites(const kv::Topology& topology) {
+  return topology.get_sites(kv::SiteState::active, kv::SiteState::draining);
+}
+
+// Returns the sites with rows after `writes`, if those change the topology.
+std::optional<SiteSet> find_written_sites(std::string_view writes) {
+  std::optional<SiteSet> sites;
+  kv::visit_writes(writes, [&](const kv::Write& write) {
+    if (write.key == kv::topology_key)
+      sites = get_row_sites(kv::decode_topology(kv::parse_topology(write.value)));
+  });
+  return sites;
+}
+
+bool has_prepare(const proto::LogPage& page, TransactionId id) {
+  return std::ranges::any_of(page.entries(), [id](const proto::LogPage::Entry& entry) {
+    google::protobuf::Arena arena;
+    return !entry.payload().empty() &&
+           std::ranges::any_of(
+               site::ReplicatedState::parse_entry(entry.payload(), arena)->records(),
+               [id](const proto::Record& record) {
+                 return record.prepare().transaction_id() == to_integer(id);
+               });
+  });
+}
+
+proto::ChangeCursor parse_cursor(const std::string& text, const kv::Topology& topology) {
+  const SiteId site_count = topology.sites.size();
   proto::ChangeCursor cursor;
-  if (std::string bytes; !absl::WebSafeBase64Unescape(text, &bytes) ||
-                         !parse_message(bytes, cursor) ||
-                         SiteId(cursor.positions_size()) != site_count) {
+  if (std::string bytes;
+      !absl::WebSafeBase64Unescape(text, &bytes) || !parse_message(bytes, cursor) ||
+      cursor.positions().empty() || SiteId(cursor.positions_size()) > site_count ||
+      (topology.has_founding_sites() && SiteId(cursor.positions_size()) != site_count)) {
     throw_error(error_code::invalid_parameter_value,
                 "--cursor is \"{}\", expected a cursor of a cluster of {} sites", text, site_count);
   }
@@ -65,15 +95,15 @@ class ChangeFeed {
  public:
   explicit ChangeFeed(const std::vector<std::string>& connection_strings)
       : endpoints_(connection_strings),
-        site_count_(endpoints_.fetch_site_count()),
+        topology_(endpoints_.fetch_topology()),
         create_follower_([this](SiteId site, std::stop_token stop_token) {
           return LogFollower({endpoints_, site, std::move(stop_token)}, proto::LogReader::FEED,
                              reader_id_);
         }),
-        sites_(site_count_) {}
+        sites_(max_site_count) {}
 
   void resume_at_cursor(const std::string& text) {
-    const proto::ChangeCursor cursor = parse_cursor(text, site_count_);
+    const proto::ChangeCursor cursor = parse_cursor(text, topology_);
     if (cursor.reader_id() != 0) reader_id_ = cursor.reader_id();
     seek_cursor(cursor);
     sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), 0);
@@ -122,11 +152,18 @@ class ChangeFeed {
   }
 
   [[noreturn]] void print_transactions() {
+    // An earlier process may have finished with such a site, and not told it.
+    for (const SiteId site :
+         topology_.get_sites(kv::SiteState::closed, kv::SiteState::closed) - merger_->get_sites()) {
+      if (site <= merger_->get_max_site()) fetcher_->release_site(site, release_delay);
+    }
     print_cursor();
     for (TimePoint print_time = net::read_clock();; read_needed_page()) {
       const TimePoint now = net::read_clock();
       while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
-        if (!encoder_.start_line(*transaction)) continue;
+        const bool has_line = encoder_.start_line(*transaction);
+        // An earlier cursor needs the log of a site that is about to retire.
+        if (!follow_sites(*transaction, /*releases_logs=*/true) && !has_line) continue;
         print_cursor();
         print_time = now;
       }
@@ -150,28 +187,75 @@ class ChangeFeed {
   void seek_cursor(const proto::ChangeCursor& cursor) {
     merger_.emplace(cursor);
     std::ranges::fill(sites_, Site());
+    for (const SiteId site : merger_->get_sites() - topology_.get_data_sites()) {
+      throw_error(site::invalid_position, "--cursor needs the log of site {}, which is retired",
+                  site);
+    }
     start_fetching();
     // Nothing is printed until every site has accepted its position.
-    for (SiteId site = 1; site <= site_count_;) {
-      if (read_page([&](SiteId other) { return other == site; })) ++site;
+    for (const SiteId site : merger_->get_sites()) {
+      while (!read_page([&](SiteId other) { return other == site; })) continue;
     }
+  }
+
+  // Returns a site of the cursor that still has the current catalog.
+  SiteId find_catalog_site() const {
+    const SiteId site = (merger_->get_sites() & get_row_sites(topology_)).get_min();
+    if (site != 0) return site;
+    throw Error(site::invalid_position, "every site of --cursor has been removed since");
+  }
+
+  // Call it for each transaction that is taken. Returns true if that has changed the sites.
+  bool follow_sites(const CommittedTransaction& transaction, bool releases_logs) {
+    const SiteSet previous = merger_->get_sites();
+    const SiteSet sites = find_written_sites(transaction.sites.front().writes).value_or(previous);
+    for (const SiteId site : sites - previous) {
+      const proto::LogPosition position = find_prepare_position(site, transaction.stamp.id);
+      merger_->add_site(site, position);
+      fetcher_->add_site(site, position);
+    }
+    for (const SiteId site : previous - sites) {
+      merger_->remove_site(site);
+      fetcher_->release_site(site, releases_logs ? release_delay : Duration(24h));
+    }
+    encoder_.set_copy_site(sites.get_min());
+    return sites != previous;
+  }
+
+  // Returns a position shortly before the transaction that gives `site` its first rows.
+  proto::LogPosition find_prepare_position(SiteId site, TransactionId id) const {
+    LogFollower follower = create_follower_(site, {});
+    proto::LogPage page = follower.find_start(true);
+    do {
+      const proto::LogPosition position = make_end_position(page);
+      page = follower.read_entries(position, {position.index()});
+      if (has_prepare(page, id)) return page.start();
+    } while (page.has_more());
+    throw_error(
+        site::invalid_position,
+        "the reader fell too far behind: the added site {} no longer has the start of its log",
+        site);
   }
 
   // Throws Error if a change between the cursor and `current_version` could not be rolled back. The
   // rows before such a change would have its names, so it must be found before any is printed.
   void check_missed_changes(std::uint64_t current_version) {
     ChangeEncoder encoder = encoder_;
-    // The catalog was read at site 1, so that log has all its changes by now.
-    const LogIndex end_index{create_follower_(1, {}).find_start(false).start().index()};
+    // The catalog was read at this site, so its log has all the changes by now.
+    const SiteId catalog_site = find_catalog_site();
+    const LogIndex end_index{create_follower_(catalog_site, {}).find_start(false).start().index()};
     std::optional<LogicalTime> end_timestamp;
     for (;; read_needed_page()) {
-      const SiteCommits& commits = merger_->get_site(1);
+      const SiteCommits& commits = merger_->get_site(catalog_site);
       if (!end_timestamp && commits.get_read_position().index() >= end_index &&
           !commits.is_searching())
         end_timestamp = commits.get_max_timestamp();
       while (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
         encoder.skip_transaction(*transaction);
-        if (encoder.get_catalog_version() == current_version) return;
+        follow_sites(*transaction, /*releases_logs=*/false);
+        if (encoder.get_catalog_version() == current_version ||
+            !merger_->get_sites().contains(catalog_site))
+          return;
       }
       if (end_timestamp && merger_->get_resolved_timestamp() >= *end_timestamp) return;
     }
@@ -179,9 +263,9 @@ class ChangeFeed {
 
   // Returns the catalog at the new held_timestamp_, or nullopt if that became too old meanwhile.
   std::optional<sql::RowsByKey> try_start() {
-    std::vector<proto::LogPage> start_pages(site_count_);
-    run_until_failure(site_count_, [&](std::size_t index, const std::stop_token& stop_token) {
-      start_pages[index] = create_follower_(index + 1, stop_token).find_start(false);
+    std::vector<proto::LogPage> start_pages(topology_.sites.size());
+    run_at_sites(get_row_sites(topology_), [&](SiteId site, const std::stop_token& stop_token) {
+      start_pages[site - 1] = create_follower_(site, stop_token).find_start(false);
     });
     merger_.emplace(start_pages);
     start_fetching();
@@ -191,7 +275,12 @@ class ChangeFeed {
     // Afterwards no read at that timestamp can meet a prepare, and no new transaction precedes it.
     while (merger_->get_resolved_timestamp() < held_timestamp_) read_needed_page();
     try {
-      return fetch_rows(sql::get_catalog_range(), held_timestamp_);
+      sql::RowsByKey rows = fetch_rows(sql::get_catalog_range(), held_timestamp_);
+      const auto row = rows.find(std::string(kv::topology_key));
+      if (row == rows.end() || get_row_sites(kv::decode_topology(
+                                   kv::parse_topology(row->second))) == merger_->get_sites())
+        return rows;
+      topology_ = endpoints_.fetch_topology();
     } catch (const Error& error) {
       if (error.code != site::snapshot_too_old) throw;
     }
@@ -213,13 +302,14 @@ class ChangeFeed {
     std::ranges::stable_partition(tables, [this](const TableEncoder* encoder) {
       return failed_table_names_.contains(encoder->get_table().name);
     });
-    scan_tables(create_follower_, site_count_, tables, held_timestamp_, write_stdout);
+    scan_tables(create_follower_, merger_->get_sites(), tables, held_timestamp_, write_stdout);
   }
 
   void start_fetching() {
-    merger_->update_cursor(cursor_);
-    fetcher_.emplace(create_follower_,
-                     std::vector(cursor_.positions().begin(), cursor_.positions().end()));
+    fetcher_.emplace(create_follower_);
+    for (const SiteId site : merger_->get_sites())
+      fetcher_->add_site(site, merger_->get_site(site).get_resume_position());
+    encoder_.set_copy_site(merger_->get_sites().get_min());
   }
 
   // The log after `cursor` has every history row that the ring has replaced since. This reports no
@@ -228,6 +318,7 @@ class ChangeFeed {
     while (!rollback.is_complete()) {
       if (const std::optional<CommittedTransaction> transaction = merger_->take_transaction()) {
         rollback.add_logged_writes(transaction->sites.front().writes);
+        follow_sites(*transaction, /*releases_logs=*/false);
       } else {
         read_needed_page();
       }
@@ -235,9 +326,9 @@ class ChangeFeed {
     seek_cursor(cursor);
   }
 
-  // `range` is a whole key space of site 1.
+  // `range` is a whole key space that every site has.
   sql::RowsByKey fetch_rows(const kv::KeyRange& range, LogicalTime timestamp) const {
-    LogFollower follower = create_follower_(1, {});
+    LogFollower follower = create_follower_(find_catalog_site(), {});
     sql::RowsByKey rows;
     for (std::string key = range.begin; !key.empty();) {
       const proto::LogPage page = follower.copy_rows(key, timestamp);
@@ -296,7 +387,7 @@ class ChangeFeed {
     if (stall_duration_ < stall_report_interval) return;
     stall_duration_ = {};
     // A site that does not answer has been reported by its SiteClient.
-    for (SiteId site = 1; site <= site_count_; ++site) {
+    for (const SiteId site : merger_->get_sites()) {
       const SiteCommits& commits = merger_->get_site(site);
       if (commits.get_resolved_timestamp() == resolved_timestamp &&
           commits.get_closed_timestamp() > resolved_timestamp) {
@@ -307,7 +398,7 @@ class ChangeFeed {
 
   void report_progress() {
     progress_time_ = net::read_clock();
-    for (SiteId site_id = 1; site_id <= site_count_; ++site_id) {
+    for (const SiteId site_id : merger_->get_sites()) {
       Site& site = sites_[site_id - 1];
       for (; !site.closed_times.empty() &&
              site.closed_times.front().first <= merger_->get_resolved_timestamp();
@@ -333,7 +424,7 @@ class ChangeFeed {
   }
 
   const ClusterEndpoints endpoints_;
-  const SiteId site_count_;
+  kv::Topology topology_;  // At the start.
   std::uint32_t reader_id_ = generate_reader_id();
   const FollowerFactory create_follower_;
   std::vector<Site> sites_;

@@ -40,18 +40,18 @@ void scan_table(LogFollower& follower, SiteId site, const TableEncoder& encoder,
 
 }  // namespace
 
-void scan_tables(const FollowerFactory& create_follower, SiteId site_count,
+void scan_tables(const FollowerFactory& create_follower, SiteSet sites,
                  std::span<const TableEncoder* const> tables, LogicalTime timestamp,
                  const std::function<void(std::string_view)>& write_lines) {
-  run_until_failure(site_count, [&](std::size_t index, const std::stop_token& stop_token) {
-    const SiteId site = index + 1;
+  run_at_sites(sites, [&](SiteId site, const std::stop_token& stop_token) {
     LogFollower follower = create_follower(site, stop_token);
     for (const TableEncoder* encoder : tables) {
       if (encoder->get_table().is_internal()) continue;
       const sql::Table& table = encoder->get_table();
-      if (table.fixed_site != 0 && table.get_only_site(replicated_table_site) != site) continue;
+      if (table.fixed_site != 0 && table.get_only_site(sites.get_min()) != site) continue;
       try {
-        scan_table(follower, site, *encoder, timestamp, write_lines, stop_token);
+        scan_table(follower, table.is_replicated ? replicated_table_site : site, *encoder,
+                   timestamp, write_lines, stop_token);
       } catch (Error& error) {
         if (error.code != site::snapshot_too_old) throw;
         error.message =

@@ -11,22 +11,32 @@ constexpr Duration heartbeat_interval = 1s;
 
 }  // namespace
 
-PageFetcher::PageFetcher(const FollowerFactory& create_follower,
-                         const std::vector<proto::LogPosition>& positions) {
-  for (const proto::LogPosition& position : positions) {
-    sites_.push_back({.position = position, .progress = {position.index()}});
+void PageFetcher::add_site(SiteId site, const proto::LogPosition& position) {
+  start_thread(site, {.position = position, .progress = {position.index()}});
+}
+
+void PageFetcher::release_site(SiteId site, Duration delay) {
+  std::unique_lock lock(mutex_);
+  if (sites_.contains(site)) {
+    sites_.at(site).release_time = net::read_clock() + delay;
+    return;
   }
-  for (SiteId site = 1; site <= sites_.size(); ++site) {
-    threads_.emplace_back([this, create_follower, site](const std::stop_token& stop_token) {
-      try {
-        fetch_pages(create_follower(site, stop_token), sites_[site - 1], stop_token);
-      } catch (...) {
-        const std::lock_guard lock(mutex_);
-        if (!failure_) failure_ = std::current_exception();
-        has_changed_.notify_all();
-      }
-    });
-  }
+  lock.unlock();
+  start_thread(site, {.release_time = net::read_clock() + delay});
+}
+
+void PageFetcher::start_thread(SiteId site_id, Site site) {
+  const std::lock_guard lock(mutex_);
+  Site& state = sites_[site_id] = std::move(site);
+  threads_.emplace_back([this, site_id, &state](const std::stop_token& stop_token) {
+    try {
+      fetch_pages(create_follower_(site_id, stop_token), state, stop_token);
+    } catch (...) {
+      const std::lock_guard failure_lock(mutex_);
+      if (!failure_ && !state.release_time) failure_ = std::current_exception();
+      has_changed_.notify_all();
+    }
+  });
 }
 
 PageFetcher::~PageFetcher() {
@@ -41,8 +51,14 @@ void PageFetcher::fetch_pages(LogFollower follower, Site& site, const std::stop_
                                                 [&] { return site.pages.size() < max_page_count; });
     const proto::LogPosition position = site.position;
     const ReaderProgress progress = site.progress;
+    const std::optional<TimePoint> release_time = site.release_time;
     lock.unlock();
     if (stop_token.stop_requested()) return;
+    if (release_time && net::read_clock() >= *release_time) return follower.release_log(stop_token);
+    if (release_time) {
+      poll_time = net::read_clock() + poll_interval;
+      continue;
+    }
     if (!has_room) {
       follower.send_heartbeat(position, progress);
       continue;
@@ -65,10 +81,12 @@ std::optional<std::pair<SiteId, proto::LogPage>> PageFetcher::take_page(
   has_changed_.wait_for(lock, timeout, [&] {
     if (failure_) std::rethrow_exception(failure_);
     for (std::size_t count = 0; count < sites_.size() && !result; ++count) {
-      const std::size_t index = ++last_taken_index_ % sites_.size();
-      std::deque<proto::LogPage>& pages = sites_[index].pages;
-      if (pages.empty() || !is_needed(index + 1)) continue;
-      result.emplace(index + 1, std::move(pages.front()));
+      const auto next = sites_.upper_bound(last_taken_site_);
+      auto& [id, site] = next != sites_.end() ? *next : *sites_.begin();
+      last_taken_site_ = id;
+      std::deque<proto::LogPage>& pages = site.pages;
+      if (pages.empty() || site.release_time || !is_needed(id)) continue;
+      result.emplace(id, std::move(pages.front()));
       pages.pop_front();
       has_changed_.notify_all();
     }
@@ -79,7 +97,7 @@ std::optional<std::pair<SiteId, proto::LogPage>> PageFetcher::take_page(
 
 void PageFetcher::seek_position(SiteId site_id, const proto::LogPosition& position) {
   const std::lock_guard lock(mutex_);
-  Site& site = sites_[site_id - 1];
+  Site& site = sites_.at(site_id);
   if ((site.pages.empty() ? site.position : site.pages.front().start()).index() == position.index())
     return;
   site.pages.clear();
@@ -89,7 +107,7 @@ void PageFetcher::seek_position(SiteId site_id, const proto::LogPosition& positi
 
 void PageFetcher::set_progress(SiteId site, const ReaderProgress& progress) {
   const std::lock_guard lock(mutex_);
-  sites_[site - 1].progress = progress;
+  sites_.at(site).progress = progress;
 }
 
 }  // namespace interlock::cli

@@ -6,6 +6,7 @@
 #include <deque>
 #include <exception>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -24,10 +25,13 @@ using FollowerFactory = std::function<LogFollower(SiteId, std::stop_token)>;
 // another site, blocks the feed. The methods are for one thread.
 class PageFetcher {
  public:
-  // `positions` has one for each site.
-  PageFetcher(const FollowerFactory& create_follower,
-              const std::vector<proto::LogPosition>& positions);
+  explicit PageFetcher(FollowerFactory create_follower)
+      : create_follower_(std::move(create_follower)) {}
   ~PageFetcher();
+
+  void add_site(SiteId site, const proto::LogPosition& position);
+  // Stops reading the closed `site`. After `delay`, it lets that site retire.
+  void release_site(SiteId site, Duration delay);
 
   // Returns the next page of any site that `is_needed`, or nullopt after `timeout`. Rethrows the
   // exception of a thread.
@@ -42,14 +46,17 @@ class PageFetcher {
     proto::LogPosition position;  // After `pages`.
     std::deque<proto::LogPage> pages;
     ReaderProgress progress;
+    std::optional<TimePoint> release_time;
   };
 
+  void start_thread(SiteId site_id, Site site);
   void fetch_pages(LogFollower follower, Site& site, const std::stop_token& stop_token);
 
+  const FollowerFactory create_follower_;
   std::mutex mutex_;  // Guards the members up to threads_.
   std::condition_variable_any has_changed_;
-  std::vector<Site> sites_;
-  std::size_t last_taken_index_ = 0;
+  std::map<SiteId, Site> sites_;
+  SiteId last_taken_site_ = 0;
   std::exception_ptr failure_;
   std::vector<std::jthread> threads_;
 };

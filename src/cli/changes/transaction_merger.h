@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/id_set.h"
 #include "cli/changes/site_commits.h"
 #include "proto/log_export.pb.h"
 
@@ -22,12 +23,19 @@ class TransactionMerger {
   // A site that has `search_bytes` buffered behind an old prepare searches for its decision.
   explicit TransactionMerger(const proto::ChangeCursor& cursor,
                              std::size_t search_bytes = default_search_bytes);
-  // Starts at `start_pages`, one for each site. It omits every transaction until start_now().
+  // Starts at `start_pages`, which are by site. One without a start is for no site. It omits every
+  // transaction until start_now().
   explicit TransactionMerger(const std::vector<proto::LogPage>& start_pages);
   TransactionMerger(const TransactionMerger&) = delete;
   TransactionMerger& operator=(const TransactionMerger&) = delete;
 
-  const SiteCommits& get_site(SiteId site) const { return sites_[site - 1]; }
+  SiteSet get_sites() const;
+  // A later site may still be added, but no earlier one.
+  SiteId get_max_site() const { return max_site_; }
+  const SiteCommits& get_site(SiteId site) const { return sites_.at(site); }
+  // These take effect after the last transaction that was taken, which must follow `position`.
+  void add_site(SiteId site, const proto::LogPosition& position);
+  void remove_site(SiteId site) { sites_.erase(site); }
   // False while the site is so far ahead of another that more of it would only fill the memory.
   bool needs_page(SiteId site) const;
   void add_page(SiteId site, const proto::LogPage& page,
@@ -49,7 +57,8 @@ class TransactionMerger {
 
   const std::size_t search_bytes_ = default_search_bytes;
   kv::CommitStamp last_stamp_;  // Every transaction through this is taken or omitted.
-  std::vector<SiteCommits> sites_;
+  std::map<SiteId, SiteCommits> sites_;
+  SiteId max_site_;
 };
 
 }  // namespace interlock::cli

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "base/error.h"
@@ -20,12 +21,14 @@ constexpr std::size_t min_page_bytes = std::size_t{256} << 10;
 constexpr std::size_t initial_page_bytes = std::size_t{2} << 20;
 // The gateway repeats a call that takes much longer, and the page then travels twice.
 constexpr Duration max_page_duration = 1s;
+constexpr Duration release_interval = 500ms;
 
 }  // namespace
 
 LogFollower::LogFollower(SiteClient client, proto::LogReader::Kind kind, std::uint32_t reader_id)
     : client_(std::move(client)), page_bytes_(initial_page_bytes) {
   request_template_.set_session_id(node::generate_seed());
+  request_template_.set_follows_sites(true);
   request_template_.mutable_reader()->set_kind(kind);
   request_template_.mutable_reader()->set_id(reader_id);
 }
@@ -92,6 +95,16 @@ void LogFollower::send_heartbeat(const proto::LogPosition& position,
   proto::LogPageRequest request = make_request(position, progress);
   request.set_is_heartbeat(true);
   read_page(request);
+}
+
+// It is repeated, because a new leader may not have heard it.
+void LogFollower::release_log(const std::stop_token& stop_token) {
+  try {
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(release_interval))
+      send_heartbeat({}, {site::released_index});
+  } catch (const Error& error) {
+    if (error.code != error_code::invalid_parameter_value && !stop_token.stop_requested()) throw;
+  }
 }
 
 proto::LogPage LogFollower::copy_rows(const std::string& begin, LogicalTime timestamp) {

@@ -28,6 +28,8 @@ class LogFollower {
   // Returns whole entries after `position`, if there are any.
   proto::LogPage read_entries(const proto::LogPosition& position, const ReaderProgress& progress);
   void send_heartbeat(const proto::LogPosition& position, const ReaderProgress& progress);
+  // Tells the closed site that this reader has finished with it, until the site is retired.
+  void release_log(const std::stop_token& stop_token);
   // Returns a page with the rows of one key space from `begin` on, as of `timestamp`. If that is 0,
   // each row is as of some time during the call.
   proto::LogPage copy_rows(const std::string& begin, LogicalTime timestamp);

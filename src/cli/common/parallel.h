@@ -5,6 +5,8 @@
 #include <stop_token>
 #include <vector>
 
+#include "base/id_set.h"
+
 namespace interlock::cli {
 
 // Calls function(index) for each index below `thread_count`, each on its own thread. Waits for
@@ -30,6 +32,15 @@ void run_until_failure(std::size_t thread_count, const Function& function) {
     } catch (...) {
       if (stop_source.request_stop()) throw;
     }
+  });
+}
+
+// As run_until_failure(), with each of `sites` in place of an index.
+template <typename Function>
+void run_at_sites(SiteSet sites, const Function& function) {
+  const std::vector<SiteId> list(sites.begin(), sites.end());
+  run_until_failure(list.size(), [&](std::size_t index, const std::stop_token& stop_token) {
+    function(list[index], stop_token);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "cli/common/site_client.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -24,18 +25,50 @@ constexpr Duration report_interval = 1min;
 // A connection to another site costs WAN bandwidth, so the site's own nodes are tried again.
 constexpr Duration max_fallback_duration = 5min;
 
+kv::Topology decode_topology_text(const std::string& text) {
+  std::string bytes;
+  absl::Base64Unescape(text, &bytes);
+  return kv::decode_topology(kv::parse_topology(bytes));
+}
+
+kv::Topology query_topology(SqlConnection& connection) {
+  try {
+    const std::array parameters{std::string(kv::site_call::read_topology)};
+    return decode_topology_text(
+        connection
+            .execute("SELECT interlock_call_site(interlock_home_site(), $1, NULL, NULL)",
+                     parameters)
+            .at(0)
+            .at(0));
+  } catch (const Error& error) {
+    // Release 0.3.1 lacks the call, and its sites cannot change. A role that may not read the log
+    // is refused by the next call.
+    if (error.code != error_code::undefined_function &&
+        error.code != error_code::insufficient_privilege)
+      throw;
+  }
+  return kv::Topology::make_founding(std::vector<NodeId>(
+      std::stoul(connection.execute("SELECT interlock_site_count()").at(0).at(0)), 1));
+}
+
 }  // namespace
 
 ClusterEndpoints::ClusterEndpoints(std::vector<std::string> connection_strings)
     : connection_strings_(std::move(connection_strings)) {}
 
-SiteId ClusterEndpoints::fetch_site_count() const {
-  for (std::size_t index = 0;; ++index) {
+kv::Topology ClusterEndpoints::fetch_topology() const {
+  std::optional<SqlConnection> connection;
+  return fetch_topology(connection);
+}
+
+kv::Topology ClusterEndpoints::fetch_topology(std::optional<SqlConnection>& connection) const {
+  for (std::size_t index = 0;;) {
     try {
-      SqlConnection connection(connection_strings_[index], response_timeout);
-      return std::stoul(connection.execute("SELECT interlock_site_count()")[0][0]);
+      if (!connection) connection.emplace(connection_strings_[index++], response_timeout);
+      return query_topology(*connection);
     } catch (const Error& error) {
-      if (!is_transient_error(error) || index + 1 == connection_strings_.size()) throw;
+      connection.reset();
+      if (!is_transient_error(error) || index == connection_strings_.size()) throw;
     }
   }
 }
@@ -75,6 +108,10 @@ std::string SiteClient::call_site(std::string_view name, const std::string& firs
   while (true) {
     if (auto value = try_call(name, first_argument, second_argument)) return std::move(*value);
   }
+}
+
+kv::Topology SiteClient::fetch_topology() {
+  return decode_topology_text(call_site(kv::site_call::read_topology));
 }
 
 std::optional<std::string> SiteClient::try_call(std::string_view name,

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "cli/common/sql_connection.h"
+#include "kv/topology.h"
 
 namespace interlock::cli {
 
@@ -21,7 +22,9 @@ class ClusterEndpoints {
   explicit ClusterEndpoints(std::vector<std::string> connection_strings);
 
   // Asks the first connection string that answers. Throws Error if none does.
-  SiteId fetch_site_count() const;
+  kv::Topology fetch_topology() const;
+  // As above, but it keeps its connection in `connection`.
+  kv::Topology fetch_topology(std::optional<SqlConnection>& connection) const;
   std::size_t get_count() const { return connection_strings_.size(); }
   // Connects with the string at `index`. Throws Error, also if `site` answers there from another
   // cluster than an earlier connection's: a copy of both would hold halves of transactions.
@@ -50,6 +53,8 @@ class SiteClient {
   // One attempt of call_site(). Returns nullopt, after a pause, if another may succeed.
   std::optional<std::string> try_call(std::string_view name, const std::string& first_argument,
                                       const std::string& second_argument = {});
+
+  kv::Topology fetch_topology();  // The newest that the site knows. Needs cluster version 5.
 
   SiteId get_site() const { return site_; }
 

@@ -16,7 +16,7 @@ void print_connection_help(const LocalCluster& cluster) {
       "  psql:     PGPASSWORD=$(cat '{password_path}') psql -h {host} -p {sql_port} -U {user} "
       "{database}\n"
       "  web page: http://{host}:{http_port}/ (same user and password)\n",
-      fmt::arg("site_count", config.topology.sites.size()),
+      fmt::arg("site_count", config.topology.get_sites().size()),
       fmt::arg("node_count", config.list_nodes().size()),
       fmt::arg("range", format_round_trip_range(cluster.read_round_trip_range())),
       fmt::arg("password_path", password_path), fmt::arg("host", node.host),

@@ -19,7 +19,8 @@ TopologyClient create_topology_client(const LocalCluster& cluster) {
 
 std::vector<kv::NodeEndpoints> allocate_endpoints(const kv::Topology& topology,
                                                   const LocalAddition& addition) {
-  const std::uint16_t proxy_port = topology.sites.front().nodes.front().endpoints.wan_port;
+  const std::uint16_t proxy_port =
+      topology.find_node(topology.list_nodes().front())->endpoints.wan_port;
   std::uint16_t last_port = proxy_port;
   for (const kv::Topology::Site& site : topology.sites) {
     for (const kv::Topology::Node& node : site.nodes)
@@ -62,6 +63,14 @@ std::vector<kv::NodeEndpoints> choose_endpoints(TopologyClient& client, SiteId s
   return nodes.empty() ? allocate_endpoints(topology, addition) : nodes;
 }
 
+void print_node_ports(const LocalCluster& cluster, const std::vector<NodeAddress>& addresses) {
+  for (const NodeAddress address : addresses) {
+    const kv::NodeEndpoints& node = cluster.get_config().get_node(address);
+    fmt::print("Site {} node {} has sql_port={} and http_port={}.\n", address.site, address.node,
+               node.sql_port, node.http_port);
+  }
+}
+
 void run_local_change(const LocalCluster& previous, TopologyClient& client,
                       const ChangeRequest& request) {
   const std::filesystem::path& path = previous.get_directory().get_path();
@@ -74,11 +83,7 @@ void run_local_change(const LocalCluster& previous, TopologyClient& client,
   const LocalCluster cluster(path);
   cluster.stop_removed_nodes();
   cluster.wait_for_serving(added_nodes);
-  for (const NodeAddress address : added_nodes) {
-    const kv::NodeEndpoints& node = cluster.get_config().get_node(address);
-    fmt::print("Site {} node {} has sql_port={} and http_port={}.\n", address.site, address.node,
-               node.sql_port, node.http_port);
-  }
+  print_node_ports(cluster, added_nodes);
 }
 
 // An interrupted command may have started a change, but not its nodes.
@@ -151,6 +156,53 @@ void move_local_site(const LocalCluster& cluster, SiteId site, kv::RegionId regi
     relocate_nodes(cluster, client, site, std::move(regions), base_port);
   }
   client.move_site(site, region);
+}
+
+void add_local_site(const LocalCluster& previous, LocalAddition addition) {
+  TopologyClient client = create_topology_client(previous);
+  const kv::Topology& topology = client.get_config().topology;
+  // An interrupted command has left its site in the file, or else only in the cluster.
+  const auto find_unfinished_site = [&] {
+    return topology.get_sites(kv::SiteState::joining, kv::SiteState::copying).get_min();
+  };
+  if (find_unfinished_site() == 0) client.refresh_config();
+  std::vector<kv::NewNode> nodes;
+  if (const SiteId site = find_unfinished_site(); site != 0) {
+    for (const kv::Topology::Node& node : topology.get_site(site).nodes)
+      nodes.push_back({node.endpoints, node.region});
+  } else {
+    if (addition.node_count == 0)
+      addition.node_count =
+          topology.get_site(topology.get_sites().get_min()).get_target_voters().size();
+    const SiteId site_count = topology.sites.size() + 1;
+    const std::vector<kv::RegionId> regions =
+        choose_node_regions(topology.survival, addition.region.value_or(site_count.get_value()),
+                            site_count, addition.node_count);
+    addition.node_count = regions.size();
+    for (const kv::NodeEndpoints& endpoints : allocate_endpoints(topology, addition))
+      nodes.push_back({endpoints, regions[nodes.size()]});
+  }
+  const ChangeRequest request = request_site_addition(nodes);
+  client.start_change(request);
+
+  const std::filesystem::path& path = previous.get_directory().get_path();
+  const SiteId site = topology.sites.size();
+  const std::vector<NodeAddress> addresses = LocalCluster(path).select_nodes(site);
+  LocalCluster(path).bootstrap_nodes(addresses);
+  LocalCluster(path).start_nodes(addresses);
+  client.finish_change(request);
+  const LocalCluster cluster(path);
+  cluster.wait_for_serving(addresses);
+  print_node_ports(cluster, addresses);
+  print_backup_advice();
+}
+
+void remove_local_site(const LocalCluster& cluster, SiteId site, std::optional<SiteId> target,
+                       bool is_forced) {
+  TopologyClient client = create_topology_client(cluster);
+  run_local_change(cluster, client,
+                   is_forced ? request_site_abandonment(site) : request_site_removal(site, target));
+  print_backup_advice();
 }
 
 void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,

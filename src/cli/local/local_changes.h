@@ -15,6 +15,10 @@ struct LocalAddition {
   std::optional<kv::RegionId> region;
 };
 
+// A `node_count` of 0 stands for that of the lowest active site.
+void add_local_site(const LocalCluster& cluster, LocalAddition addition);
+void remove_local_site(const LocalCluster& cluster, SiteId site, std::optional<SiteId> target,
+                       bool is_forced);
 void add_local_nodes(const LocalCluster& cluster, SiteId site, const LocalAddition& addition,
                      NodeSet replaced_nodes);
 void remove_local_nodes(const LocalCluster& cluster, SiteId site, NodeSet nodes);

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
+#include "cli/backup/restored_topology.h"
 #include "cli/common/connection_string.h"
 #include "cli/common/directory_lock.h"
 #include "cli/common/parallel.h"
@@ -115,13 +116,17 @@ LocalCluster LocalCluster::configure(const std::filesystem::path& path,
 
 void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterOptions& options) {
   const std::optional<std::string>& backup = options.backup_directory;
-  const SiteId site_count = options.site_count.value_or(
-      backup ? SiteId(read_manifest(*backup).size()) : default_site_count);
-  if (backup) verify_backup(*backup, site_count);
-  const std::optional<RecoveryTarget> target =
-      backup ? options.recovery.find_target(site_count) : std::nullopt;
   node::ClusterConfig config;
-  config.topology = make_local_topology(site_count, options);
+  std::optional<RecoveryTarget> target;
+  if (backup) {
+    const kv::Topology source = read_backup_topology(*backup);
+    const SiteId site_count = options.site_count.value_or(source.get_data_sites().size());
+    config.topology = make_restored_topology(source, make_local_topology(site_count, options));
+    verify_backup(*backup);
+    target = options.recovery.find_target(source.get_data_sites());
+  } else {
+    config.topology = make_local_topology(options.site_count.value_or(default_site_count), options);
+  }
   assign_local_endpoints(config.topology, options.base_port.value_or(default_base_port));
   assign_settings(config, options.settings);
   directory.create(config);
@@ -137,7 +142,7 @@ void LocalCluster::create(const ClusterDirectory& directory, const LocalClusterO
 
 void LocalCluster::reconfigure(const LocalClusterOptions& options) {
   const kv::Topology::Site& first_site = config_.topology.sites.front();
-  check_unchanged("--sites", options.site_count, config_.topology.sites.size());
+  check_unchanged("--sites", options.site_count, config_.topology.get_sites().size());
   if (options.survival.value_or(config_.topology.survival) != config_.topology.survival) {
     throw std::runtime_error(fmt::format(
         "the existing cluster has --survival {}; change it with `interlock local set-survival`",
@@ -180,6 +185,7 @@ void LocalCluster::start(bool is_restored) const {
       proxy.start({"local", "proxy", "--data-dir", directory_.get_path()});
       started_daemons.push_back(proxy);
     }
+    bootstrap_nodes(stopped_nodes);
     for (const NodeAddress address : stopped_nodes) start_node(address, false);
     wait_for_nodes(config_.list_nodes(), [](const NodeHealth& node) {
       return node.is_serving || (node.is_reachable() && node.state != "active");
@@ -221,6 +227,15 @@ std::vector<NodeAddress> LocalCluster::select_region(kv::RegionId region) const 
   if (addresses.empty())
     throw std::runtime_error(fmt::format("the cluster has no node in region {}", region));
   return addresses;
+}
+
+void LocalCluster::bootstrap_nodes(const std::vector<NodeAddress>& addresses) const {
+  const FileDescriptor lock = lock_directory(directory_.get_path());
+  for (const NodeAddress address : addresses) {
+    if (config_.topology.get_site(address.site).state == kv::SiteState::joining &&
+        !exists(get_data_directory(address)))
+      node::initialize_data_directory({config_, address, get_data_directory(address)});
+  }
 }
 
 void LocalCluster::start_nodes(const std::vector<NodeAddress>& addresses) const {
@@ -288,7 +303,7 @@ std::vector<NodeHealth> LocalCluster::get_status() const {
   std::vector<NodeHealth> nodes;
   std::vector<NodeAddress> running_nodes;
   for (const NodeAddress address : config_.list_nodes()) {
-    const std::string state(kv::get_state_name(config_.topology.find_node(address)->state));
+    const std::string state(config_.topology.describe_state(address));
     if (const Daemon daemon = get_node_daemon(address); !daemon.find_pid()) {
       nodes.push_back({.address = address, .role = "stopped", .state = state});
     } else if (daemon.is_paused()) {
@@ -309,7 +324,9 @@ std::vector<std::string> LocalCluster::list_connection_strings() const {
   for (const NodeHealth& node : get_status()) sites[node.address.site - 1].push_back(node.address);
   std::vector<std::string> connection_strings;
   connection_strings.reserve(sites.size());
-  for (const auto& nodes : sites) connection_strings.push_back(get_connection_string(nodes));
+  for (const auto& nodes : sites) {
+    if (!nodes.empty()) connection_strings.push_back(get_connection_string(nodes));
+  }
   return connection_strings;
 }
 
@@ -411,21 +428,24 @@ void LocalCluster::wait_for_nodes(const std::vector<NodeAddress>& addresses,
 
 void LocalCluster::wait_for_links(bool is_restored) const {
   const auto deadline = std::chrono::steady_clock::now() + start_timeout;
-  run_in_parallel(config_.topology.sites.size(), [&](SiteId index) {
-    for (;; std::this_thread::sleep_for(poll_interval)) {
-      try {
-        const std::string connection_string = get_connection_string(select_nodes(index + 1));
-        check_links(connection_string);
-        // It logs a commit, which a site refuses until its repair.
-        if (is_restored) SqlConnection(connection_string).execute("SELECT pg_current_xact_id()");
-        return;
-      } catch (const Error& error) {
-        const bool is_transient =
-            error.is_retryable() || error.code == error_code::cannot_connect_now;
-        if (!is_transient || std::chrono::steady_clock::now() > deadline) throw;
-      }
-    }
-  });
+  run_at_sites(config_.topology.get_sites(kv::SiteState::active, kv::SiteState::active),
+               [&](SiteId site, const std::stop_token&) {
+                 for (;; std::this_thread::sleep_for(poll_interval)) {
+                   try {
+                     const std::string connection_string =
+                         get_connection_string(select_nodes(site));
+                     check_links(connection_string);
+                     // It logs a commit, which a site refuses until its repair.
+                     if (is_restored)
+                       SqlConnection(connection_string).execute("SELECT pg_current_xact_id()");
+                     return;
+                   } catch (const Error& error) {
+                     const bool is_transient =
+                         error.is_retryable() || error.code == error_code::cannot_connect_now;
+                     if (!is_transient || std::chrono::steady_clock::now() > deadline) throw;
+                   }
+                 }
+               });
 }
 
 }  // namespace interlock::cli

@@ -48,6 +48,8 @@ class LocalCluster {
   std::vector<NodeAddress> select_nodes(SiteId site, std::optional<NodeId> node = {}) const;
   // Throws if `region` has no node.
   std::vector<NodeAddress> select_region(kv::RegionId region) const;
+  // Creates the missing data directories of those of `addresses` whose site is joining.
+  void bootstrap_nodes(const std::vector<NodeAddress>& addresses) const;
   // Starts those of `addresses` that are not running. Returns when they answer health checks.
   void start_nodes(const std::vector<NodeAddress>& addresses) const;
   // Returns when those of `addresses` that are running and not paused serve.

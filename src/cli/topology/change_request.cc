@@ -48,7 +48,7 @@ bool has_added_nodes(const kv::Topology::Site& site, const std::vector<kv::NewNo
 }  // namespace
 
 bool ChangeRequest::is_accepted(kv::Topology topology) const {
-  return has_result(complete_change(std::move(topology)));
+  return has_started ? has_started(topology) : has_result(complete_change(std::move(topology)));
 }
 
 ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,
@@ -82,6 +82,48 @@ ChangeRequest request_site_move(SiteId site, kv::RegionId region) {
             return kv::get_home_region(topology.get_site(site)) == region;
           },
           site};
+}
+
+ChangeRequest request_site_addition(const std::vector<kv::NewNode>& nodes) {
+  const auto has_nodes = [=](const kv::Topology::Site& site) {
+    return site.is_added && site.state == kv::SiteState::active &&
+           std::ranges::equal(site.nodes, nodes, {}, &kv::Topology::Node::endpoints,
+                              &kv::NewNode::endpoints);
+  };
+  return {
+      "SELECT interlock_add_site($1, $2)",
+      {format_new_nodes(nodes)},
+      [=](const kv::Topology& topology) { return kv::add_site(topology, nodes); },
+      [=](const kv::Topology& topology) { return std::ranges::any_of(topology.sites, has_nodes); }};
+}
+
+ChangeRequest request_site_removal(SiteId site, std::optional<SiteId> target) {
+  ChangeRequest request{
+      "SELECT interlock_remove_site($1, $2)",
+      {std::to_string(site)},
+      [=](const kv::Topology& topology) { return kv::remove_site(topology, site, target); },
+      [=](const kv::Topology& topology) {
+        const kv::Topology::Site& removed = topology.get_site(site);
+        return removed.state == kv::SiteState::retired &&
+               target.value_or(removed.successor) == removed.successor;
+      },
+      site};
+  if (target) {
+    request.sql = "SELECT interlock_remove_site($1, $2, $3)";
+    request.parameters.push_back(std::to_string(*target));
+  }
+  return request;
+}
+
+ChangeRequest request_site_abandonment(SiteId site) {
+  return {"SELECT interlock_abandon_site($1, $2)",
+          {std::to_string(site)},
+          [=](const kv::Topology& topology) { return kv::abandon_site(topology, site); },
+          [=](const kv::Topology& topology) {
+            return topology.get_site(site).state == kv::SiteState::retired;
+          },
+          site,
+          [=](const kv::Topology& topology) { return !topology.get_sites().contains(site); }};
 }
 
 ChangeRequest request_cancellation(const kv::Topology& current) {

@@ -20,12 +20,17 @@ struct ChangeRequest {
   std::function<kv::Topology(const kv::Topology&)> compute_first_step;
   std::function<bool(const kv::Topology&)> has_result;
   SiteId site = 0;  // Its nodes may close their connections once the change starts.
+  // If set, it replaces is_accepted(), for a change that interrupts another with the same result.
+  std::function<bool(const kv::Topology&)> has_started = {};
 };
 
 ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,
                                   NodeSet removed_nodes);
 ChangeRequest request_survival(kv::Survival survival);
 ChangeRequest request_site_move(SiteId site, kv::RegionId region);
+ChangeRequest request_site_addition(const std::vector<kv::NewNode>& nodes);
+ChangeRequest request_site_removal(SiteId site, std::optional<SiteId> target);
+ChangeRequest request_site_abandonment(SiteId site);
 // Throws Error unless a change runs in `current`.
 ChangeRequest request_cancellation(const kv::Topology& current);
 

@@ -27,6 +27,8 @@ bool has_authority_key(const node::ClusterConfig& config) {
 }
 
 std::string describe_site(const kv::Topology& topology, SiteId site) {
+  if (const kv::SiteState state = topology.get_site(site).state; state != kv::SiteState::active)
+    return fmt::format("Site {} is {}", site, kv::get_state_name(state));
   return fmt::format("Site {} has {}", site, topology.get_site(site).describe_nodes());
 }
 
@@ -100,8 +102,11 @@ void TopologyClient::wait_for_change() {
 
 void TopologyClient::finish_change(const ChangeRequest& request) {
   wait_for_change();
-  if (!request.has_result(config_.topology))
-    throw Error(error_code::query_canceled, "the change was canceled");
+  if (request.has_result(config_.topology)) return;
+  run_with_retries(retry_timeout, [this] {
+    get_connection().execute("SELECT interlock_check_topology_change()");
+  });
+  throw Error(error_code::query_canceled, "the change was canceled");
 }
 
 void TopologyClient::set_survival(kv::Survival survival) {
@@ -204,6 +209,10 @@ void TopologyClient::save_topology(const kv::Topology& topology) {
 void TopologyClient::print_progress(const std::string& line) {
   if (std::exchange(last_line_, line) != line) fmt::print("{}\n", line);
   std::fflush(stdout);
+}
+
+void print_backup_advice() {
+  fmt::print("Take a new backup: an earlier one cannot be restored to a time after this change.\n");
 }
 
 }  // namespace interlock::cli

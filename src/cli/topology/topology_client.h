@@ -59,4 +59,7 @@ class TopologyClient {
   std::string last_error_code_;
 };
 
+// For the end of a change of the sites.
+void print_backup_advice();
+
 }  // namespace interlock::cli

@@ -71,7 +71,7 @@ Monitor::Monitor(net::EventLoop& loop, ReplicaThread& replica, SessionDirectory&
       gateway_(loop, replica, options),
       views_(gateway_.get_service(), std::bind_front(&Monitor::record_view, this)),
       sessions_(sessions),
-      histories_(options.config.topology.sites.size()),
+      histories_(max_site_count),
       server_(loop, get_http_endpoint(options), tls,
               std::bind_front(&Monitor::handle_request, this)),
       next_sample_time_(net::read_clock() + background_sample_interval) {}
@@ -133,7 +133,7 @@ void Monitor::serve_status(const net::HttpRequest& request, Responder respond) {
                             "30 up to 1800\n"});
   }
   std::vector<ViewKey> keys;
-  for (SiteId site = 1; site <= histories_.size(); ++site) {
+  for (const SiteId site : get_report_().replica.topology->get_sites()) {
     for (const kv::SystemView& view : kv::get_system_views()) {
       keys.push_back(make_status_view_key(site, view.name, query->range_seconds));
     }
@@ -164,7 +164,7 @@ void Monitor::record_view(const ViewKey& key, const Result<proto::TextTable>& ta
 
 void Monitor::sample_sites() {
   const bool is_serving = get_report_().is_serving();
-  for (SiteId site = 1; site <= histories_.size(); ++site) {
+  for (const SiteId site : get_report_().replica.topology->get_sites()) {
     if (is_serving) {
       views_.refresh_views({{site, timeouts_view}, {site, sites_view}}, nullptr);
     } else {

@@ -132,7 +132,7 @@ Json make_health(const NodeReport& report) {
                  {"role", report.get_role()},
                  {"is_serving", report.is_serving()}};
   if (const kv::Topology& topology = *report.replica.topology; topology.epoch != 0) {
-    health["state"] = kv::get_state_name(topology.find_node(report.address)->state);
+    health["state"] = topology.describe_state(report.address);
     health["epoch"] = topology.epoch;
   }
   if (report.replica.topology->survival != kv::Survival::none || report.replica.status.is_protected)
@@ -173,7 +173,7 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
     view_rows[std::string(view.name)] = Json::array();
   }
   Json sites;
-  for (SiteId site = 1; site <= histories.size(); ++site) {
+  for (const SiteId site : report.replica.topology->get_sites()) {
     Json error;
     for (const kv::SystemView& view : kv::get_system_views()) {
       if (const auto table = views.get_view(make_status_view_key(site, view.name, range_seconds));
@@ -184,6 +184,7 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
       }
     }
     sites.push_back({{"site", site},
+                     {"state", kv::get_state_name(report.replica.topology->get_site(site).state)},
                      {"error", std::move(error)},
                      {"history", convert_history(histories[site - 1], since)}});
   }

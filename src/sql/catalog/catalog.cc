@@ -271,8 +271,10 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
   }
   const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
   if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
-  if (kind == CatalogRowKind::topology)
+  if (kind == CatalogRowKind::topology) {
+    topology_row_ = row;
     site_map_.emplace(kv::decode_topology(kv::parse_topology(row)));
+  }
   if (kind == CatalogRowKind::sequence) sequences_.add_row(row);
   if (kind == CatalogRowKind::table) {
     Table table = decode_table(row);

@@ -159,6 +159,8 @@ class Catalog {
     return site_map_ ? *site_map_ : SiteMap(founding_site_count);
   }
 
+  const std::string& get_topology_row() const { return topology_row_; }  // Empty if it has none.
+
   const SequenceSet& get_sequences() const { return sequences_; }
   const ByName<Table>& get_tables() const { return tables_; }
   const ByName<Routine>& get_routines() const { return routines_; }
@@ -170,6 +172,7 @@ class Catalog {
   void remove_row(std::string_view key);
 
   std::uint64_t version_ = 0;
+  std::string topology_row_;
   std::optional<SiteMap> site_map_;
   SequenceSet sequences_;
   ByName<Table> tables_;

@@ -84,6 +84,10 @@ std::string make_truncation_marker_key(std::uint64_t table_id) {
   return make_catalog_key(CatalogRowKind::truncation_marker, encode_table_id(table_id));
 }
 
+std::string make_topology_failure_key() {
+  return make_catalog_key(CatalogRowKind::topology_failure);
+}
+
 std::string make_table_key(std::uint64_t table_id) {
   return make_catalog_key(CatalogRowKind::table, encode_table_id(table_id));
 }
@@ -138,6 +142,12 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id) {
 
 std::string make_advisory_lock_key(std::string_view name) {
   return make_key_prefix(advisory_lock_key_space).append(name);
+}
+
+kv::KeyRange get_advisory_lock_range() { return get_key_range(advisory_lock_key_space); }
+
+std::string make_lock_service_key() {
+  return make_advisory_lock_key("state of this site's lock service");
 }
 
 // The name is longer than that of any lock on one or two integers.

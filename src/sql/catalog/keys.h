@@ -24,7 +24,8 @@ enum class CatalogRowKind : char {
   routine = 'f',
   schema = 'n',
   object_record = 'o',
-  topology = 'p',  // Its only key is kv::topology_key.
+  topology = 'p',          // Its only key is kv::topology_key.
+  topology_failure = 'P',  // Why the last change of the topology was reversed.
   sequence = 'q',
   table_name = 'r',
   standalone_marker = 's',
@@ -51,6 +52,7 @@ std::string make_catalog_version_key();
 std::string make_standalone_marker_key();
 // Never has a row either. TRUNCATE erases it, which tells the readers of the change stream.
 std::string make_truncation_marker_key(std::uint64_t table_id);
+std::string make_topology_failure_key();
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
 // At cluster version 4, it has a row once a table, an index or a sequence gets `name`, and until
@@ -73,6 +75,9 @@ kv::KeyRange get_sequence_range(std::uint64_t table_id);
 
 // The holders of an advisory lock. It is outside the catalog range.
 std::string make_advisory_lock_key(std::string_view name);
+kv::KeyRange get_advisory_lock_range();
+// Its row, if any, restricts all advisory locks of its site; see sql/execute/advisory_lock.h.
+std::string make_lock_service_key();
 // Likewise, of a table lease (sql/session/table_leases.h).
 std::string make_table_lease_key(std::uint64_t table_id);
 bool is_table_lease_key(std::string_view key);

@@ -35,7 +35,20 @@ Wide get_step(const Sequence& sequence, SiteId site, const proto::SequenceOrigin
   const std::uint64_t site_count = sequence.site_count;
   const std::uint64_t rank = (site + site_count - origin.first_site() % site_count) % site_count;
   const std::uint64_t block_size = sequence.get_block_size(origin);
-  const Wide block = Wide{position / block_size} * site_count + rank;
+  Wide turn = position / block_size;
+  if (!sequence.counter_sites.empty()) {
+    // Those that share a turn also alternate from first_site on, which thus gets the first value.
+    const auto get_order = [&](SiteId id) { return std::pair(id < origin.first_site(), id); };
+    int sharing_count = 0;
+    int sharing_index = 0;
+    for (const SiteId other : sequence.counter_sites) {
+      if (other % site_count != site % site_count) continue;
+      ++sharing_count;
+      if (get_order(other) < get_order(site)) ++sharing_index;
+    }
+    turn = turn * sharing_count + sharing_index;
+  }
+  const Wide block = turn * site_count + rank;
   return block * block_size + position % block_size + (origin.is_called() ? 1 : 0);
 }
 
@@ -62,12 +75,15 @@ std::int64_t get_step_value(const Sequence& sequence, const proto::SequenceOrigi
 
 }  // namespace
 
-void Sequence::choose_layout(const Table* owner, SiteId cluster_site_count) {
-  const bool is_partitioned = owner != nullptr && owner->fixed_site == 0;
-  const bool is_shared =
-      !is_cycling && (is_partitioned || count_values(*this) >= min_shared_value_count);
-  site_count = is_shared ? cluster_site_count : SiteId{1};
-  block_size = is_partitioned ? 1 : default_block_size;
+bool Sequence::is_shared(const Table* owner) const {
+  return !is_cycling && ((owner != nullptr && owner->fixed_site == 0) ||
+                         count_values(*this) >= min_shared_value_count);
+}
+
+void Sequence::choose_layout(const Table* owner, SiteSet sites) {
+  site_count = is_shared(owner) ? sites.get_max() : SiteId{1};
+  counter_sites = is_shared(owner) && sites != SiteSet::from_count(site_count) ? sites : SiteSet();
+  block_size = owner != nullptr && owner->fixed_site == 0 ? 1 : default_block_size;
 }
 
 proto::SequenceOrigin Sequence::make_origin(std::int64_t value, bool is_called,
@@ -75,7 +91,7 @@ proto::SequenceOrigin Sequence::make_origin(std::int64_t value, bool is_called,
   proto::SequenceOrigin result;
   result.set_value(value);
   result.set_is_called(is_called);
-  result.set_first_site(home_site);
+  result.set_first_site(counter_sites.empty() ? home_site : get_counter_site(home_site));
   if (block_size == 1 && site_count > 1) {
     // With an increment of 1, site s gets the values that are congruent to s.
     const Wide count = static_cast<std::uint32_t>(site_count);
@@ -85,13 +101,19 @@ proto::SequenceOrigin Sequence::make_origin(std::int64_t value, bool is_called,
   return result;
 }
 
+SiteSet Sequence::get_counter_site_set() const {
+  if (!counter_sites.empty()) return counter_sites;
+  return site_count == 1 ? SiteSet{origin.first_site()} : SiteSet::from_count(site_count);
+}
+
 std::vector<SiteId> Sequence::get_counter_sites() const {
-  std::vector<SiteId> sites;
-  for (SiteId site = 1; site <= site_count; ++site) sites.push_back(get_counter_site(site));
-  return sites;
+  const SiteSet sites = get_counter_site_set();
+  return {sites.begin(), sites.end()};
 }
 
 SiteId Sequence::get_counter_site(SiteId home_site) const {
+  if (!counter_sites.empty())
+    return counter_sites.contains(home_site) ? home_site : counter_sites.get_min();
   if (site_count == 1) return origin.first_site();
   return (home_site - 1) % site_count + 1;
 }
@@ -195,6 +217,7 @@ std::string encode_sequence(const Sequence& sequence) {
   encoded.set_counter_key(sequence.counter_key);
   *encoded.mutable_origin() = sequence.origin;
   encoded.set_site_count(sequence.site_count);
+  encoded.set_counter_sites(sequence.counter_sites.get_mask());
   encoded.set_block_size(sequence.block_size);
   return serialize_message(encoded);
 }
@@ -236,6 +259,7 @@ void SequenceSet::add_row(std::string_view row) {
                 .counter_key = encoded.counter_key(),
                 .origin = encoded.origin(),
                 .site_count = encoded.site_count(),
+                .counter_sites = SiteSet::from_mask(encoded.counter_sites()),
                 .block_size = encoded.block_size(),
                 .defining_key = make_sequence_descriptor_key(encoded.id()),
                 .defining_row = std::string(row)});

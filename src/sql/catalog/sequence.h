@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/ids.h"
+#include "base/id_set.h"
 #include "proto/sequence.pb.h"
 #include "sql/catalog/descriptors.h"
 
@@ -17,17 +17,23 @@ namespace interlock::sql {
 
 // Each site hands out a sequence's values from a counter of its own, so none waits for the WAN. The
 // values from `origin` on are dealt in blocks of `block_size` to `site_count` sites in turn. A
-// counter's *position* counts the values of its site. A site above `site_count` would share another
-// one's counter, so the values do not depend on how many sites the cluster has later.
+// counter's *position* counts the values of its site. A site takes the turn of its number modulo
+// `site_count`. An added site thus shares a turn with an earlier one, and they take its blocks
+// alternately. So each site's values keep their residue, and with it the site of their entries in a
+// global key. A site without a counter uses another's.
 struct Sequence {
-  // Chooses the layout of a new counter. `owner` is the table of owner_table_id, or null.
-  void choose_layout(const Table* owner, SiteId cluster_site_count);
+  // True if every site should have a counter. `owner` is the table of owner_table_id, or null.
+  bool is_shared(const Table* owner) const;
+  // Chooses the layout of new counters, for the sites that accept rows.
+  void choose_layout(const Table* owner, SiteSet sites);
   // Returns the origin whose first value is `value`, or follows it if `is_called`.
   proto::SequenceOrigin make_origin(std::int64_t value, bool is_called, SiteId home_site) const;
 
   std::uint64_t get_block_size(const proto::SequenceOrigin& current) const {
     return current.block_size() != 0 ? current.block_size() : block_size;
   }
+  SiteSet get_counter_site_set() const;
+  bool has_several_counters() const { return get_counter_site_set().size() > 1; }
   std::vector<SiteId> get_counter_sites() const;
   SiteId get_counter_site(SiteId home_site) const;
   // `counter` is the state at `site`. Throws Error (2200H) past the end of the sequence.
@@ -58,6 +64,7 @@ struct Sequence {
   // With one site, first_site has the counter. setval() overrides the origin in each counter.
   proto::SequenceOrigin origin;
   SiteId site_count = 1;  // In an implicit sequence, 0 stands for that of the cluster.
+  SiteSet counter_sites;  // Empty for those from 1 to `site_count`, or for a single counter.
   std::uint64_t block_size = 1;
 
   // The catalog row that defines the sequence, which operations on its counters check.

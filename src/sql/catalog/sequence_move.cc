@@ -37,7 +37,7 @@ void limit_block_size(const Sequence& sequence, std::uint64_t block_size,
   const std::uint64_t remaining_count = to_count((end - origin.value()) / sequence.increment);
   block_size = std::min(block_size,
                         std::max(remaining_count / min_remaining_block_count, min_last_block_size));
-  if (sequence.site_count > 1 && block_size < sequence.block_size)
+  if (sequence.has_several_counters() && block_size < sequence.block_size)
     origin.set_block_size(block_size);
 }
 
@@ -129,7 +129,7 @@ proto::SequenceOrigin SequenceMovePlanner::plan_alteration(
   }
   proto::SequenceOrigin origin = altered.make_origin(plan.origin.value(), plan.origin.is_called(),
                                                      altered.origin.first_site());
-  if (has_same_order && altered.site_count > 1) {
+  if (has_same_order && altered.has_several_counters()) {
     origin.set_skipped_count(
         to_count(plan.origin.skipped_count() * step_ / to_point(altered.increment)));
   }

@@ -13,10 +13,16 @@ SiteMap::SiteMap(SiteId founding_site_count) : founding_site_count_(founding_sit
 SiteMap::SiteMap(const kv::Topology& topology)
     : sites_{topology.get_sites(kv::SiteState::copying, kv::SiteState::draining),
              topology.get_sites(kv::SiteState::active, kv::SiteState::draining),
+             topology.get_sites(kv::SiteState::active, kv::SiteState::active),
              topology.get_sites(kv::SiteState::active, kv::SiteState::active)},
       founding_site_count_(topology.get_founding_site_count()) {
-  for (const SiteId site : topology.get_sites(kv::SiteState::draining, kv::SiteState::retired))
-    successors_[site] = static_cast<std::uint8_t>(topology.get_site(site).successor.get_value());
+  for (const SiteId site : topology.get_sites(kv::SiteState::draining, kv::SiteState::retired)) {
+    const kv::Topology::Site& removed = topology.get_site(site);
+    successors_[site] = static_cast<std::uint8_t>(removed.successor.get_value());
+    if (removed.state == kv::SiteState::draining &&
+        removed.removal_mode != kv::RemovalMode::move_keys)
+      sites_[static_cast<std::size_t>(SiteRole::own_keys)].insert(site);
+  }
 }
 
 SiteSet SiteMap::get_table_sites(const Table& table) const {

@@ -16,10 +16,13 @@ namespace interlock::sql {
 enum class SiteRole : std::uint8_t {
   catalog,  // It has a copy of the catalog and the replicated tables, which each write must reach.
   rows,     // It may have rows of its own.
+  // It alone has its entries of global keys. Otherwise each write of one must also run at its
+  // successor, which has a subset of them.
+  own_keys,
   inserts,  // It accepts new rows.
 };
 
-inline constexpr std::size_t site_role_count = 3;
+inline constexpr std::size_t site_role_count = 4;
 
 // The sites of one version of the catalog.
 class SiteMap {
@@ -38,8 +41,9 @@ class SiteMap {
 
   // Global key entries and advisory locks are assigned to site numbers by formulas that never
   // change. Returns the site that has those of `number`: that site, or once it has no rows, its
-  // successor. Returns 0 for a number that has never been active.
+  // successor. Returns 0 for a site that is being added.
   SiteId get_serving_site(SiteId number) const;
+  SiteId get_successor(SiteId site) const { return successors_[site]; }
   // Returns the modulus for a new formula.
   SiteId get_modulus() const { return get_sites(SiteRole::inserts).get_max(); }
   SiteId get_founding_site_count() const { return founding_site_count_; }
@@ -83,6 +87,10 @@ class SiteReader {
   // Returns the site with the rows of the partitioned `table` whose site column is `number`, or 0.
   SiteId find_partition_site(const Table& table, std::int64_t number) const;
 
+  // Returns the site at which each write of a global key's entry at `site` must run too, or 0.
+  SiteId find_entry_copy_site(SiteId site) const {
+    return has_site(SiteRole::own_keys, site) ? SiteId{} : map_.get_successor(site);
+  }
   // It is not recorded, so it may only size a limit.
   std::size_t estimate_site_count() const { return map_.get_sites(SiteRole::rows).size(); }
 

@@ -57,7 +57,7 @@ void start_counter(SchemaContext& context, Sequence& sequence, const Table* owne
   const StatementContext& session = context.get_session();
   const bool is_fixed = owner != nullptr && owner->fixed_site != 0;
   sequence.counter_key = make_sequence_key(context.draw_id(), 0);
-  sequence.choose_layout(owner, session.get_site_map().get_modulus());
+  sequence.choose_layout(owner, session.get_site_map().get_sites(SiteRole::inserts));
   sequence.origin =
       sequence.make_origin(value, false, is_fixed ? owner->fixed_site : session.get_home_site());
   if (session.get_cluster_version() >= ClusterVersion::v5)

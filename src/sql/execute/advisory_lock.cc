@@ -135,6 +135,16 @@ proto::OperationResult report_other_holders(Action action, std::uint64_t session
 
 }  // namespace
 
+std::string restart_leases(std::string_view row) {
+  std::string result;
+  while (!row.empty()) {
+    Entry entry = consume_entry(row);
+    entry.renewal_time.reset();
+    append_entry(result, entry);
+  }
+  return result;
+}
+
 proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request) {
   proto::Operation operation;
   operation.set_program(std::string(1, static_cast<char>(Opcode::advisory_lock)));
@@ -151,6 +161,7 @@ proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(request.key);
   lock.set_is_exclusive(true);
+  if (!is_table_lease_key(request.key)) operation.add_locks()->set_key(make_lock_service_key());
   return operation;
 }
 
@@ -177,6 +188,11 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
   const std::optional<kv::LeaderTime> leader_time = view.get_arrival_time();
   own.renewal_time = leader_time;
 
+  std::string service_row;
+  if (locks_row(action) && !is_table_lease_key(key))
+    view.read_row(make_lock_service_key(), kv::Access::shared, service_row);
+  if (service_row == moved_locks_row)
+    throw Error(error_code::stale_catalog, "the site's advisory locks have moved");
   const std::string old_row = read_lock_row(key, action, view);
   std::vector<Entry> entries;
   for (std::string_view unread = old_row; !unread.empty();) {
@@ -200,7 +216,8 @@ proto::OperationResult run_advisory_lock_operation(std::string_view arguments,
   } else {
     // An unknown session may hold the lock. A table's leases are shared, so none blocks another.
     const bool has_unknown_holder =
-        leader_time && leader_time->may_have_lost_leases && !is_table_lease_key(key);
+        service_row == lost_leases_row ||
+        (leader_time && leader_time->may_have_lost_leases && !is_table_lease_key(key));
     if (has_unknown_holder)
       entries.insert(entries.begin(), {~own.session_id, ~own.id, /*is_exclusive=*/true});
     const AdvisoryLockResult outcome = apply_action(action, own, should_wait, entries);

@@ -46,6 +46,15 @@ struct AdvisoryLockResult {
   std::uint64_t blocker_session_id = 0;  // Of the first one. Only for `inspect` and `reserve`.
 };
 
+// The rows of make_lock_service_key(). With the first, each request fails with stale_catalog,
+// because the site's locks have moved to its successor. With the second, the site has taken over
+// from a lost one, whose leases may still be in use.
+inline constexpr std::string_view moved_locks_row = "moved";
+inline constexpr std::string_view lost_leases_row = "lost";
+
+// Returns a lock's row for another site, whose clock starts the leases again. Throws Error.
+std::string restart_leases(std::string_view row);
+
 // The operation is idempotent.
 proto::Operation make_advisory_lock_operation(const AdvisoryLockRequest& request);
 // `action` is `inspect`, `exclude` or `reserve`. It ignores the leases of the session `process_id`.

@@ -92,14 +92,15 @@ std::optional<KeyBound> SpanCollector::evaluate_bound(const KeyConditionPointer&
 
 // Returns the values that the site column can have.
 SiteSet SpanCollector::list_site_numbers() const {
-  if (sites_ == nullptr) return {local_site_};
-  return path_.table->is_internal() ? SiteSet::from_count(max_site_count)
-                                    : sites_->list_sites(SiteRole::rows);
+  // A site also has the entries of global keys that it has taken over from retired sites.
+  if (path_.table->is_internal()) return SiteSet::from_count(max_site_count);
+  return sites_ == nullptr ? SiteSet{local_site_} : sites_->list_sites(SiteRole::rows);
 }
 
 // Returns 0 if no site that counts has rows with `number` in their site column.
 SiteId SpanCollector::find_site(std::int64_t number) const {
-  if (sites_ == nullptr) return number == local_site_ ? local_site_ : SiteId{};
+  if (sites_ == nullptr)
+    return number == local_site_ || path_.table->is_internal() ? local_site_ : SiteId{};
   return only_site_ != 0 ? only_site_ : sites_->find_partition_site(*path_.table, number);
 }
 

@@ -62,7 +62,8 @@ void TableWriter::check_site(std::span<const Value> row) const {
   if (table.fixed_site != 0) return;
   const std::uint32_t position = table.get_primary_key().columns.front();
   if (row[position].is_null()) throw_null_violation(row, position);
-  if (run_.site == 0 || row[position].get_integer() == run_.site) return;
+  // The entries of a global key keep the number of a retired site at its successor.
+  if (run_.site == 0 || row[position].get_integer() == run_.site || table.is_internal()) return;
   throw_error(error_code::internal_error,
               "site {} cannot store a row of relation \"{}\" whose site column is {}",
               run_.site.get_value(), table.name, row[position].get_integer());

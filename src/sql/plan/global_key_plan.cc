@@ -73,7 +73,8 @@ void GlobalKeyPlan::add_change(const ChangedRow& change, EntryChanges& changes) 
 }
 
 SiteOperations GlobalKeyPlan::build_insertions(const EntryChanges& changes,
-                                               Environment& environment) const {
+                                               Environment& environment,
+                                               const SiteReader& sites) const {
   absl::btree_map<std::int64_t, std::vector<Row>> entries_by_site;
   for (const auto& [encoded, change] : changes) {
     for (int count = change.count; count > 0; --count)
@@ -81,10 +82,12 @@ SiteOperations GlobalKeyPlan::build_insertions(const EntryChanges& changes,
   }
   if (!entries_by_site.empty()) check_valid();
   SiteOperations operations;
-  for (const auto& [site, entries] : entries_by_site) {
-    operations.push_back({.site = static_cast<SiteId>(site), .is_secondary = true});
+  for (const auto& [number, entries] : entries_by_site) {
+    operations.push_back(
+        {.site = sites.find_partition_site(*entries_, number), .is_secondary = true});
     insert_program_.build_operation({.rows = entries}, environment, operations.back().operation);
   }
+  add_entry_copies(sites, operations);
   return operations;
 }
 
@@ -98,7 +101,8 @@ void GlobalKeyPlan::submit_changes(Execution& execution, const EntryChanges& cha
     add_key(erased_keys, std::move(key));
   }
   erase_program_.submit(execution, erased_keys);
-  SiteOperations insertions = build_insertions(changes, execution.get_context().environment);
+  SiteOperations insertions =
+      build_insertions(changes, execution.get_context().environment, execution.sites);
   std::optional<PlanTrace::Step> step;
   if (execution.trace && !insertions.empty()) {
     step = describe_program(insert_program_);

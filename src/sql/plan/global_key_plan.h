@@ -32,7 +32,8 @@ class GlobalKeyPlan {
 
   void add_change(const ChangedRow& change, EntryChanges& changes) const;
   // Returns the operations that insert entries. They fail with 23505 if another row has a key.
-  SiteOperations build_insertions(const EntryChanges& changes, Environment& environment) const;
+  SiteOperations build_insertions(const EntryChanges& changes, Environment& environment,
+                                  const SiteReader& sites) const;
   void submit_changes(Execution& execution, const EntryChanges& changes) const;
 
   // Returns the primary key of the entry of `row`, or nullopt if it has none.

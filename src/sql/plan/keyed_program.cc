@@ -94,9 +94,18 @@ std::vector<RequestPointer> KeyedProgram::submit(Execution& execution, const Key
                                operations.back().operation);
       if (step) step->add_spans(site, spans);
     }
+    if (program_.get_table().is_internal() && program_.get_definition().kind == ProgramKind::erase)
+      add_entry_copies(execution.sites, operations);
     requests.push_back(execution.submit_secondary(std::move(operations), std::move(step)));
   }
   return requests;
+}
+
+void add_entry_copies(const SiteReader& sites, SiteOperations& operations) {
+  for (std::size_t index = 0, count = operations.size(); index < count; ++index) {
+    if (const SiteId site = sites.find_entry_copy_site(operations[index].site); site != 0)
+      operations.push_back({site, operations[index].operation, true});
+  }
 }
 
 KeySet get_found_keys(std::span<const RequestPointer> requests) {

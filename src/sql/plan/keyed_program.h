@@ -41,6 +41,9 @@ class KeyedProgram {
   Program program_;
 };
 
+// `operations` write entries of a global key. Appends the copies that SiteRole::own_keys demands.
+void add_entry_copies(const SiteReader& sites, SiteOperations& operations);
+
 // Returns the keys that a select has found. A request that has no results yet has found none.
 KeySet get_found_keys(std::span<const RequestPointer> requests);
 

@@ -55,12 +55,13 @@ SiteOperations ShadowPlan::build_row_insertions(const Changes& changes,
   return operations;
 }
 
-SiteOperations ShadowPlan::build_insertions(const Changes& changes,
-                                            Environment& environment) const {
+SiteOperations ShadowPlan::build_insertions(const Changes& changes, Environment& environment,
+                                            const SiteReader& sites) const {
   SiteOperations operations = build_row_insertions(changes, environment);
   for (std::size_t index = 0; index < changes.entries.size(); ++index) {
-    std::ranges::move(global_keys_[index].build_insertions(changes.entries[index], environment),
-                      std::back_inserter(operations));
+    std::ranges::move(
+        global_keys_[index].build_insertions(changes.entries[index], environment, sites),
+        std::back_inserter(operations));
   }
   return operations;
 }

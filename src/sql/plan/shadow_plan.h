@@ -30,7 +30,8 @@ class ShadowPlan {
   void add_change(ChangedRow change, SiteId home_site, const SiteReader& sites,
                   Changes& changes) const;
   // For changes without an old row.
-  SiteOperations build_insertions(const Changes& changes, Environment& environment) const;
+  SiteOperations build_insertions(const Changes& changes, Environment& environment,
+                                  const SiteReader& sites) const;
   void submit_changes(Execution& execution, const Changes& changes) const;
 
  private:

@@ -478,12 +478,13 @@ void complete_counted_insert(const WriteCompletion::TablePlan& plan, const Row& 
   for (const GlobalKeyPlan& key : plan.global_keys) {
     GlobalKeyPlan::EntryChanges changes;
     key.add_change({.new_row = row}, changes);
-    std::ranges::move(key.build_insertions(changes, environment), std::back_inserter(operations));
+    std::ranges::move(key.build_insertions(changes, environment, sites),
+                      std::back_inserter(operations));
   }
   if (plan.shadow) {
     ShadowPlan::Changes changes;
     plan.shadow->add_change({.new_row = row}, home_site, sites, changes);
-    std::ranges::move(plan.shadow->build_insertions(changes, environment),
+    std::ranges::move(plan.shadow->build_insertions(changes, environment, sites),
                       std::back_inserter(operations));
   }
   for (const ForeignKeyPlan* key : plan.own_keys) {

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "kv/topology.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/ddl/index_build.h"
 #include "sql/execute/raw_operations.h"
@@ -37,14 +38,14 @@ constexpr std::array<std::string_view, Progress::Phase_ARRAYSIZE> phase_descript
     "advancing sequences",
     "finishing"};
 
-Task<bool> have_different_catalogs(JobContext& context) {
+Task<bool> have_different_catalogs(JobContext& context, SiteSet sites) {
   const kv::KeyRange range = get_catalog_range(CatalogRowKind::catalog_version);
   const auto are_different = [](const std::vector<std::vector<KeyValue>>& site_rows) {
     return std::ranges::any_of(site_rows, [&](const std::vector<KeyValue>& rows) {
       return !std::ranges::equal(rows, site_rows.front(), {}, &KeyValue::value, &KeyValue::value);
     });
   };
-  const SiteSet sites = (co_await context.read_site_map()).get_catalog_sites();
+
   if (!are_different(co_await context.scan_each_site(sites, range))) co_return false;
   // A schema change may have been on its way. Locks are certain, but can abort one.
   SiteOperations reads;
@@ -125,6 +126,12 @@ class RecoveryJob final : public Job {
     for (bool is_first_step = true;; is_first_step = false) {
       phase_ = decode_recovery_progress(steps).phase();
       if (!catalog) catalog = co_await context_.read_home_catalog();
+      if (phase_ == Progress::CATALOG && !topology_catalog_.get_topology_row().empty()) {
+        CatalogChange newest_topology{.version = catalog->get_version()};
+        newest_topology.writes[std::string(kv::topology_key)] =
+            topology_catalog_.get_topology_row();
+        catalog = catalog->apply_change(newest_topology);
+      }
       // The status keeps a failure until a step has committed.
       if (!is_first_step || !status_.starts_with(phase_descriptions[phase_]))
         co_await record_status(std::string(phase_descriptions[phase_]));
@@ -147,12 +154,15 @@ class RecoveryJob final : public Job {
   Task<bool> acquire_epoch(JobSteps& steps) {
     const SiteId home_site = context_.get_home_site();
     for (;; co_await context_.sleep_for(driver_poll_interval)) {
-      const std::map<SiteId, SiteRecoveryRows> rows = co_await read_all_recovery_rows(context_);
+      topology_catalog_ = co_await read_newest_topology(context_);
+      const SiteSet sites = context_.get_site_map(topology_catalog_).get_catalog_sites();
+      const std::map<SiteId, SiteRecoveryRows> rows =
+          co_await read_all_recovery_rows(context_, sites);
       const std::string epoch = decode_recovery_progress(steps).epoch();
       if (!epoch.empty() &&
           std::ranges::all_of(rows, [&](const auto& site) { return site.second.epoch == epoch; }))
         co_return true;
-      if (!rows.at(home_site).is_recovering() && !co_await have_different_catalogs(context_))
+      if (!rows.at(home_site).is_recovering() && !co_await have_different_catalogs(context_, sites))
         co_return false;
       const auto lowest =
           std::ranges::find_if(rows, [](const auto& site) { return site.second.is_recovering(); });
@@ -163,8 +173,8 @@ class RecoveryJob final : public Job {
             fmt::format("site {} runs the job, and is {}", lowest->first, status));
         continue;
       }
-      const Catalog unused_catalog;
-      RecoveryStep step(context_, steps, unused_catalog);
+
+      RecoveryStep step(context_, steps, topology_catalog_);
       co_await start_recovery(step, rows);
       co_await step.commit(0);
       key_failure_.reset();
@@ -225,6 +235,7 @@ class RecoveryJob final : public Job {
 
   LeaderJobContext& context_;
   const std::uint64_t term_;
+  Catalog topology_catalog_;  // From read_newest_topology().
   Progress::Phase phase_ = Progress::START;
   std::string status_;
   PageSize page_size_{PageSize::max_entry_page_factor};
@@ -259,7 +270,9 @@ Task<std::vector<JobDefinition>> list_recovery_jobs(LeaderJobContext& context, s
 // A site that is recovering refuses the comparison until its job has made the catalogs equal.
 Task<std::vector<JobDefinition>> list_catalog_recovery_jobs(LeaderJobContext& context) {
   std::vector<JobDefinition> jobs;
-  if (context.get_home_site() == 1 && co_await have_different_catalogs(context))
+  const SiteMap sites = co_await context.read_site_map();
+  if (context.get_home_site() == sites.get_schema_lock_site() &&
+      co_await have_different_catalogs(context, sites.get_catalog_sites()))
     jobs.push_back(define_recovery_job(1, "recover the sites that have lost a schema change"));
   co_return jobs;
 }

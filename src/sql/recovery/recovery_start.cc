@@ -1,5 +1,6 @@
 #include "sql/recovery/recovery_start.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "base/serialization.h"
 #include "kv/forced_recovery.h"
 #include "kv/site_calls.h"
+#include "kv/topology.h"
 #include "proto/lineage.pb.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
@@ -84,6 +86,30 @@ std::string describe_loss(SiteId site, std::uint64_t term, std::optional<SiteId>
 
 }  // namespace
 
+KeyValue make_next_epoch_row(JobContext& context, std::string_view epoch) {
+  return make_epoch_row(context, get_epoch_number(epoch) + 1);
+}
+
+Task<Catalog> read_newest_topology(LeaderJobContext& context) {
+  proto::SiteCall call;
+  call.set_site(context.get_home_site());
+  call.set_name(std::string(kv::site_call::read_topology));
+  const proto::TextTable answer = co_await context.call_site(call);
+  std::string bytes;
+  absl::Base64Unescape(answer.rows(0).values(0), &bytes);
+  const SiteSet known_sites =
+      SiteMap(kv::decode_topology(kv::parse_topology(bytes))).get_catalog_sites();
+  const auto site_rows =
+      co_await context.scan_each_site(known_sites, get_catalog_range(CatalogRowKind::topology));
+  const auto get_epoch = [](const std::vector<KeyValue>& rows) {
+    return rows.empty() ? 0 : kv::parse_topology(rows.front().value).epoch();
+  };
+  Catalog catalog(std::ranges::max(site_rows, {}, get_epoch));
+  if (context.get_site_map(catalog).get_catalog_sites() != known_sites)
+    throw Error(error_code::serialization_failure, "the sites have changed");
+  co_return catalog;
+}
+
 Task<SiteRecoveryRows> read_home_recovery_rows(JobContext& context) {
   SiteOperations read;
   read.push_back(
@@ -92,9 +118,10 @@ Task<SiteRecoveryRows> read_home_recovery_rows(JobContext& context) {
   co_return decode_recovery_rows(decode_scanned_rows(results.front()));
 }
 
-Task<std::map<SiteId, SiteRecoveryRows>> read_all_recovery_rows(JobContext& context) {
+Task<std::map<SiteId, SiteRecoveryRows>> read_all_recovery_rows(JobContext& context,
+                                                                SiteSet sites) {
   const kv::KeyRange range = get_site_recovery_range();
-  const SiteSet sites = (co_await context.read_site_map()).get_catalog_sites();
+
   const std::vector<std::vector<KeyValue>> site_rows =
       co_await context.scan_each_site(sites, range);
   std::map<SiteId, SiteRecoveryRows> rows;
@@ -126,8 +153,13 @@ Task<> start_recovery(RecoveryStep& step, const std::map<SiteId, SiteRecoveryRow
     step.add_operation(site,
                        make_check_operation(make_recovery_key(RecoveryRowKind::completed_term),
                                             site_rows.completed_term));
+    // A site that is being added may lack rows of replicated tables.
+    const bool may_be_source = step.get_context()
+                                   .get_site_map(step.get_catalog())
+                                   .get_sites(SiteRole::rows)
+                                   .contains(site);
     if (!site_rows.is_recovering()) {
-      sites_by_state[LogState::intact].push_back(site);
+      if (may_be_source) sites_by_state[LogState::intact].push_back(site);
       continue;
     }
     const std::uint64_t term = load_big_endian(site_rows.recorded_term);
@@ -135,7 +167,8 @@ Task<> start_recovery(RecoveryStep& step, const std::map<SiteId, SiteRecoveryRow
     recovering.set_site(site);
     recovering.set_term(term);
     const std::optional<SiteId> witness = find_loss_witness(lineages, site, term);
-    sites_by_state[witness ? LogState::truncated : LogState::without_known_loss].push_back(site);
+    if (may_be_source)
+      sites_by_state[witness ? LogState::truncated : LogState::without_known_loss].push_back(site);
     step.add_report_entry(
         {.kind = ReportKind::lost_log, .site = site, .detail = describe_loss(site, term, witness)});
   }

@@ -19,9 +19,15 @@ struct SiteRecoveryRows {
   std::string status;
 };
 
+KeyValue make_next_epoch_row(JobContext& context, std::string_view epoch);
+
+// Returns a catalog with only the newest topology of any site, because the home site may have lost
+// a step. It needs every site.
+Task<Catalog> read_newest_topology(LeaderJobContext& context);
+
 // These take no lock.
 Task<SiteRecoveryRows> read_home_recovery_rows(JobContext& context);
-Task<std::map<SiteId, SiteRecoveryRows>> read_all_recovery_rows(JobContext& context);
+Task<std::map<SiteId, SiteRecoveryRows>> read_all_recovery_rows(JobContext& context, SiteSet sites);
 
 // Returns the operation with which the home site, which has `rows`, records its loss in `term`.
 proto::Operation make_loss_record_operation(JobContext& context, const SiteRecoveryRows& rows,

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "kv/topology.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/types/row_encoding.h"
@@ -44,6 +45,11 @@ Task<OperationResults> RecoveryStep::run_operations(SiteOperations operations) {
 Task<std::vector<Row>> RecoveryStep::run_query(std::string text,
                                                std::shared_ptr<const Catalog> catalog) {
   for (const SiteId site : list_sites()) used_sites_.insert(site);
+  // The query finds the rows by the sites of `catalog`.
+  if (!std::exchange(has_topology_check_, true)) {
+    add_operation(context_.get_home_site(),
+                  make_check_operation(std::string(kv::topology_key), catalog_.get_topology_row()));
+  }
   Task<StatementResult> query = transaction_->run_query(std::move(text), std::move(catalog));
   const StatementResult result = co_await query;
   std::vector<Row> rows;

@@ -61,6 +61,7 @@ class RecoveryStep {
   proto::RecoveryProgress progress_;
   const std::unique_ptr<JobTransaction> transaction_;
   std::set<SiteId> used_sites_;
+  bool has_topology_check_ = false;
   SiteOperations final_operations_;
   CatalogChange catalog_change_;
   std::vector<ReportEntry> report_entries_;

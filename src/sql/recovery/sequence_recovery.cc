@@ -155,8 +155,7 @@ std::uint64_t find_unused_position(const SequenceRecords& records, SiteId site,
     if (have_same_origin(skip->second, counter))
       counter.set_position(std::max(counter.position(), skip->second.position()));
   }
-  const std::uint64_t past_own_values =
-      skip_positions(sequence, site, counter, compute_skipped_share(sequence, site, counter));
+  const std::uint64_t past_own_values = skip_lost_positions(sequence, site, counter);
   // No share is added to the others' positions, because they may have skipped one themselves.
   counter.set_position(find_position_past_other_sites(records, site, counter));
   return std::max(past_own_values, skip_positions(sequence, site, counter, 0));
@@ -219,6 +218,11 @@ std::optional<KeyValue> recover_counter(RecoveryStep& step, const SequenceRecord
 }
 
 }  // namespace
+
+std::uint64_t skip_lost_positions(const Sequence& sequence, SiteId site,
+                                  const proto::CounterState& counter) {
+  return skip_positions(sequence, site, counter, compute_skipped_share(sequence, site, counter));
+}
 
 Task<bool> recover_sequences(RecoveryStep& step) {
   std::vector<SiteId> sites;

@@ -5,6 +5,7 @@
 
 #include "base/future.h"
 #include "kv/error_conversion.h"
+#include "sql/catalog/keys.h"
 #include "sql/session/engine.h"
 #include "sql/types/environment.h"
 
@@ -82,12 +83,18 @@ Task<Result<AdvisoryLockResult>> AdvisoryLease::send_request(Action action) {
   kv::Round round;
   round.commit = true;
   if (action == Action::acquire) round.lock_timeout_us = row_lock_timeout_.count();
-  kv::Part& part = round.get_part(site_);
+  const SiteMap sites = engine_.catalog_cache.get_catalog()->get_site_map(
+      engine_.transactions.get_founding_site_count());
+  kv::Part& part =
+      round.get_part(is_table_lease_key(request_.key) ? site_ : sites.get_serving_site(site_));
   part.operations.emplace_back(make_advisory_lock_operation(request_));
   const Future<Result<proto::RoundResult>> finished;
   const std::unique_ptr<kv::Transaction> transaction = engine_.transactions.begin_transaction(0);
   transaction->run_round(std::move(round), finished.get_resolver());
   const Result<proto::RoundResult> reply = co_await finished;
+  // The next attempt may find that the lock has moved to another site.
+  if (!reply.has_value() || reply->parts(0).has_error())
+    engine_.catalog_cache.request_load([](const std::optional<Error>&) {});
   if (!reply.has_value()) {
     may_be_listed_ |= reply.error().code == error_code::statement_completion_unknown;
     co_return reply.error();

@@ -138,6 +138,7 @@ void PendingStatement::request_round(SiteOperations& operations, Continuation co
   if (continuation == Continuation::cannot_fail && get_description().returns_rows &&
       may_have_large_padding(get_description().columns))
     continuation = Continuation::may_fail;
+  session_.get_transaction_catalog().add_site_checks(operations);
   can_request_round_ = is_paged || continuation == Continuation::more_rounds;
   if (get_description().effect != StatementEffect::read) {
     session_.get_scheduler().get_statement_numbers().annotate_writes(operations,

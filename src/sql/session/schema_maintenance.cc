@@ -10,13 +10,13 @@
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/online_change_job.h"
 #include "sql/ddl/partitioned_write_job.h"
-#include "sql/ddl/topology_job.h"
 #include "sql/recovery/foreign_key_check.h"
 #include "sql/recovery/global_key_rebuild.h"
 #include "sql/recovery/recovery_job.h"
 #include "sql/session/background_transaction.h"
 #include "sql/session/merged_round.h"
 #include "sql/session/system_catalog.h"
+#include "sql/topology/topology_job.h"
 
 namespace interlock::sql {
 namespace {

@@ -91,7 +91,11 @@ SequenceClient::Commands make_plan_commands(const Sequence& sequence, const Coun
   for (const SiteId site : sites) {
     const SequenceClient::Counter counter{site, sequence.counter_key};
     *commands.emplace_back(counter, proto::CounterCommand()).second.mutable_origin() = plan.origin;
-    const std::uint64_t position = plan.positions[(site - 1) % plan.positions.size()];
+    const std::uint64_t position =
+        plan.positions[(sequence.get_counter_site_set() &
+                        SiteSet::from_count(sequence.get_counter_site(site)))
+                           .size() -
+                       1];
     if (position != 0)
       commands.emplace_back(counter, proto::CounterCommand()).second.set_min_position(position);
   }

@@ -7,7 +7,7 @@
 #include "sql/session/system_catalog.h"
 
 // The SQL interface to the topology. A function commits only the first step of a change, and
-// sql/ddl/topology_job.h the others. See docs/topology.md.
+// sql/topology/topology_job.h the others. See docs/topology.md.
 namespace interlock::sql {
 
 std::span<const SessionFunctionDefinition> get_topology_functions();

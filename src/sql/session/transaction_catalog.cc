@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "kv/topology.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/parse/relation_name.h"
@@ -93,6 +94,23 @@ SiteMap TransactionCatalog::get_site_map(const Catalog& catalog) const {
 SiteMap TransactionCatalog::get_site_map() const {
   const Pointer& pinned = get_pinned();
   return get_site_map(pinned ? *pinned : *get_current());
+}
+
+void TransactionCatalog::add_site_checks(SiteOperations& operations) const {
+  if (session_.get_scheduler().has_written() || session_.get_settings().get_max_staleness() == 0s)
+    return;
+  const Pointer& pinned = get_pinned();
+  const std::string& row = (pinned ? pinned : get_current())->get_topology_row();
+  SiteSet checked_sites;
+  for (SiteOperation& added : operations) {
+    if (row.empty() || checked_sites.contains(added.site)) continue;
+    checked_sites.insert(added.site);
+    proto::Operation checked = added.operation.make_message();
+    proto::VersionCheck& check = *checked.add_version_checks();
+    check.set_key(std::string(kv::topology_key));
+    check.set_expected_value(row);
+    added.operation = std::move(checked);
+  }
 }
 
 void TransactionCatalog::begin_change() {

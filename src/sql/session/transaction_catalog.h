@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/task.h"
 #include "proto/operation.pb.h"
+#include "sql/plan/statement_context.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/catalog_reads.h"
 #include "sql/session/statement_cache.h"
@@ -67,6 +68,10 @@ class TransactionCatalog {
 
   // Returns the sites of the catalog that a statement would now be planned with.
   SiteMap get_site_map() const;
+
+  // A stale read may get a timestamp at which the rows were at other sites, or a new site's copies
+  // were incomplete. This makes `operations` fail with stale_catalog then.
+  void add_site_checks(SiteOperations& operations) const;
 
   // Call it for each batch, and for each wait whose end may tell the client of a schema change.
   void expire_confirmation() { is_confirmed_ = has_skipped_confirmation_ = false; }

@@ -33,6 +33,14 @@ void CommitDelivery::receive_acknowledgement(SiteId source, TransactionId id) {
 }
 
 void CommitDelivery::sweep_timeouts() {
+  for (auto entry = deliveries_.begin(); removed_sites_ != 0 && entry != deliveries_.end();) {
+    if ((entry->second.pending_sites &= ~removed_sites_) != 0) {
+      ++entry;
+      continue;
+    }
+    context_.log.append_acknowledgement(entry->first);
+    entry = deliveries_.erase(entry);
+  }
   for (auto& [id, delivery] : deliveries_) {
     if (context_.now >= delivery.resend_time) send_commit(id, delivery);
   }

@@ -21,6 +21,9 @@ class CommitDelivery {
   // Makes the next sweep resend every commit that `site` has not acknowledged.
   void schedule_resend(SiteId site);
 
+  // The next sweep stops waiting for `sites`, which are removed.
+  void set_removed_sites(SiteMask sites) { removed_sites_ = sites; }
+
   // Returns 0 once every participant has acknowledged the commit.
   LogicalTime get_timestamp(TransactionId id) const {
     const auto found = deliveries_.find(id);
@@ -43,6 +46,7 @@ class CommitDelivery {
   LeaderContext& context_;
   absl::btree_map<TransactionId, Delivery> deliveries_;
   LogicalTime max_timestamp_;
+  SiteMask removed_sites_ = 0;
 };
 
 }  // namespace interlock::txn

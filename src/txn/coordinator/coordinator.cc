@@ -470,10 +470,12 @@ std::optional<Error> Coordinator::enlist_sites(Transaction& transaction) {
   for (int index = 0; index < parts.size(); ++index) {
     const SiteId site_id = parts[index].site();
     const SiteState* site = transaction.find_site(site_id);
-    if (!context_.is_valid_site(site_id) || (site != nullptr && site->part_index >= 0)) {
+    if (site_id < 1 || site_id > context_.vote_times.size() ||
+        (site != nullptr && site->part_index >= 0)) {
       return Error(error_code::internal_error,
                    fmt::format("the round has an unknown or repeated site={}", site_id));
     }
+    if (!context_.is_valid_site(site_id)) return make_removed_site_error(site_id);
     if (!context_.is_reachable(site_id)) return make_unreachable_error(site_id);
     enlist_site(transaction, site_id).part_index = index;
     transaction.results.Add();

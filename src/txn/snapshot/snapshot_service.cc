@@ -54,8 +54,10 @@ void SnapshotService::relay_read(const proto::GatewayAddress& gateway, proto::Sn
   if (site == context_.site) return reads_.receive_read({site, gateway}, std::move(read));
   if (!context_.is_valid_site(site) || !context_.is_reachable(site) ||
       (read.is_optional() && context_.is_suspected(site))) {
-    return send_reply({context_.site, gateway},
-                      make_failed_reply(read, make_unreachable_error(site)));
+    return send_reply(
+        {context_.site, gateway},
+        make_failed_reply(read, context_.is_valid_site(site) ? make_unreachable_error(site)
+                                                             : make_removed_site_error(site)));
   }
   proto::SnapshotCall& call =
       *context_.outbox.get_message(site, read.part().size()).add_snapshot_calls();

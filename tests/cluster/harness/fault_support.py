@@ -19,11 +19,11 @@ LIGHT_LOAD = RunOptions(clients_per_node=1, process_count=2, booking_clients=6, 
 
 
 @contextlib.contextmanager
-def check_history(cluster, features=FEATURES):
+def check_history(cluster, features=FEATURES, changes_sites=False):
     """Yields an Injector while clients run, and then asserts that their history has no anomaly."""
     directory = cluster.directory / "history"
     directory.mkdir()
-    options = dataclasses.replace(LIGHT_LOAD, features=features)
+    options = dataclasses.replace(LIGHT_LOAD, features=features, changes_sites=changes_sites)
     with (mock.patch.dict(os.environ),
           record_local_history(cluster, options, directory) as injector):
         wait_for_commits(cluster, cluster.sites)

@@ -61,10 +61,12 @@ def run_archive(cluster, directory, *options):
         yield process
 
 
-def restore_cluster(start_cluster, directory, to_time):
+def restore_cluster(start_cluster, directory, to_time, retired_sites=()):
     """Restores `directory`/backup and /archive. Returns the cluster and the printed time."""
     site_count = len(json.loads((directory / "backup" / "manifest.json").read_text())["sites"])
     cluster = start_cluster(site_count, rtt_ms="4:8", is_started=False)
+    cluster.site_count -= len(retired_sites)
+    cluster.retired_sites = retired_sites
     output = cluster.run_command(
         "up", "--restore", directory / "backup", "--archive", directory / "archive",
         "--to-time", to_time, "--nodes-per-site", 1, "--base-port", cluster.base_port,

@@ -172,7 +172,7 @@ class LocalCluster(Cluster, local_cluster.LocalCluster):
 
     def run_command(self, command, *arguments, **selection):
         output = super().run_command(command, *arguments, **selection)
-        if command in ("up", "restart", "set-survival", "move-site", "add-node"):
+        if command in ("up", "restart", "set-survival", "move-site", "add-node", "add-site"):
             self.pids.update({(node["site"], node["node"]): node["pid"]
                               for node in self.get_nodes()})
         return output
@@ -194,6 +194,9 @@ class LocalCluster(Cluster, local_cluster.LocalCluster):
         self.run_command("add-node", "--nodes", node_count, *replacement, "--base-port",
                          base_port or self.reserve_node_ports(node_count), site=site)
 
+    def add_site(self, base_port=None):
+        return super().add_site(base_port or self.reserve_node_ports(self.nodes_per_site))
+
     def remove_nodes(self, site, *nodes):
         self.run_command("remove-node", site=site, node=",".join(map(str, nodes)))
 
@@ -202,7 +205,7 @@ class LocalCluster(Cluster, local_cluster.LocalCluster):
             list(executor.map(lambda site: self.run_command("kill", site=site), self.sites))
 
     def get_sql_port(self, site, node):
-        if node > self.nodes_per_site:
+        if node > self.nodes_per_site or self.is_changed:
             return next(entry["sql_port"] for entry in self.get_nodes(site)
                         if entry["node"] == node)
         return self.base_port + (site - 1) * self.nodes_per_site + node - 1

@@ -18,7 +18,7 @@ const getLargestRows = (rows, column) => [...rows].sort((a, b) => (b[column] ?? 
 
 // Joins each site's state, its row of interlock_sites, its tuner mode and its latest rates.
 function getSiteRows(status) {
-  return status.sites.map(({site, error}) => {
+  return status.sites.map(({site, state, error}) => {
     const sample = samplesBySite.get(site).at(-1);
     const isCurrent = error === null && sample?.time_ms > status.time_ms - maxSampleGapMs;
     return {
@@ -27,6 +27,7 @@ function getSiteRows(status) {
       protection: status.views.interlock_survival.find(row => row.site === site),
       mode: status.views.interlock_timeouts.find(row => row.site === site)?.mode,
       site,
+      state,
       error,
     };
   });
@@ -282,7 +283,8 @@ function redrawCharts() {
 
 // Pointing at a row of the site table, or focusing it, highlights that site's lines.
 function highlightSite(event) {
-  const site = event.target.closest?.("#sites tbody tr")?.rowIndex ?? null;
+  const rowIndex = event.target.closest?.("#sites tbody tr")?.rowIndex;
+  const site = latestStatus?.sites[rowIndex - 1]?.site ?? null;
   if (site === highlightedSite) return;
   highlightedSite = site;
   redrawCharts();

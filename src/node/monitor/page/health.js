@@ -87,8 +87,12 @@ function describeSurvival(sites) {
   return `Survival is off: ${unprotectedCount} of ${sites.length} sites are unprotected against the loss of a region.`;
 }
 
-function listSiteProblems({site, error, ...row}, sites, timeMs) {
+const isAnswering = (sites, number) => sites.some(({site, error}) => site === Number(number) && error === null);
+
+function listSiteProblems({site, state, error, ...row}, sites, timeMs) {
   const name = `Site ${site}`;
+  // Such a site has no data, and its nodes may not run yet, or any more.
+  if (state === "joining" || state === "closed") return [{text: `${name} is ${state}`, endText: `${name} has changed`}];
   if (error !== null) return [{text: `${name} does not answer`, isSevere: true, endText: `${name} is back`}];
   const makeNodeProblem = condition => node =>
     ({text: `${name} node ${node} ${condition}`, endText: `${name} node ${node} is back`});
@@ -98,7 +102,7 @@ function listSiteProblems({site, error, ...row}, sites, timeMs) {
       .filter(node => timeMs - disconnectionTimes.get(`${site}:${node}`) >= minDisconnectionMs)
       .map(makeNodeProblem("cannot reach other sites")),
     ...(isUnprotected(row) ? [{text: `${name} is unprotected: ${row.protection.problem}`}] : []),
-    ...splitList(row.unreachable_sites).filter(other => sites[other - 1].error === null)
+    ...splitList(row.unreachable_sites).filter(other => isAnswering(sites, other))
       .map(other => ({text: `${name} cannot reach site ${other}`, isSevere: true})),
   ];
 }
@@ -117,7 +121,7 @@ function listLoadProblems({views}, sites) {
       ({site}, percent) => `${Math.round(percent)}% of the attempts of site ${site} are aborted`),
     ...findWorst(sites, site => site.oldest_retry_ms, maxRetryAgeMs,
       ({site}, ageMs) => `A transaction of site ${site} has been retrying for ${formatDuration(ageMs)}`),
-    ...findWorst(views.interlock_mirrors.filter(row => row.is_ready && sites[row.source_site - 1].error === null),
+    ...findWorst(views.interlock_mirrors.filter(row => row.is_ready && isAnswering(sites, row.source_site)),
       row => row.lag_ms, maxMirrorLagMs,
       (row, lagMs) => `The mirror of site ${row.source_site} at site ${row.site} lags by ${formatDuration(lagMs)}`),
   ];
@@ -162,6 +166,7 @@ function renderHealth(status, sites) {
 
 function renderSiteState(site, node, sites) {
   const createBadge = (className, text) => createElement("span", `badge ${className}`, text);
+  if (site.state !== "active" && (site.error === null || site.state === "joining")) return createBadge("warning", site.state);
   if (site.error !== null && findOwnProblem(node, sites)) {
     return site.site === node.site && !node.is_isolated && !node.leader_node ? createBadge("bad", "no leader") : createBadge("", "no data");
   }

@@ -14,6 +14,8 @@ namespace interlock::sql {
 
 using SiteCaller = std::function<Task<proto::TextTable>(proto::SiteCall)>;
 
+SiteCaller make_site_caller(LeaderJobContext& context);
+
 struct CurrentTopology {
   kv::Topology topology;
   // False if it comes from the cluster file, because the catalog row is absent, older, or from the
@@ -29,7 +31,11 @@ enum class TopologyRead : std::uint8_t { locked, unlocked };
 
 Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, TopologyRead mode);
 
-// Returns the operations that store `next` at every site. They fail with stale_catalog if the
+// Returns the sites that a step from `current` to `next` writes.
+SiteSet list_step_sites(const kv::Topology& current, const kv::Topology& next);
+void put_topology(CatalogChange& change, const kv::Topology& topology, std::uint64_t origin);
+
+// Returns the operations that store `next` at those sites. They fail with stale_catalog if the
 // catalog has changed since `current` was read.
 SiteOperations make_topology_step(JobContext& context, const CurrentTopology& current,
                                   const kv::Topology& next);
@@ -37,6 +43,7 @@ SiteOperations make_topology_step(JobContext& context, const CurrentTopology& cu
 // A row of the view interlock_members.
 struct MemberStatus {
   std::uint64_t epoch = 0;
+  std::string state;
   std::string waiting_for;
 };
 

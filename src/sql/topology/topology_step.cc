@@ -1,4 +1,4 @@
-#include "sql/ddl/topology_step.h"
+#include "sql/topology/topology_step.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -22,6 +22,10 @@ proto::SiteCall make_site_call(SiteId site, std::string_view name) {
 }
 
 }  // namespace
+
+SiteCaller make_site_caller(LeaderJobContext& context) {
+  return [&context](proto::SiteCall call) { return context.call_site(std::move(call)); };
+}
 
 Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, TopologyRead mode) {
   const SiteId home_site = context.get_home_site();
@@ -54,30 +58,47 @@ Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, T
   co_return current;
 }
 
+// A canceled addition does not need its site, which may never have started.
+SiteSet list_step_sites(const kv::Topology& current, const kv::Topology& next) {
+  return (SiteMap(current).get_catalog_sites() | SiteMap(next).get_catalog_sites()) &
+         next.get_sites();
+}
+
+void put_topology(CatalogChange& change, const kv::Topology& topology, std::uint64_t origin) {
+  change.writes[std::string(kv::topology_key)] =
+      serialize_message(kv::encode_topology(topology, origin));
+  change.writes.try_emplace(make_topology_failure_key());
+}
+
 SiteOperations make_topology_step(JobContext& context, const CurrentTopology& current,
                                   const kv::Topology& next) {
   const Catalog& catalog = current.version_catalog;
   CatalogChange change{.version =
                            catalog.make_next_version(context.get_environment().draw_random_bits())};
-  change.writes[std::string(kv::topology_key)] =
-      serialize_message(kv::encode_topology(next, current.origin));
+  put_topology(change, next, current.origin);
   const proto::Operation operation = make_catalog_change_operation(catalog.get_version(), change);
   SiteOperations operations;
-  for (const SiteId site : next.get_sites()) operations.push_back({site, operation});
+  for (const SiteId site : list_step_sites(current.topology, next))
+    operations.push_back({site, operation});
   return operations;
 }
 
 Task<MemberStatus> read_member_status(SiteCaller call_site, SiteId site) {
   constexpr int epoch_column = 1;
+  constexpr int state_column = 2;
   constexpr int waiting_for_column = 5;
   Task<proto::TextTable> call = call_site(make_site_call(site, kv::site_call::list_members));
   const proto::TextTable answer = co_await call;
   const proto::TextRow& row = answer.rows(0);
-  co_return MemberStatus{std::stoull(row.values(epoch_column)), row.values(waiting_for_column)};
+  co_return MemberStatus{std::stoull(row.values(epoch_column)), row.values(state_column),
+                         row.values(waiting_for_column)};
 }
 
 std::string describe_topology_step(const kv::Topology& topology, SiteId site) {
   if (site == 0) return fmt::format("topology epoch {}: no site is changing", topology.epoch);
+  if (const kv::SiteState state = topology.get_site(site).state; state != kv::SiteState::active)
+    return fmt::format("topology epoch {}: site {} is {}", topology.epoch, site,
+                       kv::get_state_name(state));
   return fmt::format("topology epoch {}: site {} has {}", topology.epoch, site,
                      topology.get_site(site).describe_nodes());
 }

@@ -15,4 +15,7 @@ Task<SiteOperation> prepare_topology_job(JobContext& context, const kv::Topology
 
 JobType make_topology_job_type(LeaderJobContext& context);
 
+// Returns what the job that adds or removes a site does or waits for, or nothing. Throws Error.
+Task<std::string> read_site_change_status(JobContext& context, const kv::Topology& topology);
+
 }  // namespace interlock::sql

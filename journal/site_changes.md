@@ -1,0 +1,18 @@
+# Adding and retiring sites
+
+docs/sites.md describes the result. 344e2b7 had the states, but guarded them with a barrier: each step locked every table at every site.
+Under load its activation of a site timed out for 74 s, and a step in doubt stopped all work.
+
+| Question | Options | Choice |
+|---|---|---|
+| How a transaction notices a step | A barrier; a version check in each operation; the catalog read set | The read set. It is validated at the home site only, and costs nothing while the topology row is unchanged. It records a role and the sites that were asked about, so a step aborts only transactions whose answer changes |
+| Stale reads, which validate nothing | Ignore them; pin the sites; check the row | Each site's first operation checks the topology row as of the snapshot. Otherwise a scan with a newer list would omit a site that had rows then |
+| How rows move | Raw copies; `UPDATE` of the site column | `UPDATE`, with a catalog that lacks triggers and the foreign keys between moving rows. Indexes, global keys, generated columns, mirrors and feeds then need no code |
+| Parents and children | Deferred checks; cascades; the connected rows | The connected rows, found by locking reads. A cascade fails for a child with two parents |
+| Entries of global keys at a retiring site | Rebuild each key; rehash; a successor | A successor. Writers write both copies during a second phase of `draining`, while the job copies the difference. The hash keeps its modulus, so no other entry moves |
+| Tables without a site column | Batches with double writes; one transaction | One transaction, up to 48 MiB. A larger one can get a site column online |
+| Counters of a sequence | A new stride; sharing a residue | The sequence gets a new origin above every issued value, with a set of counter sites. Sites with the same residue alternate |
+| A key that collides at the target | Renumber; stop; cancel | Cancel, and report the error. The database cannot know which other columns and systems hold that number |
+| A site that is gone | Wait for its restore; remove it | Remove it on request. First every site refuses its messages; only then is the union of the known commits final, and decides its transactions |
+
+Point-in-time restores across a change are refused: the replay would have to create and drop sites.

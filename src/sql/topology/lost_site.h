@@ -1,0 +1,22 @@
+#pragma once
+
+#include "sql/topology/site_step.h"
+
+// The work for a site whose messages are refused. The tasks throw Error.
+namespace interlock::sql {
+
+// Decides the prepared transactions that such sites have coordinated. One commits if any remaining
+// site has committed it. Returns false while a site has not applied `topology`. The sites start to
+// refuse `fenced_site`, if given, although `topology` still has it.
+Task<bool> resolve_orphaned_transactions(SiteCaller call_site, const kv::Topology& topology,
+                                         SiteId fenced_site = {});
+
+// Makes `step`, which retires the lost `site`, also repair what depended on its rows: its tables
+// become empty ones of its successor, and jobs rebuild the global keys and check the foreign keys.
+Task<> discard_site_rows(SiteStep& step, SiteId site);
+
+// Lets the successors of lost sites grant advisory locks again, once no lease of those sites can be
+// in use. Returns false until then. `start_time` is from after the last loss.
+Task<bool> end_lost_leases(SiteStep& step, std::int64_t start_time);
+
+}  // namespace interlock::sql
