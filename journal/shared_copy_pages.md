@@ -19,5 +19,8 @@ The source keeps its pages for 10 s. A hit is faster than a scan, so readers tha
 | The site's leader passes its pages to its followers | It would save WAN bytes too, but only two thirds of the scans. Not built |
 | Serving the middle of a kept page | It would have to be decompressed and compressed again. A fresh page ends at the start of the next kept one instead, so that readers whose boundaries differ meet again |
 
-**A mistake.** The first version kept the repetition of writes, and loaded pages below them without remembering deletions. The real store happened to be right, by the order of its queue.
+**Two mistakes.** The first version kept the repetition of writes, and loaded pages below them without remembering deletions. The real store happened to be right, by the order of its queue.
 The simulation's store keeps only what the interface promises, and seed 33 showed a deleted row that came back. That is now the planted defect `mirror_stale_page`.
+
+The second was the opposite. A copy erased its range first only if a scan found a row there. A table that was emptied, unmirrored, filled and mirrored again had only deletions in the store, and they hid the new pages.
+Reading the code found it, before any release. The simulation had missed it because its store forgot every deletion outside a copy, which the real one only may. It now forgets at random, and a copy always erases its range.

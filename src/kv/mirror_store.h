@@ -11,7 +11,8 @@ namespace interlock::kv {
 class MirrorStore : public WritableRows {
  public:
   // While this is true, the store remembers each erased key, so that load_rows() cannot bring its
-  // row back. An erased range is not remembered. It is false in a store that was just opened.
+  // row back. Otherwise it may. An erased range is not remembered, and neither are the keys that
+  // were erased in it before. It is false in a store that was just opened.
   virtual void set_loading(bool is_loading) = 0;
   // Adds the ascending puts of `batch` as if they preceded all writes, earlier ones too, except
   // that only a later erase_range affects them. No other loaded row is within their range. They

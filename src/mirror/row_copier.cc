@@ -59,16 +59,19 @@ void RowCopier::erase_uncopied_rows(LogIndex applied_index) {
   start_index_ = applied_index;
   update_loading();
   std::string erasures;
+  // Even a range without rows may have deleted keys, which would hide the rows of its pages.
+  for (const auto& [key_space, copy] : copies_) {
+    if (copy.next_key.empty()) continue;
+    kv::append_write(erasures, {kv::WriteKind::erase_range, copy.next_key,
+                                kv::get_key_space_range(key_space).end});
+  }
   kv::KeyRange unvisited{"\x01", "\xff"};
   while (const std::optional<std::string> key = find_first_key(unvisited)) {
     const std::uint64_t key_space = kv::get_key_space(*key);
-    kv::KeyRange uncopied = kv::get_key_space_range(key_space);
-    unvisited.begin = uncopied.end;
-    if (const auto copy = copies_.find(key_space); copy != copies_.end()) {
-      uncopied.begin = copy->second.next_key;
-      if (uncopied.begin.empty() || !find_first_key(uncopied)) continue;
-    }
-    kv::append_write(erasures, {kv::WriteKind::erase_range, uncopied.begin, uncopied.end});
+    const kv::KeyRange range = kv::get_key_space_range(key_space);
+    unvisited.begin = range.end;
+    if (!copies_.contains(key_space))
+      kv::append_write(erasures, {kv::WriteKind::erase_range, range.begin, range.end});
   }
   if (!erasures.empty()) rows_.apply_writes(std::move(erasures));
 }

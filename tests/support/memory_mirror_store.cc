@@ -6,7 +6,8 @@ namespace interlock::support {
 
 void MemoryMirrorStore::apply_writes(std::string batch) {
   kv::visit_stored_writes(batch, [this](const kv::Write& write) {
-    if (write.kind == kv::WriteKind::erase && is_loading_) erased_keys_.emplace(write.key);
+    if (write.kind == kv::WriteKind::erase && (is_loading_ || random_.draw_chance(0.5)))
+      erased_keys_.emplace(write.key);
     if (write.kind != kv::WriteKind::erase_range || write.key >= write.value) return;
     add_pages(pending_pages_.size());
     erased_keys_.erase(erased_keys_.lower_bound(write.key), erased_keys_.lower_bound(write.value));
@@ -24,7 +25,7 @@ void MemoryMirrorStore::set_loading(bool is_loading) {
   is_loading_ = is_loading;
   if (is_loading) return;
   add_pages(pending_pages_.size());
-  erased_keys_.clear();
+  if (random_.draw_chance(0.5)) erased_keys_.clear();
 }
 
 void MemoryMirrorStore::load_rows(std::string batch, std::function<void()> on_loaded) {

@@ -17,7 +17,7 @@ class MemoryMirrorStore final : public kv::MirrorStore {
  public:
   // `disk` and `environment` must outlive the store.
   MemoryMirrorStore(RowContents& disk, const DiskEnvironment& environment)
-      : rows_(disk, environment), load_queue_(environment) {}
+      : rows_(disk, environment), load_queue_(environment), random_(environment.random) {}
 
   bool read_row(std::string_view key, std::string& row) const override {
     return rows_.read_row(key, row);
@@ -50,6 +50,7 @@ class MemoryMirrorStore final : public kv::MirrorStore {
 
   MemoryRowStore rows_;
   DiskQueue load_queue_;
+  Random& random_;
   std::deque<std::string> pending_pages_;
   bool is_loading_ = false;
   std::set<std::string, std::less<>> erased_keys_;

@@ -147,6 +147,8 @@ double Run::estimate_share(KeyBounds bounds) const {
 }
 
 void RunWriter::add_write(const kv::Write& write) {
+  // A large row begins a block, so that the cache can take the rows before it.
+  if (!block_.empty() && write.value.size() >= RowBlock::target_bytes / 2) finish_block();
   if (write_count_++ == 0) {
     first_key_ = write.key;
     first_offset_ = file_->get_size();

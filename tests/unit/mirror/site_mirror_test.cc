@@ -261,6 +261,27 @@ TEST_P(SeededSiteMirrorTest, ReadyKeySpacesMatchTheSource) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededSiteMirrorTest, testing::Range(1, 5));
 
+TEST_F(SiteMirrorTest, DeletionBeforeACopyDoesNotHideItsRow) {
+  const std::uint64_t key_space = first_key_space + 1;
+  const auto commit_write = [&](kv::WriteKind kind, std::string_view row) {
+    std::string writes;
+    kv::append_write(writes, {kind, make_key(key_space, 1), row});
+    commit_writes(writes);
+    finish_copy();
+  };
+  key_spaces.insert(key_space);
+  restart_mirror();
+  commit_write(kv::WriteKind::put, "first");
+  commit_write(kv::WriteKind::erase, "");
+  key_spaces.erase(key_space);
+  configure_mirror();
+  commit_write(kv::WriteKind::put, "second");
+  key_spaces.insert(key_space);
+  configure_mirror();
+  finish_copy();
+  check_ready_rows();
+}
+
 TEST_F(SiteMirrorTest, DiscardsTheStoreOfAnEarlierRelease) {
   proto::MirrorState state;
   state.set_format_version(1);
