@@ -42,8 +42,8 @@ def get_endpoint(node: dict[str, Any]) -> str:
     return f"{node['host']}:{node['sql_port']}"
 
 
-def compute_port_count(site_count: int, nodes_per_site: int) -> int:
-    return 3 * site_count * nodes_per_site + 1
+def compute_port_count(site_count: int, nodes_per_site: int, survival: str | None = None) -> int:
+    return 3 * site_count * (nodes_per_site + (survival == "standby")) + 1
 
 
 @dataclass
@@ -108,8 +108,17 @@ class LocalCluster:
         return [node for node in self.get_nodes() if node["region"] == region]
 
     def wait_until_protected(self) -> None:
-        wait_until(lambda: {node["site"] for node in self.get_nodes() if node["is_protected"]} >=
-                   {node["site"] for node in self.get_nodes()})
+        """Also moves home each site that a standby has taken over."""
+        def is_protected() -> bool:
+            nodes = self.get_nodes()
+            for node in nodes if self.survival == "standby" else ():
+                if node["role"] == "leader" and node["is_serving"] and (
+                        node["region"] != node["site"]):
+                    self.run_command("move-site", f"--region={node['site']}", site=node["site"])
+            return ({node["site"] for node in nodes if node["is_protected"]} >=
+                    {node["site"] for node in nodes})
+
+        wait_until(is_protected)
 
     def wait_for_leader(self, site: int) -> dict[str, Any]:
         return wait_until(lambda: next((node for node in self.get_nodes(site)
@@ -142,7 +151,7 @@ def run_local_cluster(directory: Path, site_count: int, nodes_per_site: int = 3,
                       executable: Path = EXECUTABLE,
                       survival: str | None = None) -> Iterator[LocalCluster]:
     """Yields a running cluster on free ports, and stops it afterwards."""
-    with reserve_ports(compute_port_count(site_count, nodes_per_site)) as base_port:
+    with reserve_ports(compute_port_count(site_count, nodes_per_site, survival)) as base_port:
         cluster = LocalCluster(directory, base_port, site_count, nodes_per_site, rtt_ms,
                                tuple(settings), executable, survival)
         cluster.start()

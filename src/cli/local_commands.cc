@@ -183,11 +183,13 @@ void add_node_change_commands(const LocalCommandBuilder& builder) {
 void add_survival_commands(const LocalCommandBuilder& builder) {
   LocalArguments& values = builder.get_arguments();
   CLI::App* survival = builder.add_cluster_command(
-      "set-survival", "Spread each site's nodes over three regions, or gather them at home",
+      "set-survival",
+      "Change the survival of a region's loss, and add or remove the nodes that it needs",
       [](auto& cluster, auto& arguments) {
         set_local_survival(cluster, *arguments.options.survival, arguments.addition.base_port);
       });
-  add_survival_option(*survival, "survival", values.options.survival, "none or voters")->required();
+  add_survival_option(*survival, "survival", values.options.survival, "none, voters or standby")
+      ->required();
   CLI::App* move = builder.add_site_command(
       "move-site", "Give a site another home region, and wait until it serves there",
       [](auto& cluster, auto& arguments) {
@@ -204,9 +206,9 @@ void add_local_cluster_options(CLI::App& command, LocalClusterOptions& options) 
       ->check(CLI::Range(SiteId{1}, max_site_count));
   command.add_option("--nodes-per-site", options.nodes_per_site, "Default: 3")
       ->check(CLI::Range(NodeId{1}, NodeId{kv::max_nodes_per_site}));
-  add_survival_option(
-      command, "--survival", options.survival,
-      "With voters, each site has at least 3 nodes, in three regions. Default: none");
+  add_survival_option(command, "--survival", options.survival,
+                      "With voters, each site has at least 3 nodes, in three regions. With "
+                      "standby, it has one more node, in the next region. Default: none");
   command.add_option_function<std::string>(
       "--rtt-ms",
       [&](const std::string& text) { options.round_trip_range = parse_round_trip_range(text); },

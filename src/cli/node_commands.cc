@@ -87,8 +87,9 @@ void add_init_command(CLI::App& application) {
           "for SQL, PORT+1 for HTTP and PORT+2 for peers. REGION defaults to the site's "
           "number, and the first node's is the home region. Repeat for each site")
       ->required();
-  add_survival_option(*command, "--survival", arguments->survival,
-                      "none or voters. Default: voters if a site has nodes in several regions");
+  add_survival_option(
+      *command, "--survival", arguments->survival,
+      "none, voters or standby. Default: voters if a site has nodes in several regions");
   command->add_option("--set", arguments->settings, "A setting: KEY=VALUE");
   command->add_option("--backup", arguments->backup_directory,
                       "Number the sites as in this backup, for `interlock restore`");

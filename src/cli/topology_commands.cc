@@ -194,7 +194,8 @@ void add_topology_commands(CLI::App& application) {
   CLI::App* survival = add_command(
       "set-survival", "Require that every site survives the loss of a region, or stop that",
       [](auto& values) { TopologyClient(values.config_path).set_survival(*values.survival); });
-  add_survival_option(*survival, "survival", arguments->survival, "none or voters")->required();
+  add_survival_option(*survival, "survival", arguments->survival, "none, voters or standby")
+      ->required();
   CLI::App* move = add_command(
       "move-site", "Move a site's leadership to a region in which it has a node", [](auto& values) {
         TopologyClient(values.config_path).move_site(values.site, *values.region);

@@ -71,4 +71,8 @@ bool is_replication_call(std::string_view name) {
          name == read_log_page || name == list_site_ids || name == read_topology;
 }
 
+bool is_system_view(std::string_view call_name) {
+  return std::ranges::count(get_system_views(), call_name, &SystemView::name) != 0;
+}
+
 }  // namespace interlock::kv

@@ -19,6 +19,7 @@ struct SystemView {
 };
 
 std::span<const SystemView> get_system_views();
+bool is_system_view(std::string_view call_name);
 
 // Site calls other than views.
 namespace site_call {

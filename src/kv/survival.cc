@@ -10,6 +10,8 @@
 namespace interlock::kv {
 namespace {
 
+constexpr std::size_t min_standby_site_count = 3;
+
 // For example "node 1 in region 1 and nodes 2, 3 in region 4".
 std::string describe_layout(const Topology::Site& site, NodeSet nodes) {
   std::vector<std::string> groups;
@@ -24,19 +26,16 @@ std::string describe_layout(const Topology::Site& site, NodeSet nodes) {
 }  // namespace
 
 std::string_view get_survival_name(Survival survival) {
+  if (survival == Survival::standby) return "standby";
   return survival == Survival::voters ? "voters" : "none";
 }
 
 Survival parse_survival(std::string_view name) {
-  for (const Survival survival : {Survival::none, Survival::voters}) {
+  for (const Survival survival : {Survival::none, Survival::voters, Survival::standby}) {
     if (name == get_survival_name(survival)) return survival;
   }
-  if (name == "standby") {
-    throw Error(error_code::feature_not_supported,
-                "survival \"standby\" is not available in this release: use \"voters\"");
-  }
   throw_error(error_code::invalid_parameter_value,
-              "unknown survival \"{}\", expected \"none\" or \"voters\"", name);
+              "unknown survival \"{}\", expected \"none\", \"voters\" or \"standby\"", name);
 }
 
 RegionSet get_regions(const Topology::Site& site, NodeSet nodes) {
@@ -73,7 +72,36 @@ RegionId find_critical_region(const Topology::Site& site, NodeSet voters) {
   return 0;
 }
 
+void check_home_regions(const Topology& topology) {
+  RegionSet regions;
+  for (const SiteId site : topology.get_sites()) {
+    const RegionId region = get_home_region(topology.get_site(site));
+    if (regions.contains(region)) {
+      throw_error(error_code::feature_not_supported,
+                  "survival \"standby\" needs a region for each site, but site {} shares region {}",
+                  site, region);
+    }
+    regions.insert(region);
+  }
+}
+
 void validate_regions(const Topology& topology, SiteId id) {
+  if (topology.survival == Survival::standby) {
+    // Every other site is a witness, and a promise must itself be witnessed.
+    if (topology.get_sites().size() < min_standby_site_count) {
+      throw_error(
+          error_code::feature_not_supported,
+          "survival \"standby\" needs at least {} sites, but the cluster has {}: use \"voters\"",
+          min_standby_site_count, topology.get_sites().size());
+    }
+    if (topology.get_site(id).state != SiteState::active) {
+      throw Error(error_code::feature_not_supported,
+                  "sites cannot be added or removed under survival \"standby\": set survival to "
+                  "\"none\" first");
+    }
+    if (topology.epoch == 0) check_home_regions(topology);
+    return;
+  }
   const Topology::Site& site = topology.get_site(id);
   const NodeSet voters = site.get_target_voters();
   const RegionId critical_region = find_critical_region(site, voters);

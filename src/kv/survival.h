@@ -24,6 +24,9 @@ void set_home_region(Topology::Site& site, RegionId region);
 // Returns a region outside which `voters` have no majority, or 0.
 RegionId find_critical_region(const Topology::Site& site, NodeSet voters);
 
+// Throws Error if two sites have one home region, as survival standby needs every other site.
+void check_home_regions(const Topology& topology);
+
 // Throws Error unless the target voters of `site` survive the loss of any region or, without
 // survival, are all in one. Any other layout would pay for the WAN and gain nothing.
 void validate_regions(const Topology& topology, SiteId site);

@@ -187,6 +187,7 @@ proto::Topology encode_topology(const Topology& topology, std::uint64_t origin) 
   for (const Topology::Site& site : topology.sites) {
     proto::TopologySite& encoded_site = *encoded.add_sites();
     encoded_site.set_home_region(site.home_region);
+    encoded_site.set_move_epoch(site.move_epoch);
     encoded_site.set_founding_node_count(site.founding_node_count);
     if (site.state != SiteState::active)
       encoded_site.set_state(static_cast<std::uint32_t>(site.state));
@@ -204,7 +205,7 @@ Topology decode_topology(const proto::Topology& encoded) {
                 "a topology has format_version={}, but this build reads only {}",
                 encoded.format_version(), topology_format_version);
   }
-  check_topology_field(encoded.survival() <= static_cast<std::uint32_t>(Survival::voters),
+  check_topology_field(encoded.survival() <= static_cast<std::uint32_t>(Survival::standby),
                        "survival");
   Topology topology{.epoch = encoded.epoch(),
                     .survival = static_cast<Survival>(encoded.survival())};
@@ -212,6 +213,7 @@ Topology decode_topology(const proto::Topology& encoded) {
     check_topology_field(encoded_site.home_region() <= max_region_id, "home_region");
     Topology::Site& site = topology.sites.emplace_back();
     site.home_region = encoded_site.home_region();
+    site.move_epoch = encoded_site.move_epoch();
     site.founding_node_count = encoded_site.founding_node_count();
     check_topology_field(
         encoded_site.state() <= static_cast<std::uint32_t>(SiteState::retired) &&

@@ -54,7 +54,8 @@ std::string_view get_state_name(NodeState state);
 // What every site's layout must provide when a region is lost. The values are stored.
 enum class Survival : std::uint8_t {
   none = 0,
-  voters = 1,  // The voters outside any one region are a majority.
+  voters = 1,   // The voters outside any one region are a majority.
+  standby = 2,  // The voters are in one region, and the other nodes take over with witnesses' help.
 };
 
 struct NodeEndpoints {
@@ -104,6 +105,9 @@ struct Topology {
     SiteId successor = 0;
     RemovalMode removal_mode = RemovalMode::require_empty;
     RegionId home_region = 0;  // 0 stands for that of node 1. See get_home_region().
+    // Under survival standby, the epoch of its last move, which undoes the takeovers before it. A
+    // cluster file omits it.
+    std::uint64_t move_epoch = 0;
   };
 
   // Returns epoch 0 of a cluster whose site S has node_counts[S - 1] nodes, in region S and without

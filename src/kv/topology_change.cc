@@ -164,6 +164,21 @@ Topology change_nodes(Topology topology, SiteId site, std::span<const NewNode> a
 
 Topology change_survival(Topology topology, Survival survival) {
   start_change(topology);
+  if (survival != topology.survival && survival != Survival::none &&
+      topology.survival != Survival::none) {
+    throw_error(error_code::feature_not_supported,
+                "survival cannot change from \"{}\" to \"{}\": set it to \"none\" first",
+                get_survival_name(topology.survival), get_survival_name(survival));
+  }
+  if (survival != topology.survival && survival == Survival::standby) check_home_regions(topology);
+  for (const SiteId site : topology.get_sites()) {
+    const Topology::Site& changed = topology.get_site(site);
+    if (topology.survival != Survival::standby || survival == Survival::standby ||
+        get_regions(changed, changed.get_target_voters()).size() == 1)
+      continue;
+    throw_error(error_code::object_in_use,
+                "site {} has standby nodes: remove them before survival \"standby\" ends", site);
+  }
   topology.survival = survival;
   validate_topology(topology);
   return topology;
@@ -177,6 +192,7 @@ Topology move_site(Topology topology, SiteId site, RegionId region) {
                 "site {} has no node in region {}: change its nodes first", site, region);
   }
   set_home_region(moved, region);
+  if (topology.survival == Survival::standby) moved.move_epoch = topology.epoch;
   return topology;
 }
 

@@ -61,6 +61,7 @@ struct MirrorConfiguration {
   // As in proto::Subscription. A leader is the relay of the followers in its region.
   NodeId relay_node = 0;
   bool is_relay = false;
+  bool has_witnesses = false;  // The sources send only witnessed entries.
 };
 
 // Keeps a node's mirrors of all other sites.

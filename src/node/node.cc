@@ -87,8 +87,9 @@ class Node {
   enum class Phase { running, draining_clients, stopping_replica };
 
   NodeReport get_report() const {
-    return {address_, replica_.get_report(), sql_server_.get_counters(),
-            phase_ != Phase::running || sql_server_.is_leaving(), start_time_};
+    const ReplicaReport replica = replica_.get_report();
+    return {address_, replica, sql_server_.get_counters(),
+            phase_ != Phase::running || replica.status.is_replaced, start_time_};
   }
 
   void start_draining() {
@@ -114,12 +115,15 @@ class Node {
       storage::mark_node_removed(data_directory_);
       return start_draining();
     }
-    if (report.status.is_replaced != sql_server_.is_leaving()) {
+    // A takeover would lose the results of a standby's clients.
+    const bool refuses_clients = report.status.is_replaced || report.status.is_standby;
+    if (refuses_clients != sql_server_.is_leaving()) {
       spdlog::info(
           report.status.is_replaced
               ? "disconnecting clients: this node is leaving its site, or the site is not active"
-              : "accepting clients again");
-      sql_server_.set_leaving(report.status.is_replaced);
+          : refuses_clients ? "refusing clients: this node is a standby"
+                            : "accepting clients again");
+      sql_server_.set_leaving(refuses_clients);
     }
     const bool is_drained =
         sql_server_.is_leaving() && sql_server_.get_counters().open_connections == 0;

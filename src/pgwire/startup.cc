@@ -263,7 +263,8 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   if (context.connection_options.is_node_leaving) {
     throw Error(
         error_code::cannot_connect_now,
-        "this node is leaving its site, or the site is not active: connect to another node");
+        "this node is leaving its site or is its standby, or the site is not active: connect to "
+        "another node");
   }
   const ServerOptions& options = context.server_options;
   sql::User user{.is_administrator = true};

@@ -6,6 +6,8 @@
 #include <string>
 #include <utility>
 
+#include "base/check.h"
+
 namespace interlock::raft {
 namespace {
 
@@ -422,6 +424,30 @@ void Consensus::become_leader(Quorum quorum) {
   leader_.emplace(node_, applier_, quorum);
 }
 
+void Consensus::take_over(Term term, LogIndex kept_index, std::vector<LogEntry> entries) {
+  CHECK(!leader_ && !is_installing_snapshot() && term > node_.get_term());
+  if (stop_) return;
+  enter_term(term);
+  Log& log = node_.log;
+  log.cancel_backfill();
+  if (kept_index < log.get_last_index()) log.truncate_suffix(kept_index + 1);
+  for (LogEntry& entry : entries) log.append(std::move(entry));
+  const Configuration& previous = node_.get_configuration();
+  const NodeSet self{node_.membership.node};
+  // The generation exceeds any that the previous voters can reach.
+  const Configuration configuration{
+      .voters = self,
+      .learners = previous.get_members() - self,
+      .removed_voters = (previous.removed_voters | previous.get_unanimous_voters()) - self,
+      .generation = std::max(previous.generation + 1, term.get_value()),
+      .index = log.get_last_index() + 1};
+  log.append({term, std::make_shared<const std::string>(encode_configuration(configuration))});
+  node_.admitted_incarnations = {};
+  node_.admitted_incarnations.set_incarnation(node_.membership.node, node_.incarnation);
+  node_.finish_recovery();
+  start_campaign(Campaign::Phase::election);
+}
+
 void Consensus::advance_leader() {
   if (generation_guard_.must_resign()) {
     node_.callbacks.log_event(
@@ -446,6 +472,10 @@ void Consensus::advance() {
   if (std::exchange(is_resignation_requested_, false) && leader_) {
     become_follower();
     election_deadline_ = node_.now;
+    if (min_campaign_term_ > node_.get_term()) {
+      enter_term(min_campaign_term_);
+      start_campaign(Campaign::Phase::election);
+    }
   }
   if (campaign_) advance_campaign();
   if (leader_) {

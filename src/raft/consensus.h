@@ -30,8 +30,13 @@ class Consensus {
   bool is_installing_snapshot() const { return follower_.is_installing_snapshot(); }
   TimePoint get_next_deadline() const;
 
-  // If this node leads, the next advance() resigns and campaigns at once.
-  void request_resignation() { is_resignation_requested_ = leader_.has_value(); }
+  // If this node leads, the next advance() resigns and campaigns at once, after `min_term`.
+  void request_resignation(Term min_term = 0) {
+    is_resignation_requested_ = leader_.has_value();
+    min_campaign_term_ = min_term;
+  }
+  // See ReplicatedLog::take_over().
+  void take_over(Term term, LogIndex kept_index, std::vector<LogEntry> entries);
 
   // See ReplicatedLog::record_stop(). It takes effect in the next advance().
   bool request_stop();
@@ -106,6 +111,7 @@ class Consensus {
   std::uint64_t campaign_count_ = 0;
   int failed_election_count_ = 0;
   bool is_resignation_requested_ = false;
+  Term min_campaign_term_;
   TimePoint next_report_time_;
   bool has_voted_ = true;  // In the current term. The previous incarnation may have.
   // This node voted in a forced election of the current term, with the candidate's history.

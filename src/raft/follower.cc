@@ -26,7 +26,7 @@ bool Follower::has_missed_voter_change() const {
 
 bool Follower::has_divergent_history() const {
   return session_.forced_recovery_term != node_.log.get_hard_state().forced_recovery_term ||
-         has_missed_voter_change();
+         has_missed_voter_change() || session_.is_beyond_branch;
 }
 
 bool Follower::receive_leader_state(NodeId leader, const proto::RaftMessage& message,
@@ -35,6 +35,11 @@ bool Follower::receive_leader_state(NodeId leader, const proto::RaftMessage& mes
   if (session_.leader == 0) {
     session_.initial_generation = message.generation().committed();
     session_.initial_configuration_index = message.generation().committed_index();
+    const LogPosition end = node_.log.get_last_position();
+    const proto::RaftBranch& branch = state.branch();
+    session_.is_beyond_branch =
+        !node_.is_voter() && end.index != 0 && end.term < branch.first_term() &&
+        (end.term < branch.previous_first_term() || end.index > branch.index());
   }
   session_.leader = leader;
   if (state.sequence() < session_.sequence) return true;
@@ -194,6 +199,7 @@ void Follower::finish_install() {
   node_.commit_index = position.index;
   applier_.restore_checkpoint();
   if (has_same_leader) session_.matched_index = base.index;
+  if (has_same_leader) session_.is_beyond_branch = false;
   if (has_same_leader && base != position) reject_snapshot(position.index, base.index);
   session_.is_response_due = true;
   node_.callbacks.log_event(fmt::format("installed a snapshot at index={}", position.index));

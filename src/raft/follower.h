@@ -50,6 +50,7 @@ class Follower {
   // What this node knows about the leader of the current term.
   struct Session {
     NodeId leader = 0;
+    bool is_beyond_branch = false;  // See proto::RaftBranch.
     std::uint64_t sequence = 0;
     Term forced_recovery_term = 0;
     // Of the leader's committed configuration, in its first message.

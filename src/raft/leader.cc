@@ -90,6 +90,18 @@ LogIndex Leader::get_retained_index() const {
   return index;
 }
 
+std::optional<LogIndex> Leader::get_standby_index() const {
+  absl::InlinedVector<LogIndex, 9> indexes;
+  for (const auto& replicator : replicators_) {
+    if (node_.target.learners.contains(replicator->get_follower()) && replicator->is_responsive() &&
+        replicator->get_counted_index() != 0)
+      indexes.push_back(replicator->get_counted_index());
+  }
+  if (indexes.empty()) return std::nullopt;
+  std::ranges::sort(indexes, std::greater{});
+  return indexes[indexes.size() / 2];
+}
+
 bool Leader::has_entries_to_flush() const {
   // Entries proposed during a transfer wait, so that the target's log stays up to date.
   return node_.log.get_flushed_index() < node_.log.get_last_index() && !transfer_;

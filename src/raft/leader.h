@@ -33,6 +33,7 @@ class Leader {
   bool is_disk_stalled() const;
   // Returns the index after which some follower needs entries.
   LogIndex get_retained_index() const;
+  std::optional<LogIndex> get_standby_index() const;  // As in ReplicatedLog.
   TimePoint get_next_deadline() const;
 
   LogIndex append_entry(std::string payload);

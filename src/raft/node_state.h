@@ -74,6 +74,7 @@ struct NodeState {
   LogIndex site_retained_index = UINT64_MAX;  // See ReplicatedLog::set_site_retained_index().
   NodeSet known_voters;                       // See ReplicatedLog::set_known_voters().
   MembershipTarget target;                    // See ReplicatedLog::set_target().
+  proto::RaftBranch branch;                   // See ReplicatedLog::set_branch().
   TimePoint now;            // Excludes the time for which this process was stalled.
   Duration clock_offset{};  // The caller's clock minus `now`.
 };

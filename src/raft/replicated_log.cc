@@ -115,6 +115,17 @@ class Driver final : public ReplicatedLog {
     if (!transfer_leadership()) consensus_.request_resignation();
   }
 
+  void skip_to_term(Term term) override { consensus_.request_resignation(term); }
+  void take_over(Term term, LogIndex kept_index, std::vector<LogEntry> entries) override {
+    consensus_.take_over(term, kept_index, std::move(entries));
+  }
+  void set_branch(proto::RaftBranch branch) override { node_.branch = std::move(branch); }
+  bool is_installing_snapshot() const override { return consensus_.is_installing_snapshot(); }
+  std::optional<LogIndex> get_standby_index() const override {
+    const Leader* leader = consensus_.get_leader();
+    return leader != nullptr ? leader->get_standby_index() : std::nullopt;
+  }
+
   bool record_stop() override { return consensus_.request_stop(); }
 
   const Log& get_log() const override { return node_.log; }

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/id_set.h"
 #include "base/ids.h"
@@ -62,6 +64,20 @@ class ReplicatedLog {
   virtual bool transfer_leadership_to(NodeId target) = 0;
   // Ends this leader's term: by a transfer, or else by resigning and campaigning again.
   virtual void end_term() = 0;
+
+  // Makes this leader resign, and campaign in the later `term`.
+  virtual void skip_to_term(Term term) = 0;
+  // Makes this node, which neither leads nor installs a snapshot, the only voter from the later
+  // `term` on. `entries` replace those after `kept_index`. The caller guarantees that the result
+  // has every entry that anybody relies on, and that no other group uses such terms to any effect.
+  // The other members become learners, and replace their data with a snapshot.
+  virtual void take_over(Term term, LogIndex kept_index, std::vector<LogEntry> entries) = 0;
+  // While this node leads, a learner whose log ends beyond `branch` replaces its data.
+  virtual void set_branch(proto::RaftBranch branch) = 0;
+  virtual bool is_installing_snapshot() const = 0;
+  // Returns the index that a majority of the running permanent learners has stored, if this node
+  // leads and has any.
+  virtual std::optional<LogIndex> get_standby_index() const = 0;
 
   // Makes this node, whenever it leads, change the configuration until it equals `target`.
   // Idempotent. A target without voters, such as the initial one, changes nothing.

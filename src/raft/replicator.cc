@@ -19,6 +19,7 @@ void fill_leader_state(const NodeState& node, const LeaderCounters& counters,
                        proto::RaftLeaderState& state) {
   state.set_sequence(counters.sequence);
   node.admitted_incarnations.write_to(state, node.membership.founding_voters);
+  if (node.branch.first_term() != 0) *state.mutable_branch() = node.branch;
   state.set_commit_index(node.commit_index);
   state.set_first_retained_index(node.site_retained_index + 1);  // Modulo 2^64.
   state.set_forced_recovery_term(node.log.get_hard_state().forced_recovery_term);

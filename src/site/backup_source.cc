@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/serialization.h"
+#include "txn/errors.h"
 
 namespace interlock::site {
 namespace {
@@ -32,6 +33,14 @@ void BackupSource::mark_log(std::uint64_t backup_id) {
   record.set_backup_id(backup_id);
   log_.append_record(std::move(record), [this, backup_id] {
     if (!session_ || backup_id != marked_id_) return;
+    // A restore would abort such a transaction, although it may have been acknowledged.
+    if (std::ranges::any_of(state_.get_standby().get_intents(), [this](const auto& intent) {
+          return txn::get_takeover_epoch(get_home_term(intent.first)) <
+                 txn::get_takeover_epoch(context_.term);
+        })) {
+      if (session_->on_page) session_->on_page(txn::make_leader_change_error(context_.site));
+      return session_.reset();
+    }
     session_->reader = row_store_.create_snapshot(
         {log_.get_applied_index(), context_.term, {}, state_.capture_state()});
     fill_next_page();

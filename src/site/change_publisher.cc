@@ -6,6 +6,7 @@
 #include "base/serialization.h"
 #include "mirror/standby_batches.h"
 #include "site/change_filter.h"
+#include "site/standby/log_segment.h"
 
 namespace interlock::site {
 namespace {
@@ -83,7 +84,13 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
     found = streams_.insert_or_assign(reader, stream).first;
     // After a crash, a reader's rows may be ahead of its position. Only the current leader's start
     // point is certain to be past them.
-    context_.log.confirm_leadership([this, stream] { start_stream(*stream); });
+    context_.log.confirm_leadership([this, stream] {
+      start_stream(*stream);
+      resources_.log.run_when_witnessed([this, stream] {
+        stream->is_started = true;
+        next_publish_time_ = context_.now;
+      });
+    });
   }
   Stream& stream = *found->second;
   stream.consumed_bytes = std::max(stream.consumed_bytes, subscription.consumed_bytes());
@@ -119,8 +126,6 @@ void ChangePublisher::start_stream(Stream& stream) {
     start_point.has_gap = true;
     stream.position = start_point.position;
   }
-  stream.is_started = true;
-  next_publish_time_ = context_.now;
 }
 
 void ChangePublisher::publish_changes() {
@@ -257,8 +262,9 @@ void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
 
 void ChangePublisher::publish_entries(const StreamList& streams) {
   Stream& first = *streams.front();
-  const LogIndex applied_index = resources_.raft_log.get_status().applied_index;
-  const LogIndex last_index = first.start_point ? first.start_point->position.index : applied_index;
+  const LogIndex witnessed_index = resources_.log.get_witnessed_index();
+  const LogIndex last_index =
+      first.start_point ? first.start_point->position.index : witnessed_index;
   std::vector<std::shared_ptr<const std::string>> payloads;
   raft::LogPosition position = first.position;
   std::size_t byte_count = 0;
@@ -266,7 +272,8 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     const raft::LogEntry* entry = first.cursor.fetch_entry(position.index + 1);
     if (entry == nullptr) break;
     position = {entry->term, position.index + 1};
-    byte_count += raft::get_entry_size(*entry);
+    byte_count += raft::get_entry_size(*entry) - entry->payload->size() +
+                  strip_witnessed_entries(*entry->payload).size();
     if (!entry->payload->empty()) payloads.push_back(entry->payload);
   }
   const Duration elapsed = context_.now - first.sent_time;
@@ -275,7 +282,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
                                   byte_count, elapsed, resources_.min_unversioned_bytes_per_second);
   for (const auto& stream : streams) {
     stream->lacks_versions = lacks_versions;
-    if (position.index == applied_index && !stream->start_point) {
+    if (position.index >= witnessed_index && !stream->start_point) {
       stream->due_time = find_next_multiple(context_.now, get_batch_interval(*stream));
     }
   }
@@ -284,7 +291,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     return;
 
   const LogicalTime closed_timestamp =
-      position.index == applied_index ? resources_.close_timestamp() : LogicalTime();
+      position.index >= witnessed_index ? resources_.close_timestamp() : LogicalTime();
   proto::ChangeBatch batch;
   set_position(batch, position);
   batch.set_max_timestamp(resources_.versions.get_max_timestamp());
@@ -294,7 +301,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
                                       lacks_versions, first.output->accepts_compression};
   for (const auto& stream : streams) {
     stream->position = position;
-    if (position.index == applied_index) stream->current_time = context_.now;
+    if (position.index >= witnessed_index) stream->current_time = context_.now;
   }
   send_batch(streams, batch,
              [encoder = encoder_, request, output = first.output, payloads = std::move(payloads),
@@ -371,13 +378,14 @@ void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeB
 
 void ChangePublisher::send_page(NodeAddress reader, std::uint64_t request_id,
                                 std::shared_ptr<const proto::CopyReply> page) const {
-  resources_.environment.run_on_publisher(
-      [reader, request_id, page = std::move(page)](MessageSender send) {
-        proto::PeerMessage message;
-        proto::CopyReply& reply = *message.mutable_stream()->mutable_copy_reply() = *page;
-        reply.set_request_id(request_id);
-        send(reader, StreamKind::copies, message);
-      });
+  resources_.log.run_when_witnessed([this, reader, request_id, page = std::move(page)] {
+    resources_.environment.run_on_publisher([reader, request_id, page](MessageSender send) {
+      proto::PeerMessage message;
+      proto::CopyReply& reply = *message.mutable_stream()->mutable_copy_reply() = *page;
+      reply.set_request_id(request_id);
+      send(reader, StreamKind::copies, message);
+    });
+  });
 }
 
 bool ChangePublisher::is_standby(NodeAddress reader) const {

@@ -17,6 +17,7 @@
 #include "raft/replicated_log.h"
 #include "site/batch_encoder.h"
 #include "site/copy_server.h"
+#include "site/leader_log.h"
 #include "site/replica.h"
 #include "txn/leader_context.h"
 
@@ -39,6 +40,7 @@ class ChangePublisher {
     LogicalTime first_timestamp;    // Of this term.
     Duration min_clock_bound_lead;  // With less, the leader has proposed the next bound.
     std::size_t min_unversioned_bytes_per_second;  // As in ReplicaOptions.
+    LeaderLog& log;                                // Readers get only its witnessed entries.
   };
 
   explicit ChangePublisher(Resources resources);

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "kv/error_conversion.h"
 #include "kv/forced_recovery.h"
+#include "kv/site_calls.h"
 #include "txn/errors.h"
 
 namespace interlock::site {
@@ -73,12 +74,14 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
-      publisher_(
-          {context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
-           resources.environment,
-           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); },
-           resources.state.get_clock_bound() + 1, min_clock_bound_lead,
-           resources.options.min_unversioned_bytes_per_second}),
+      publisher_({context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
+                  resources.environment,
+                  [this] {
+                    return log_.may_have_unwitnessed_transactions() ? LogicalTime()
+                                                                    : close_timestamp();
+                  },
+                  resources.state.get_clock_bound() + 1, min_clock_bound_lead,
+                  resources.options.min_unversioned_bytes_per_second, log_}),
       exporter_(
           {context_, resources.raft_log, resources.state, resources.row_store, resources.executor,
            resources.environment,
@@ -106,6 +109,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   // A new cluster has no nodes of an earlier release to wait for.
   log_.activate_cluster_version(resources.state.is_initial() ? resources.options.supported_version
                                                              : min_active_cluster_version);
+  start_stream();
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
   participant_.restore_prepared(resources.state.list_prepared_ids());
@@ -115,11 +119,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   const Term repair_term = resources.lineage_guard.get_repair_term();
   resolver_.start_term(repair_term == kv::unknown_recovery_term ? Term() : repair_term,
                        resources.raft_log.get_log());
-  if (resolver_.get_unresolved_term() != 0) return;
+  intent_resolver_.start_term();
   // No earlier term can commit anything more, and each site's first message holds those commits.
-  for (const SiteId site : context_.get_sites()) {
-    if (site != context_.site) context_.outbox.get_message(site).set_lists_earlier_commits(true);
-  }
+  list_earlier_commits();
 }
 
 void Leader::follow_topology() {
@@ -155,6 +157,7 @@ void Leader::renew_clock_bound() {
   log_.append_record(std::move(record), [this, proposal_time = context_.now] {
     adjust_clock_bound_lead(context_.now - proposal_time);
   });
+  log_stream_floor();
 }
 
 // A site of one node syncs twice for each write of its log, and has no node with a faster disk to
@@ -165,23 +168,24 @@ void Leader::adjust_clock_bound_lead(Duration log_latency) {
   extra_clock_bound_lead_ = is_slow ? std::min(2 * log_latency, max_extra_clock_bound_lead) : 0us;
 }
 
-void Leader::receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader) {
+void Leader::receive_heartbeat(SiteId source, const proto::SiteMessage& message) {
+  context_.round_trip_times.record_heartbeat(source, context_.now, message, queue_delay_);
+  resources_.failure_detector.set_round_trip_time(source,
+                                                  context_.round_trip_times.get_estimate(source),
+                                                  context_.round_trip_times.is_too_slow(source));
+  const std::optional<Duration> mean = context_.round_trip_times.get_mean();
+  if (mean) tuner_.set_round_trip_time(*mean);
+  context_.tick_interval =
+      TickSchedule::choose_interval(resources_.options.max_tick_interval, mean);
+  ticks_.set_interval(context_.tick_interval);
+}
+
+void Leader::handle_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader) {
   update_time();
   log_.activate_cluster_version(decode_cluster_version(message.cluster_version()));
   context_.clock.move_past(message.clock(), context_.now);
   renew_clock_bound();
   backup_.mark_log(message.backup_id());
-  if (message.has_heartbeat()) {
-    context_.round_trip_times.record_heartbeat(source, context_.now, message, queue_delay_);
-    resources_.failure_detector.set_round_trip_time(source,
-                                                    context_.round_trip_times.get_estimate(source),
-                                                    context_.round_trip_times.is_too_slow(source));
-    const std::optional<Duration> mean = context_.round_trip_times.get_mean();
-    if (mean) tuner_.set_round_trip_time(*mean);
-    context_.tick_interval =
-        TickSchedule::choose_interval(resources_.options.max_tick_interval, mean);
-    ticks_.set_interval(context_.tick_interval);
-  }
   if (is_new_leader) {
     send_heartbeat(source);
     delivery_.schedule_resend(source);
@@ -190,6 +194,7 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   }
   resolver_.receive_message(source, message);
   dispatch_message(source, message);
+  intent_resolver_.receive_message(source, message);
   coordinator_.receive_clock(source, message);
 }
 
@@ -333,7 +338,8 @@ void Leader::answer_position_request(const proto::GatewayRequest& request) {
   const raft::Status status = resources_.raft_log.get_status();
   if (log_.get_applied_index() == 0 || status.applied_index < status.commit_index) {
     return log_.append_barrier([this, make_reply, gateway = request.gateway()] {
-      resources_.send_to_gateway(gateway, make_reply());
+      log_.run_with_region_lease(
+          [this, gateway, reply = make_reply()] { resources_.send_to_gateway(gateway, reply); });
     });
   }
   log_.confirm_leadership([this, reply = make_reply(), gateway = request.gateway()] {
@@ -352,7 +358,7 @@ void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
     *reply.mutable_call() = call.reply();
     return resources_.send_to_gateway(call.gateway(), std::move(reply));
   }
-  call_handler_.run_call(call.request().call(), [this, source, call](auto result) {
+  const auto send_answer = [this, source, call](Result<proto::TextTable> result) {
     const std::size_t byte_count = result.has_value() ? result->ByteSizeLong() : 0;
     proto::RemoteCall& answer = *context_.outbox.get_message(source, byte_count).add_calls();
     *answer.mutable_gateway() = call.gateway();
@@ -362,6 +368,14 @@ void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
     } else {
       *answer.mutable_reply()->mutable_error() = kv::encode_error(result.error());
     }
+  };
+  // Backups, feeds and archives get only witnessed entries. Another site witnesses what it
+  // receives.
+  if (source != context_.site || !log_.needs_witness() ||
+      kv::is_system_view(call.request().call().name()))
+    return call_handler_.run_call(call.request().call(), send_answer);
+  call_handler_.run_call(call.request().call(), [this, send_answer](auto result) {
+    log_.run_when_witnessed(std::bind_front(send_answer, std::move(result)));
   });
 }
 
@@ -399,6 +413,7 @@ void Leader::run_pending_work() {
     participant_.run_pending_work();
   } while (context_.outbox.take_messages(txn::get_site_bit(context_.site), context_.now, dispatch));
   advance_tuner();
+  if (streamer_) streamer_->advance_window();
   exporter_.advance_reads();
   propose_records();
 }
@@ -427,6 +442,8 @@ void Leader::sweep_timeouts() {
   delivery_.sweep_timeouts();
   participant_.sweep_timeouts();
   resolver_.sweep_timeouts();
+  intent_resolver_.sweep_timeouts();
+  follow_survival();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();
   exporter_.sweep_timeouts();
@@ -519,7 +536,7 @@ void Leader::send_heartbeat(SiteId site) {
 }
 
 void Leader::send_messages() {
-  if (context_.now < ticks_.get_send_time()) return;
+  if (context_.now < ticks_.get_send_time() || is_awaiting_first_entry()) return;
   publisher_.publish_changes();
   const bool has_sent = context_.outbox.take_messages(
       ~txn::get_site_bit(context_.site), context_.now,
@@ -534,6 +551,7 @@ void Leader::send_messages() {
 
 void Leader::send_to_node(NodeAddress destination, StreamKind stream_kind,
                           proto::SiteMessage message) {
+  if (!add_witness_fields(destination, stream_kind, message)) return;
   stamp_message(destination.site, message);
   proto::PeerMessage envelope;
   *envelope.mutable_site() = std::move(message);
@@ -565,9 +583,12 @@ void Leader::check_invariants() const {
 
 TimePoint Leader::get_next_deadline() const {
   const TimePoint send_time =
-      std::max(ticks_.get_send_time(),
-               std::min(publisher_.get_next_deadline(),
-                        context_.outbox.get_next_deadline(~txn::get_site_bit(context_.site))));
+      is_awaiting_first_entry()
+          ? TimePoint::max()
+          : std::max(
+                ticks_.get_send_time(),
+                std::min(publisher_.get_next_deadline(),
+                         context_.outbox.get_next_deadline(~txn::get_site_bit(context_.site))));
   return std::max(context_.now,
                   std::min({next_sweep_time_, next_heartbeat_time_,
                             context_.failure_detector.get_next_deadline(),

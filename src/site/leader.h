@@ -18,6 +18,8 @@
 #include "site/replica.h"
 #include "site/replicated_state.h"
 #include "site/site_call_handler.h"
+#include "site/standby/intent_resolver.h"
+#include "site/standby/witness.h"
 #include "site/supported_versions.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator/commit_delivery.h"
@@ -45,6 +47,9 @@ struct LeaderResources {
   const MirrorController& mirror_controller;
   txn::GatewaySender send_to_gateway;
   std::function<kv::RecoveryStatus()> get_recovery_status;
+  // From TakeoverCandidate::begin_leadership().
+  StreamRole stream_role = StreamRole::none;
+  proto::LogStream stream;
 };
 
 // Everything that exists only while a node leads its site, for one term. It routes messages to the
@@ -57,6 +62,15 @@ class Leader {
   void receive_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader);
   void receive_gateway_request(proto::GatewayRequest request);
   void receive_stream_message(NodeAddress source, proto::StreamMessage message);
+  std::optional<proto::TakeoverReply> receive_takeover_request(
+      NodeAddress candidate, const proto::TakeoverRequest& request);
+  bool is_fenced(SiteId site, Term term) const { return witness_.is_fenced(site, term); }
+  // False while another region may be taking the site over.
+  bool has_region_lease() const { return log_.has_region_lease(); }
+  // True during the first round trips of a primary's term.
+  bool is_awaiting_witness() const { return streamer_ && !streamer_->has_been_witnessed(); }
+  // Returns why the site would not survive the loss of its region, or nothing.
+  std::string find_standby_problem() const;
   void on_entry_applied(LogIndex index, std::size_t record_count);
   void on_leadership_confirmed(std::uint64_t sequence);
 
@@ -88,6 +102,8 @@ class Leader {
   void update_time();
   void renew_clock_bound();
   void adjust_clock_bound_lead(Duration log_latency);
+  void receive_heartbeat(SiteId source, const proto::SiteMessage& message);
+  void handle_site_message(SiteId source, proto::SiteMessage message, bool is_new_leader);
   void dispatch_message(SiteId source, proto::SiteMessage& message);
   void receive_decision(SiteId source, const proto::Decision& decision);
   void receive_inquiry(SiteId source, const proto::Inquiry& inquiry);
@@ -108,6 +124,17 @@ class Leader {
   void send_to_node(NodeAddress destination, StreamKind stream_kind, proto::SiteMessage message);
   void stamp_message(SiteId destination, proto::SiteMessage& message) const;
 
+  // standby_leader.cc.
+  void start_stream();
+  void log_stream_floor();
+  void follow_survival();
+  // A primary sends nothing before the first entry of its term, which every message depends on.
+  bool is_awaiting_first_entry() const { return streamer_ && !streamer_->has_started(); }
+  // Returns false if the message must not be sent.
+  bool add_witness_fields(NodeAddress destination, StreamKind stream_kind,
+                          proto::SiteMessage& message);
+  void list_earlier_commits();
+
   const LeaderResources resources_;
   // Expires with this object, to drop the callbacks of background work.
   const Lifetime lifetime_;
@@ -124,6 +151,19 @@ class Leader {
   ChangePublisher publisher_;
   LogExporter exporter_;
   const SiteCallHandler call_handler_;
+  std::optional<LogStreamer> streamer_;
+  bool has_stopped_stream_ = false;
+  Witness witness_{context_,
+                   resources_.state.get_standby(),
+                   {std::bind_front(&LeaderLog::append_witness_record, &log_),
+                    std::bind_front(&Leader::handle_site_message, this),
+                    [this] { return streamer_ && streamer_->has_lease(); }}};
+  IntentResolver intent_resolver_{{context_, resources_.state.get_standby(), participant_,
+                                   delivery_, std::bind_front(&Leader::find_commit_timestamp, this),
+                                   [this] {
+                                     delivery_.resend_commits();
+                                     list_earlier_commits();
+                                   }}};
 
   txn::LogicalTime proposed_clock_bound_ = 0;
   txn::LogicalTime last_renewal_clock_ = 0;

@@ -16,23 +16,71 @@ std::size_t estimate_size(const proto::Record& record) {
 }
 
 bool is_cross_site(const proto::Record& record) {
-  return record.has_prepare() || record.has_decision() || record.commit().prepared_sites() != 0;
+  return record.has_prepare() || record.has_decision() || record.commit().prepared_sites() != 0 ||
+         record.has_standby();
 }
 
 }  // namespace
 
 void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
   const std::size_t byte_count = estimate_size(record);
-  if (entry_summary_.byte_count + byte_count > max_entry_bytes) propose_records();
+  // The decision of a home part and its commit record must survive a failover together.
+  const bool follows_decision =
+      record.has_commit() && !entry_.records().empty() &&
+      entry_.records().rbegin()->decision().transaction_id() == record.commit().transaction_id();
+  if (entry_summary_.byte_count + byte_count > max_entry_bytes && !follows_decision)
+    propose_records();
   entry_summary_.byte_count += byte_count;
   (is_cross_site(record) ? entry_summary_.has_cross_site_record
                          : entry_summary_.has_urgent_record) = true;
+  if (!record.standby().has_witness()) entry_summary_.has_own_record = true;
+  if (record.has_prepare() || record.has_decision() || record.has_commit() ||
+      record.has_barrier() || record.has_recovery())
+    entry_summary_.has_transaction_record = true;
   unapplied_bytes_ += byte_count;
   if (!record.commit().writes().empty()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
+  } else if (record.prepare().has_lease()) {
+    unapplied_commits_.emplace_back(get_next_record_number(), record.prepare().vote_time());
   }
   *entry_.add_records() = std::move(record);
   apply_callbacks_.push_back(std::move(on_applied));
+}
+
+void LeaderLog::append_witness_record(proto::Record record, std::string entries,
+                                      std::function<void()> on_applied) {
+  append_record(std::move(record), std::move(on_applied));
+  entry_summary_.byte_count += entries.size();
+  unapplied_bytes_ += entries.size();
+  entry_.add_witnessed_entries(std::move(entries));
+}
+
+void LeaderLog::append_witnessed_record(proto::Record record, std::function<void()> on_witnessed) {
+  if (!needs_witness()) return append_record(std::move(record), std::move(on_witnessed));
+  append_record(std::move(record), [this, on_witnessed = std::move(on_witnessed)]() mutable {
+    run_when_witnessed(std::move(on_witnessed));
+  });
+}
+
+// An unverified leader is never witnessed.
+void LeaderLog::run_when_witnessed(std::function<void()> on_witnessed) {
+  if (streamer_ != nullptr) return streamer_->wait_for_witness(std::move(on_witnessed));
+  if (!needs_witness()) on_witnessed();
+}
+
+void LeaderLog::run_with_region_lease(std::function<void()> on_lease) {
+  if (has_region_lease() && lease_waiters_.empty()) return on_lease();
+  if (streamer_ != nullptr) lease_waiters_.push_back(std::move(on_lease));
+}
+
+void LeaderLog::run_lease_waiters() {
+  if (lease_waiters_.empty() || !has_region_lease()) return;
+  for (const std::function<void()>& on_lease : std::exchange(lease_waiters_, {})) on_lease();
+}
+
+txn::LogicalTime LeaderLog::get_clock_bound() const {
+  if (streamer_ != nullptr) return streamer_->get_clock_bound();
+  return needs_witness() ? LogicalTime() : state_.get_clock_bound();
 }
 
 void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
@@ -64,6 +112,8 @@ void LeaderLog::propose_records(LogicalTime closed_timestamp) {
   entry_.set_format_version(to_integer(cluster_version_));
   entry_.set_proposal_time_us(environment_.get_wall_time().time_since_epoch().count());
   lineage_guard_.add_heard_positions(entry_);
+  entry_.set_is_unverified(stream_role_ == StreamRole::unverified);
+  entry_.set_lacks_lease(!has_region_lease());
   raft_log_.propose(serialize_message(entry_));
   entry_.Clear();
   if (entry_summary_.has_cross_site_record) ticks_.record_proposal(environment_.get_time());
@@ -72,9 +122,13 @@ void LeaderLog::propose_records(LogicalTime closed_timestamp) {
 
 void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
   applied_index_ = index;
-  unapplied_bytes_ -= unapplied_entries_.front().byte_count;
-  if (unapplied_entries_.front().has_cross_site_record) ticks_.record_applied_entry();
+  const EntrySummary summary = unapplied_entries_.front();
   unapplied_entries_.pop_front();
+  unapplied_bytes_ -= summary.byte_count;
+  if (summary.has_cross_site_record) ticks_.record_applied_entry();
+  if (summary.has_transaction_record) last_transaction_index_ = index;
+  if (streamer_ != nullptr)
+    streamer_->record_applied_entry(index, state_.get_clock_bound(), summary.has_own_record);
   CHECK(record_count <= apply_callbacks_.size());
   while (!unapplied_commits_.empty() &&
          unapplied_commits_.front().first <= applied_count_ + record_count) {
@@ -90,9 +144,9 @@ void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
 
 void LeaderLog::complete_confirmations(std::uint64_t sequence) {
   while (!confirmation_callbacks_.empty() && confirmation_callbacks_.front().first <= sequence) {
-    const std::function<void()> on_confirmed = std::move(confirmation_callbacks_.front().second);
+    std::function<void()> on_confirmed = std::move(confirmation_callbacks_.front().second);
     confirmation_callbacks_.pop_front();
-    on_confirmed();
+    run_with_region_lease(std::move(on_confirmed));
   }
 }
 

@@ -10,6 +10,8 @@
 #include "site/lineage_guard.h"
 #include "site/replica.h"
 #include "site/replicated_state.h"
+#include "site/standby/log_streamer.h"
+#include "site/standby/takeover_candidate.h"
 #include "site/tick_schedule.h"
 #include "txn/site_log.h"
 
@@ -31,6 +33,11 @@ class LeaderLog final : public txn::SiteLog {
         cluster_version_(state.get_cluster_version()) {}
 
   void append_record(proto::Record record, std::function<void()> on_applied) override;
+  bool needs_witness() const override { return stream_role_ != StreamRole::none; }
+  void append_witnessed_record(proto::Record record, std::function<void()> on_witnessed) override;
+  bool has_intent(TransactionId id) const override {
+    return state_.get_standby().get_intents().contains(id);
+  }
   std::uint64_t get_next_record_number() const override {
     return applied_count_ + apply_callbacks_.size() + 1;
   }
@@ -43,7 +50,7 @@ class LeaderLog final : public txn::SiteLog {
   }
   std::size_t get_unapplied_bytes() const override { return unapplied_bytes_; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
-  txn::LogicalTime get_clock_bound() const override { return state_.get_clock_bound(); }
+  txn::LogicalTime get_clock_bound() const override;
   bool has_unapplied_commit(LogicalTime timestamp) const override {
     return !unapplied_commits_.empty() && unapplied_commits_.front().second <= timestamp;
   }
@@ -60,12 +67,37 @@ class LeaderLog final : public txn::SiteLog {
     is_recovery_resolved_ = is_resolved;
   }
 
+  // Call it first. A primary has a `streamer`, which must outlive this log.
+  void set_stream(StreamRole role, LogStreamer* streamer) {
+    stream_role_ = role;
+    streamer_ = streamer;
+  }
+  // False while another region may be taking the site over.
+  bool has_region_lease() const { return streamer_ ? streamer_->has_lease() : !needs_witness(); }
+  // These run their callback in this call, if they can. The first waits for the applied entries.
+  void run_when_witnessed(std::function<void()> on_witnessed);
+  void run_with_region_lease(std::function<void()> on_lease);
+  // Call it when the region lease may have been renewed.
+  void run_lease_waiters();
+  // `entries` are those of the record's segment.
+  void append_witness_record(proto::Record record, std::string entries,
+                             std::function<void()> on_applied);
+
   // Does nothing unless `version` is newer than the current one. Every node must support it.
   void activate_cluster_version(ClusterVersion version);
 
   // Returns when to call propose_records(), or TimePoint::max() without unproposed records.
   TimePoint get_proposal_time() const;
   bool has_unapplied_records() const { return !apply_callbacks_.empty(); }
+  // False if no entry after the witnessed index has a vote or a commit.
+  bool may_have_unwitnessed_transactions() const {
+    return has_unapplied_records() || get_witnessed_index() < last_transaction_index_;
+  }
+  // It is at most the applied index.
+  LogIndex get_witnessed_index() const {
+    return streamer_ != nullptr ? streamer_->get_witnessed_index()
+                                : raft_log_.get_status().applied_index;
+  }
   // No record that is appended after this call may have a vote or a commit up to
   // `closed_timestamp`.
   void propose_records(LogicalTime closed_timestamp = 0);
@@ -81,6 +113,8 @@ class LeaderLog final : public txn::SiteLog {
     std::size_t byte_count = 0;
     bool has_cross_site_record = false;
     bool has_urgent_record = false;
+    bool has_own_record = false;  // One that is no witness record.
+    bool has_transaction_record = false;
   };
 
   raft::ReplicatedLog& raft_log_;
@@ -90,6 +124,9 @@ class LeaderLog final : public txn::SiteLog {
   LineageGuard& lineage_guard_;
   TickSchedule& ticks_;
   ClusterVersion cluster_version_;
+  StreamRole stream_role_ = StreamRole::none;
+  LogStreamer* streamer_ = nullptr;
+  std::vector<std::function<void()>> lease_waiters_;
   Term recovery_term_;
   bool is_recovery_resolved_ = true;
   proto::EntryPayload entry_;
@@ -98,6 +135,8 @@ class LeaderLog final : public txn::SiteLog {
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
+  // Of the last applied entry that may have a vote or a commit.
+  LogIndex last_transaction_index_ = raft_log_.get_status().applied_index;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.
   std::deque<std::pair<std::uint64_t, LogicalTime>> unapplied_commits_;  // With record numbers.
   std::deque<std::pair<std::uint64_t, std::function<void()>>> confirmation_callbacks_;

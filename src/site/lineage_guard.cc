@@ -56,7 +56,8 @@ bool have_same_leader(const proto::SitePosition& left, const proto::SitePosition
 // every committed entry unless an operator forced it. Earlier leaders count too, because a site on
 // old disks soon grows its log past `known`.
 bool has_lost_entries(const proto::SitePosition& known, const proto::LineageStamp& stamp) {
-  if (stamp.forced_recovery_term() > known.term() || is_replaced_by(known, stamp.position()))
+  if (std::max(stamp.forced_recovery_term(), stamp.takeover_term()) > known.term() ||
+      is_replaced_by(known, stamp.position()))
     return false;
   proto::SitePosition current_start = stamp.position();
   current_start.set_applied_index(stamp.first_index());
@@ -217,6 +218,10 @@ std::uint64_t LineageGuard::get_origin() const {
   return state_.is_initial() && !leadership_ ? 0 : bootstrap_origin;
 }
 
+Term LineageGuard::get_takeover_term() const {
+  return txn::get_first_term(state_.get_standby().get_stream().epoch());
+}
+
 void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message) const {
   proto::LineageStamp& stamp = *message.mutable_lineage();
   stamp.set_site_count(options_.site_count);
@@ -228,6 +233,7 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_branch_id(copy_state_.branch_id);
   stamp.set_has_old_disks(refusing_sites_ != 0 && refusal_ == proto::CONFLICT_OLD_DISKS);
   stamp.set_has_log_entries(has_log_entries_);
+  stamp.set_takeover_term(get_takeover_term());
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   position.set_restore_term(state_.get_lineage().restore_term());
@@ -276,6 +282,10 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
     return false;
   }
   const proto::LineageConflict conflict = find_node_conflict(stamp);
+  // The witnesses have accepted the sender's log, which replaces this node's wherever they differ.
+  if (conflict == proto::CONFLICT_NONE && state_.get_standby().is_streaming() &&
+      stamp.takeover_term() > get_takeover_term() && has_original_data(stamp))
+    set_copy_state({CopyKind::original, stamp.branch_id()});
   if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
     const bool is_source_old = stamp.has_diverged() || stamp.has_old_disks();
     report_conflict(
@@ -547,6 +557,7 @@ std::string reset_lineage(std::string_view state, std::uint64_t backup_fingerpri
   // Their sites may continue from before the terms that they name.
   if (message.has_recovery()) message.mutable_recovery()->clear_notices();
   message.clear_log_readers();  // They follow the history that ends here.
+  message.clear_standby();      // An intent may have been withdrawn after the backup's mark.
   // The bit keeps it apart from bootstrap_origin, and from 0.
   message.mutable_lineage()->set_backup_fingerprint(backup_fingerprint | 2);
   return serialize_message(message);

@@ -140,6 +140,7 @@ class LineageGuard {
   }
   bool precedes_restore(const proto::SitePosition& own_site, const raft::Status& status) const;
   bool is_empty() const { return get_origin() == 0 && !has_log_entries_; }
+  Term get_takeover_term() const;  // As in proto::LineageStamp.
   bool is_from_other_branch(const proto::LineageStamp& stamp) const;
   void compare_copy_state(NodeId source, const proto::LineageStamp& stamp,
                           const raft::Status& status);

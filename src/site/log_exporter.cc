@@ -10,6 +10,7 @@
 #include "base/serialization.h"
 #include "site/copy_server.h"
 #include "site/log_page.h"
+#include "site/standby/log_segment.h"
 #include "txn/errors.h"
 
 namespace interlock::site {
@@ -200,7 +201,7 @@ bool LogExporter::collect_entries(raft::LogCursor& cursor, Read& read) const {
   if (!read.is_position_verified && position.index() > log.get_base_index()) {
     const raft::LogEntry* entry = cursor.fetch_entry(position.index());
     if (entry == nullptr) return false;
-    if (!is_entry_of_position(*entry->payload, read.request)) {
+    if (!is_entry_of_position(strip_witnessed_entries(*entry->payload), read.request)) {
       throw make_history_error(context_.site, position);
     }
   }
@@ -213,8 +214,13 @@ bool LogExporter::collect_entries(raft::LogCursor& cursor, Read& read) const {
          (read.entries.empty() || read.request.offset() == 0)) {
     const raft::LogEntry* entry = cursor.fetch_entry(position.index() + read.entries.size() + 1);
     if (entry == nullptr) return false;
-    read.byte_count += raft::get_entry_size(*entry);
-    if (read.byte_count <= max_bytes || read.entries.empty()) read.entries.push_back(*entry);
+    raft::LogEntry exported = *entry;
+    if (const std::string_view own = strip_witnessed_entries(*entry->payload);
+        own.size() != entry->payload->size())
+      exported.payload = std::make_shared<const std::string>(own);
+    read.byte_count += raft::get_entry_size(exported);
+    if (read.byte_count <= max_bytes || read.entries.empty())
+      read.entries.push_back(std::move(exported));
   }
   return true;
 }

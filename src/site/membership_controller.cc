@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "kv/survival.h"
 #include "kv/text_table.h"
 
 namespace interlock::site {
@@ -19,8 +20,25 @@ constexpr Duration client_migration_timeout = 6s;
 const kv::Topology::Site* MembershipController::find_own_site() const {
   // After a forced recovery or the restore of one site, the row may name nodes that are long gone.
   const std::optional<kv::Topology>& applied = topology_.get_applied();
+  // The standby nodes of a new or restored site begin as voters.
+  if (!applied && topology_.is_standby_applied())
+    return &topology_.get_known()->get_site(address_.site);
   if (!applied || applied->epoch != topology_.get_known()->epoch) return nullptr;
   return &applied->get_site(address_.site);
+}
+
+NodeSet MembershipController::find_standby_nodes() const {
+  if (!topology_.is_standby_applied()) return {};
+  const std::optional<kv::Topology>& applied = topology_.get_applied();
+  const kv::Topology::Site& site = topology_.get_known()->get_site(address_.site);
+  const proto::LogStream& stream = standby_.get_stream();
+  const bool is_taken_over =
+      stream.takeover_region() != 0 &&
+      stream.topology_epoch() >= (applied ? applied->get_site(address_.site).move_epoch : 0) &&
+      kv::get_regions(site, site.get_target_voters()).contains(stream.takeover_region());
+  const kv::RegionId region =
+      is_taken_over ? kv::RegionId{stream.takeover_region()} : kv::get_home_region(site);
+  return site.get_connected_nodes() - kv::get_region_nodes(site, region);
 }
 
 void MembershipController::update_target(TimePoint now) {
@@ -31,6 +49,7 @@ void MembershipController::update_target(TimePoint now) {
   topology_.notify_silent_nodes(now, status.role == raft::Role::leader);
   const kv::Topology& known = *topology_.get_known();
   if (std::exchange(epoch_, known.epoch) != known.epoch) replacement_time_.reset();
+  standby_nodes_ = find_standby_nodes();
 
   // A leaving node may have left the log before it has applied the row, so it uses the known view.
   const kv::Topology::Site& site = known.get_site(address_.site);
@@ -46,9 +65,9 @@ void MembershipController::update_target(TimePoint now) {
   const bool keeps_leaving_nodes =
       !replacement_time_ || (now < *replacement_time_ + client_migration_timeout &&
                              may_have_clients(leaving_nodes & status.voters));
-  raft_log_.set_target(
-      {.voters = site.get_target_voters() |
-                 (keeps_leaving_nodes ? leaving_nodes & status.voters : NodeSet())});
+  const NodeSet voters = (site.get_target_voters() - standby_nodes_) |
+                         (keeps_leaving_nodes ? leaving_nodes & status.voters : NodeSet());
+  raft_log_.set_target({.voters = voters, .learners = standby_nodes_ - voters});
 }
 
 bool MembershipController::may_have_clients(NodeSet nodes) const {
@@ -60,7 +79,7 @@ bool MembershipController::may_have_clients(NodeSet nodes) const {
 
 std::string MembershipController::describe_replacement_wait(const kv::Topology::Site& site,
                                                             NodeSet voters) const {
-  const NodeSet target = site.get_target_voters();
+  const NodeSet target = site.get_target_voters() - standby_nodes_;
   if (const NodeId node = (target - voters).get_min(); node != 0)
     return fmt::format("node {} to start and catch up", node);
   const NodeSet leaving_voters = voters - target;
@@ -105,7 +124,10 @@ std::string MembershipController::describe_change_wait(const raft::Status& statu
     return wait;
   if (const NodeId node = (status.voters - site->get_target_voters()).get_min(); node != 0)
     return fmt::format("the removal of node {}", node);
-  if (!status.is_configuration_committed || !status.learners.empty())
+  if (const NodeId node = (site->get_nodes(kv::NodeState::joining) & standby_nodes_).get_min();
+      node != 0 && !raft_log_.get_standby_index())
+    return fmt::format("standby node {} to start and catch up", node);
+  if (!status.is_configuration_committed || !(status.learners - standby_nodes_).empty())
     return "the commit of the new set of nodes";
   return {};
 }

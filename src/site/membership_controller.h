@@ -8,6 +8,7 @@
 #include "raft/replicated_log.h"
 #include "site/node_monitor.h"
 #include "site/protection_monitor.h"
+#include "site/standby/standby_state.h"
 #include "site/topology_tracker.h"
 
 namespace interlock::site {
@@ -19,8 +20,15 @@ class MembershipController {
  public:
   // The references must outlive the controller.
   MembershipController(NodeAddress address, TopologyTracker& topology,
-                       raft::ReplicatedLog& raft_log, const NodeMonitor& node_monitor)
-      : address_(address), topology_(topology), raft_log_(raft_log), node_monitor_(node_monitor) {}
+                       raft::ReplicatedLog& raft_log, const NodeMonitor& node_monitor,
+                       const StandbyState& standby,
+                       std::function<std::string()> find_standby_problem)
+      : address_(address),
+        topology_(topology),
+        raft_log_(raft_log),
+        node_monitor_(node_monitor),
+        standby_(standby),
+        protection_(address, node_monitor, std::move(find_standby_problem)) {}
 
   TimePoint get_next_deadline() const { return next_update_time_; }
   // Call it at get_next_deadline(), and before a new leader serves.
@@ -28,6 +36,7 @@ class MembershipController {
 
   // True if this node is leaving, and the remaining nodes are ready for its clients.
   bool is_own_node_replaced() const { return is_own_node_replaced_; }
+  bool is_own_node_standby() const { return standby_nodes_.contains(address_.node); }
   // Returns the row of the view interlock_members. `site_wait` is from describe_site_wait().
   proto::TextTable get_member_rows(const std::string& site_wait) const;
   // These are as in ProtectionMonitor.
@@ -41,6 +50,8 @@ class MembershipController {
  private:
   // Returns null unless the applied topology is the newest that this node knows.
   const kv::Topology::Site* find_own_site() const;
+  // Returns the nodes outside the region of the site's primary. They stay learners.
+  NodeSet find_standby_nodes() const;
   // These return what they wait for, or nothing.
   std::string describe_replacement_wait(const kv::Topology::Site& site, NodeSet voters) const;
   std::string describe_change_wait(const raft::Status& status) const;
@@ -50,7 +61,9 @@ class MembershipController {
   TopologyTracker& topology_;
   raft::ReplicatedLog& raft_log_;
   const NodeMonitor& node_monitor_;
-  ProtectionMonitor protection_{address_, node_monitor_};
+  const StandbyState& standby_;
+  ProtectionMonitor protection_;
+  NodeSet standby_nodes_;
   TimePoint next_update_time_;
   std::uint64_t epoch_ = 0;  // Of `replacement_time_`.
   // Since when the leaving nodes are no longer needed.

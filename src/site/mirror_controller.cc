@@ -16,7 +16,7 @@ constexpr Duration demand_duration = 10s;
 }  // namespace
 
 void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId relay_node,
-                                      bool has_mirrors_on_followers) {
+                                      bool has_mirrors_on_followers, bool has_witnesses) {
   if (resources_.views.take_demand()) demand_end_time_ = now + demand_duration;
   next_update_time_ = now + mirror::configuration_interval;
   const std::uint64_t version = resources_.executor.read_catalog_version(resources_.rows);
@@ -34,6 +34,7 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId rela
   mirror::MirrorConfiguration configuration{key_spaces_, std::vector<NodeId>(max_site_count + 1)};
   configuration.relay_node = relay_node;
   configuration.is_relay = is_leader;
+  configuration.has_witnesses = has_witnesses;
   if (!has_demand(now)) {
     configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
   }
@@ -60,8 +61,9 @@ bool MirrorController::is_building_mirrors() const {
          });
 }
 
-void MirrorController::publish_own_view(const mvcc::VersionStore& versions) const {
-  mirror::SiteView own{.versions = versions.get_view()};
+void MirrorController::publish_own_view(const mvcc::VersionStore& versions,
+                                        bool is_readable) const {
+  mirror::SiteView own{.versions = is_readable ? versions.get_view() : nullptr};
   if (own.versions) {
     own.status = {
         .ready_key_spaces = resources_.views.get_mirrored_key_spaces(),

@@ -31,13 +31,13 @@ class MirrorController {
   }
   // The rows must be current. `relay_node` is as in mirror::MirrorConfiguration.
   void update_mirrors(TimePoint now, bool is_leader, NodeId relay_node,
-                      bool has_mirrors_on_followers);
+                      bool has_mirrors_on_followers, bool has_witnesses);
   // True if this node's clients have recently read its views.
   bool has_demand(TimePoint now) const { return now < demand_end_time_; }
   // True until this node has a complete copy of each healthy site that it follows.
   bool is_building_mirrors() const;
   // Call it after each change of `versions`, which are the own site's.
-  void publish_own_view(const mvcc::VersionStore& versions) const;
+  void publish_own_view(const mvcc::VersionStore& versions, bool is_readable) const;
   // Returns the rows of the view interlock_mirrors.
   proto::TextTable get_mirror_rows(TimePoint now) const;
 

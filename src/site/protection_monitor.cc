@@ -50,6 +50,7 @@ std::string ProtectionMonitor::find_node_problem(NodeId node, NodeSet voters) co
 
 std::string ProtectionMonitor::find_problem(const kv::Topology& topology,
                                             const raft::Status& status) const {
+  if (topology.survival == kv::Survival::standby) return find_standby_problem_();
   const kv::Topology::Site& site = topology.get_site(address_.site);
   const NodeSet voters = status.voters & site.get_connected_nodes();
   if (const kv::RegionId region = kv::find_critical_region(site, voters); region != 0) {

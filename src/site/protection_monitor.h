@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -16,8 +17,11 @@ namespace interlock::site {
 class ProtectionMonitor {
  public:
   // `node_monitor` must outlive it.
-  ProtectionMonitor(NodeAddress address, const NodeMonitor& node_monitor)
-      : address_(address), node_monitor_(node_monitor) {}
+  ProtectionMonitor(NodeAddress address, const NodeMonitor& node_monitor,
+                    std::function<std::string()> find_standby_problem)
+      : address_(address),
+        node_monitor_(node_monitor),
+        find_standby_problem_(std::move(find_standby_problem)) {}
 
   // Call it every 100 ms.
   void record_sample(const raft::Status& status, TimePoint now);
@@ -34,6 +38,7 @@ class ProtectionMonitor {
 
   const NodeAddress address_;
   const NodeMonitor& node_monitor_;
+  const std::function<std::string()> find_standby_problem_;
   TimePoint now_;
   // This node's commit index at two recent times. A voter must have reached the older one.
   LogIndex older_commit_index_ = 0;

@@ -39,6 +39,8 @@ constexpr Duration stop_record_timeout = 750ms;  // From the end of the other st
 constexpr Duration follower_tick_interval = 50ms;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
 
+constexpr std::string_view no_witness_condition = "is not witnessed by any other site";
+
 StreamKind choose_stream_kind(std::size_t byte_count) {
   return byte_count > txn::max_control_bytes ? StreamKind::bulk : StreamKind::control;
 }
@@ -46,10 +48,7 @@ StreamKind choose_stream_kind(std::size_t byte_count) {
 // A site call counts, because backups, feeds and pg_xact_status() answer from the site's data. A
 // system view describes only its running leader.
 bool starts_data_access(const proto::GatewayRequest& request) {
-  if (request.has_call()) {
-    return std::ranges::count(kv::get_system_views(), request.call().call().name(),
-                              &kv::SystemView::name) == 0;
-  }
+  if (request.has_call()) return !kv::is_system_view(request.call().call().name());
   return request.round().round_number() == 1 || !request.snapshot().reads().empty();
 }
 
@@ -96,6 +95,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             {options.address.node, NodeSet::from_count(get_founding_node_count(options))},
             random_.draw_bits(), log_store, row_store, *this,
             {[this](NodeId node, proto::RaftMessage message, bool is_bulk) {
+               if (message.has_leader_state() && !may_replicate_to(node)) return;
                proto::PeerMessage envelope;
                *envelope.mutable_raft() = std::move(message);
                lineage_guard_.stamp_message(options_.address.site, envelope);
@@ -121,6 +121,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
     if (!topology_.admit_message(source, message, environment_.get_time())) return;
     node_monitor_.record_message(source);
+    if (message.has_site() && drop_if_fenced(source, message.site())) return;
     if ((message.has_raft() || message.has_site()) &&
         !lineage_guard_.admit_message(source, message, raft_log_->get_status(),
                                       environment_.get_time())) {
@@ -130,6 +131,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
       return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()),
                                           environment_.get_time());
     }
+    if (message.has_takeover())
+      return receive_takeover_message(source, std::move(*message.mutable_takeover()));
     if (message.has_stream())
       return receive_stream_message(source, std::move(*message.mutable_stream()));
     const ClusterVersion supported_version = decode_cluster_version(message.supported_version());
@@ -158,7 +161,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void process_pending_work() override {
-    if (environment_.get_time() >= membership_.get_next_deadline()) update_membership();
+    if (environment_.get_time() >= membership_.get_next_deadline()) {
+      update_membership();
+      if (!on_stopped_ && !topology_.is_own_node_removed())
+        candidate_.advance_time(environment_.get_time());
+    }
     if (topology_.is_own_node_removed()) {
       if (on_stopped_) std::exchange(on_stopped_, nullptr)();  // It has nothing to hand over.
       return;
@@ -167,8 +174,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
     raft_log_->process_pending_work(environment_.get_time());
-    if (caught_up_index_ == UINT64_MAX && !raft_log_->get_status().is_recovering) {
-      caught_up_index_ = raft_log_->get_status().last_index;
+    if (caught_up_index_ == UINT64_MAX) {
+      const raft::Status status = raft_log_->get_status();
+      if (!status.is_recovering || (status.is_caught_up && membership_.is_own_node_standby()))
+        caught_up_index_ = status.last_index;
     }
     if (leader_) {
       leader_->run_pending_work();
@@ -210,22 +219,31 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const raft::Status status = raft_log_->get_status();
     const bool has_leader =
         status.leader == options_.address.node ? leader_ != nullptr : status.leader != 0;
-    const bool is_isolated = node_monitor_.is_isolated() || topology_.is_own_node_removed();
-    const bool is_serving = has_leader && !status.is_recovering && !is_isolated &&
+    const bool is_unwitnessed = candidate_.is_site_unwitnessed(environment_.get_time());
+    const bool is_isolated =
+        node_monitor_.is_isolated() || topology_.is_own_node_removed() || is_unwitnessed;
+    const bool is_standby =
+        membership_.is_own_node_standby() && !status.voters.contains(options_.address.node);
+    const bool is_serving = has_leader &&
+                            (!status.is_recovering || (is_standby && status.is_caught_up)) &&
+                            !is_isolated && (!leader_ || leader_->has_region_lease()) &&
                             !lineage_guard_.is_site_refused() &&
                             !lineage_guard_.is_awaiting_acceptance(environment_.get_time());
     return {status,
             is_serving,
             state_.get_cluster_version(),
             is_isolated,
-            is_serving ? "" : lineage_guard_.get_problem(),
+            is_unwitnessed ? fmt::format("site {} {}", options_.address.site, no_witness_condition)
+            : is_serving   ? ""
+                           : lineage_guard_.get_problem(),
             node_monitor_.get_silent_nodes(),
             node_monitor_.get_recovering_nodes(),
             lineage_guard_.get_repair_term(),
             membership_.is_own_node_replaced() ||
                 topology_.get_own_site().state != kv::SiteState::active,
             get_recovery_status().description,
-            leader_ != nullptr && is_protected_};
+            leader_ != nullptr && is_protected_,
+            is_standby};
   }
 
  private:
@@ -240,18 +258,26 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     // At a timestamp before the recovery's end, this site's rows disagree with those of the others.
     if (is_site_recovering()) state_.get_versions().discard_history(entry.closed_timestamp());
     state_.apply_entry(entry, environment_.get_time());
+    candidate_.record_applied_entry(index, entry, environment_.get_time());
     lineage_guard_.record_applied_entry(raft_log_->get_log().get_term(index), index);
     maintain_versions(index);
-    mirror_controller_.publish_own_view(state_.get_versions());
+    publish_own_view();
     if (state_.get_cluster_version() != previous_version) {
       environment_.log_event(
           fmt::format("cluster version {} is active", to_integer(state_.get_cluster_version())));
       send_to_local_gateways({});
     }
     for (const proto::Record& record : entry.records()) {
-      if (record.has_commit()) send_commit_reply(index, record.commit());
+      if (record.commit().has_gateway()) send_commit_reply(index, record.commit());
     }
     if (leader_) leader_->on_entry_applied(index, entry.records_size());
+  }
+
+  // A node that a new leader does not count may have applied entries that this leader lacks.
+  void publish_own_view() {
+    if (has_unconfirmed_history_ && raft_log_->get_status().is_caught_up)
+      has_unconfirmed_history_ = false;
+    mirror_controller_.publish_own_view(state_.get_versions(), !has_unconfirmed_history_);
   }
 
   void maintain_versions(LogIndex applied_index) {
@@ -273,8 +299,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   std::function<std::string()> capture_state() override { return state_.capture_state(); }
   void restore_state(std::string_view state) override {
     state_.restore_state(state);
+    state_.get_standby().record_restore(environment_.get_time());
     restore_term_ = raft_log_->get_status().term;
-    mirror_controller_.publish_own_view(state_.get_versions());
+    publish_own_view();
   }
   LogIndex get_needed_index() const override {
     return leader_ ? leader_->get_needed_index() : site::get_needed_index(state_.get_log_readers());
@@ -285,22 +312,25 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     update_membership();  // An earlier term may have changed the topology.
     recovery_wait_deadline_ = environment_.get_time() + kv::recovery_wait_timeout;
     state_.get_versions().start_history(environment_.get_time());
-    mirror_controller_.publish_own_view(state_.get_versions());
-    const LeaderResources resources{options_,
-                                    environment_,
-                                    *raft_log_,
-                                    state_,
-                                    row_store_,
-                                    executor_,
-                                    failure_detector_,
-                                    topology_,
-                                    membership_,
-                                    node_monitor_,
-                                    supported_versions_,
-                                    lineage_guard_,
-                                    mirror_controller_,
-                                    std::bind_front(&ReplicaImpl::send_to_gateway, this),
-                                    std::bind_front(&ReplicaImpl::get_recovery_status, this)};
+    publish_own_view();
+    LeaderResources resources{options_,
+                              environment_,
+                              *raft_log_,
+                              state_,
+                              row_store_,
+                              executor_,
+                              failure_detector_,
+                              topology_,
+                              membership_,
+                              node_monitor_,
+                              supported_versions_,
+                              lineage_guard_,
+                              mirror_controller_,
+                              std::bind_front(&ReplicaImpl::send_to_gateway, this),
+                              std::bind_front(&ReplicaImpl::get_recovery_status, this)};
+    resources.stream_role = candidate_.begin_leadership(
+        term, topology_.is_standby_applied() && state_.get_cluster_version() >= ClusterVersion::v5,
+        resources.stream);
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
     release_early_requests();
@@ -311,10 +341,13 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     leader_->cancel_operations();
     leader_.reset();
     lineage_guard_.record_leadership_end();
+    candidate_.end_leadership();
   }
 
   void on_leader_changed(NodeId leader, Term term) override {
     leader_node_ = leader;
+    if (!raft_log_->get_status().is_caught_up) has_unconfirmed_history_ = true;
+    publish_own_view();
     early_requests_.clear();
     if (leader != 0 && leader != options_.address.node) announce_term(term);
   }
@@ -325,7 +358,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void follow_topology() {
     const kv::Topology::Site& site = topology_.get_known()->get_site(options_.address.site);
-    raft_log_->set_known_voters(site.get_nodes(kv::NodeState::active));
+    // A standby node need never have voted. The witnesses then tell which disks are old.
+    raft_log_->set_known_voters(topology_.get_known()->survival == kv::Survival::standby
+                                    ? NodeSet()
+                                    : site.get_nodes(kv::NodeState::active));
     supported_versions_.set_nodes(site.get_connected_nodes());
     node_monitor_.set_topology(*topology_.get_known());
     const kv::Topology& known = *topology_.get_known();
@@ -374,7 +410,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const TimePoint now = environment_.get_time();
     if (!mirror_controller_.is_update_due(now) || !state_.get_versions().has_started()) return;
     mirror_controller_.update_mirrors(now, leader_ != nullptr, find_relay_node(),
-                                      options_.has_mirrors_on_followers);
+                                      options_.has_mirrors_on_followers,
+                                      topology_.is_standby_applied());
     raft_log_->set_has_readers(mirror_controller_.has_demand(now));
     mirror_reads_.sweep_timeouts();
   }
@@ -399,14 +436,16 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void receive_request_as_leader(proto::GatewayRequest request) {
     const bool is_fenced = is_site_recovering() && !request.is_maintenance() && !request.has_call();
     if (lineage_guard_.is_awaiting_acceptance(environment_.get_time()) ||
-        (is_fenced && environment_.get_time() < recovery_wait_deadline_)) {
+        ((is_fenced || leader_->is_awaiting_witness()) &&
+         environment_.get_time() < recovery_wait_deadline_)) {
       return early_requests_.push_back(std::move(request));
     }
     // The jobs of a draining site must end before it closes.
     const kv::SiteState site_state = topology_.get_own_site().state;
     const bool is_inactive = site_state != kv::SiteState::active && !request.has_call() &&
                              !(site_state == kv::SiteState::draining && request.is_maintenance());
-    const bool is_refused = lineage_guard_.is_site_refused() || is_fenced || is_inactive;
+    const bool is_refused = lineage_guard_.is_site_refused() || is_fenced || is_inactive ||
+                            !leader_->has_region_lease();
     if (!is_refused || !(starts_data_access(request) || request.has_position_request_number()))
       return leader_->receive_gateway_request(std::move(request));
     const proto::Error error = kv::encode_error(
@@ -415,7 +454,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                         options_.address.site, kv::get_state_name(site_state)))
         : lineage_guard_.is_site_refused()
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
-            : txn::make_recovering_site_error(options_.address.site, get_recovery_status()));
+        : is_fenced ? txn::make_recovering_site_error(options_.address.site, get_recovery_status())
+                    : txn::make_site_error(options_.address.site, no_witness_condition));
     proto::GatewayReply reply;
     for (const proto::SnapshotRead& read : request.snapshot().reads()) {
       reply.mutable_snapshot()->set_read_id(read.read_id());
@@ -466,6 +506,48 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (leader_) {
       leader_->receive_site_message(source.site, std::move(message), sender == Sender::new_leader);
     }
+  }
+
+  bool drop_if_fenced(NodeAddress source, const proto::SiteMessage& message) {
+    if (!leader_) {
+      return txn::get_takeover_epoch(message.term()) <
+             get_fence_epoch(state_.get_standby().get_site(source.site).summary);
+    }
+    if (!leader_->is_fenced(source.site, message.term())) return false;
+    proto::TakeoverMessage notice;
+    notice.set_fenced_term(message.term());
+    if (message.has_heartbeat()) send_takeover_message(source, std::move(notice));
+    return true;
+  }
+
+  void receive_takeover_message(NodeAddress source, proto::TakeoverMessage message) {
+    const TimePoint now = environment_.get_time();
+    if (message.has_reply())
+      return candidate_.receive_reply(source.site, std::move(*message.mutable_reply()), now);
+    if (message.has_fenced_term()) return candidate_.record_fence(message.fenced_term(), now);
+    if (!leader_ || !message.has_request() || source.site == options_.address.site ||
+        message.request().origin() != lineage_guard_.get_origin())
+      return;
+    if (auto reply = leader_->receive_takeover_request(source, message.request())) {
+      *message.mutable_reply() = std::move(*reply);
+      send_takeover_message(source, std::move(message));
+    }
+  }
+
+  void send_takeover_message(NodeAddress destination, proto::TakeoverMessage message) {
+    const StreamKind stream_kind = choose_stream_kind(message.ByteSizeLong());
+    proto::PeerMessage envelope;
+    *envelope.mutable_takeover() = std::move(message);
+    environment_.send_message(destination, stream_kind, std::move(envelope));
+  }
+
+  // A leader on old disks must not overwrite the standby.
+  bool may_replicate_to(NodeId node) const {
+    if (candidate_.may_replicate_to_standby() || !raft_log_->get_status().learners.contains(node))
+      return true;
+    return !state_.get_standby().is_streaming() &&
+           !topology_.get_known()->are_in_different_regions(options_.address,
+                                                            {options_.address.site, node});
   }
 
   void report_incompatible_node(NodeAddress source, ClusterVersion supported_version) {
@@ -547,7 +629,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void update_node_monitor() {
     const bool was_isolated = node_monitor_.is_isolated();
     node_monitor_.advance_time(environment_.get_time(), raft_log_->get_status());
-    raft_log_->set_link_conditions(node_monitor_.get_round_trip_time(),
+    // No commit or election waits for a standby.
+    const bool has_remote_voters =
+        std::ranges::any_of(raft_log_->get_status().voters, [this](NodeId node) {
+          return topology_.get_known()->are_in_different_regions(options_.address,
+                                                                 {options_.address.site, node});
+        });
+    raft_log_->set_link_conditions(has_remote_voters || !topology_.is_standby_applied()
+                                       ? node_monitor_.get_round_trip_time()
+                                       : 0us,
                                    node_monitor_.get_timeout_factor());
     if (leader_) leader_->record_sync_duration(node_monitor_.get_site_sync_duration());
     if (node_monitor_.is_isolated() == was_isolated) return;
@@ -564,6 +654,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   bool transfer_leadership(const Successor& successor) {
+    // An unverified leader reaches no site until its campaign ends, and so would any successor.
+    if (!candidate_.may_replicate_to_standby() && state_.get_standby().is_streaming()) return false;
     if (!raft_log_->transfer_leadership_to(successor.node)) return false;
     environment_.log_event(
         fmt::format("handing leadership to node={}: {}", successor.node, successor.reason));
@@ -610,11 +702,29 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                              std::bind_front(&ReplicaImpl::send_to_gateway, this),
                              std::bind_front(&ReplicaImpl::send_to_leader, this)}};
   LogIndex caught_up_index_ = UINT64_MAX;
+  bool has_unconfirmed_history_ = false;
   Term restore_term_ = 0;  // The current one at the last restore_state().
   TimePoint next_collection_time_;
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;
-  MembershipController membership_{options_.address, topology_, *raft_log_, node_monitor_};
+  MembershipController membership_{
+      options_.address, topology_, *raft_log_, node_monitor_, state_.get_standby(), [this] {
+        return leader_ ? leader_->find_standby_problem() : "it has no leader";
+      }};
+  TakeoverCandidate candidate_{
+      options_.address,
+      *raft_log_,
+      state_.get_standby(),
+      ~options_.seed,
+      {.get_topology = [this]() -> const kv::Topology& { return *topology_.get_known(); },
+       .get_origin = [this] { return lineage_guard_.get_origin(); },
+       .send_request =
+           [this](NodeAddress destination, const proto::TakeoverRequest& request) {
+             proto::TakeoverMessage message;
+             *message.mutable_request() = request;
+             send_takeover_message(destination, std::move(message));
+           },
+       .log_event = std::bind_front(&ReplicaEnvironment::log_event, &environment_)}};
   bool is_protected_ = false;
   bool has_clients_ = true;
   std::unique_ptr<Leader> leader_;

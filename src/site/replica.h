@@ -113,6 +113,7 @@ struct ReplicaStatus {
   // What the site's recovery job does or waits for. Unless it is empty, clients are refused.
   std::string recovery;
   bool is_protected = false;  // It leads, and its site would survive the loss of any region.
+  bool is_standby = false;    // Its site's primary is in another region.
 };
 
 // One node's share of a site: Raft, the state machine and, while it leads, the coordinator, the

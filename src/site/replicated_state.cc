@@ -75,7 +75,14 @@ LogicalTime ReplicatedState::resolve_timestamp(LogicalTime timestamp) {
 
 void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
   cluster_version_ = std::max(cluster_version_, ClusterVersion{entry.format_version()});
-  for (proto::Record& record : *entry.mutable_records()) apply_record(record);
+  auto segment = entry.mutable_witnessed_entries()->begin();
+  for (proto::Record& record : *entry.mutable_records()) {
+    apply_record(record);
+    if (!record.has_standby()) continue;
+    const bool has_segment =
+        record.standby().has_witness() && segment != entry.mutable_witnessed_entries()->end();
+    standby_.apply_record(record.standby(), has_segment ? std::move(*segment++) : "", now);
+  }
   for (const proto::HeardPosition& heard : entry.heard_positions()) {
     while (std::cmp_less(lineage_.sites_size(), heard.site())) lineage_.add_sites();
     lineage_.mutable_sites(static_cast<int>(heard.site() - 1))->MergeFrom(heard.position());
@@ -99,7 +106,8 @@ void ReplicatedState::apply_record(proto::Record& record) {
       if (decision.is_committed()) {
         versions_.commit_prepared(id, resolve_timestamp(decision.timestamp()),
                                   decision.counter_writes());
-        if (cluster_version_ >= ClusterVersion::v5)
+        // The commit record of a transaction with an intent follows.
+        if (cluster_version_ >= ClusterVersion::v5 && !standby_.get_intents().contains(id))
           recovery_.add_decision({decision.timestamp(), id});
       } else {
         versions_.abort_prepared(id);
@@ -114,6 +122,7 @@ void ReplicatedState::apply_record(proto::Record& record) {
                                 std::move(*commit.mutable_writes()));
       }
       outcomes_.record_commit(id);
+      standby_.erase_intent(id);
       if (commit.prepared_sites() != 0) {
         unacknowledged_commits_[id] = {commit.prepared_sites(), commit.timestamp()};
         if (cluster_version_ >= ClusterVersion::v5)
@@ -140,6 +149,7 @@ void ReplicatedState::apply_record(proto::Record& record) {
     case proto::Record::kBackupId:
       backup_id_ = record.backup_id();
       break;
+    case proto::Record::kStandby:
     case proto::Record::kBarrier:
     case proto::Record::BODY_NOT_SET:
       break;
@@ -178,8 +188,10 @@ std::function<std::string()> ReplicatedState::capture_state() const {
   if (cluster_version_ >= ClusterVersion::v5) *state.mutable_recovery() = recovery_.save_state();
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
-  return [base = std::move(state), prepares = std::move(prepares)] {
+  return [base = std::move(state), prepares = std::move(prepares),
+          save_standby = standby_.capture_state()] {
     proto::SiteState complete = base;
+    if (save_standby) save_standby(*complete.mutable_standby());
     for (const auto& prepared : prepares) {
       proto::PrepareRecord& record = *complete.add_prepared();
       record.set_transaction_id(to_integer(prepared->id));
@@ -206,6 +218,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   tuner_state_ = state.tuner_state();
   lineage_ = state.lineage();
   recovery_.restore_state(state.recovery());
+  standby_.restore_state(*state.mutable_standby());
   log_readers_ = state.log_readers();
   backup_id_ = state.backup_id();
   outcomes_.restore_state(state);

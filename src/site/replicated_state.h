@@ -16,6 +16,7 @@
 #include "proto/records.pb.h"
 #include "site/outcome_history.h"
 #include "site/recovery_state.h"
+#include "site/standby/standby_state.h"
 #include "txn/protocol.h"
 
 namespace interlock::site {
@@ -57,6 +58,8 @@ class ReplicatedState {
   std::uint64_t get_backup_id() const { return backup_id_; }
   const proto::SiteLineage& get_lineage() const { return lineage_; }
   const RecoveryState& get_recovery() const { return recovery_; }
+  StandbyState& get_standby() { return standby_; }
+  const StandbyState& get_standby() const { return standby_; }
   const proto::LogReaders& get_log_readers() const { return log_readers_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
@@ -74,6 +77,7 @@ class ReplicatedState {
   proto::TunerState tuner_state_;
   proto::SiteLineage lineage_;
   RecoveryState recovery_;
+  StandbyState standby_;
   proto::LogReaders log_readers_;
   std::uint64_t backup_id_ = 0;
 };

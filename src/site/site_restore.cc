@@ -79,6 +79,7 @@ std::string make_restored_state(std::string_view state, const proto::RestorePlan
   message.set_format_version(std::max(message.format_version(), to_integer(ClusterVersion::v5)));
   message.set_clock_bound(std::max(message.clock_bound(), plan.clock_bound()));
   message.clear_log_readers();  // They follow the history that ends here.
+  message.clear_standby();
 
   proto::SiteLineage& lineage = *message.mutable_lineage();
   lineage.set_restore_term(plan.restore_term());

@@ -46,6 +46,10 @@ class TopologyTracker {
   // Returns nullopt at epoch 0, and for a row that a restored backup has brought along.
   const std::optional<kv::Topology>& get_applied() const { return applied_; }
   const kv::Topology::Site& get_own_site() const { return known_->get_site(address_.site); }
+  // Without an applied topology, the cluster file decides.
+  bool is_standby_applied() const {
+    return (applied_ ? *applied_ : *known_).survival == kv::Survival::standby;
+  }
   bool is_own_node_removed() const { return known_->is_removed(address_); }
 
   void stamp_message(proto::PeerMessage& message) const {

@@ -41,6 +41,8 @@ struct LeaderContext {
   // The results of finished rounds, until they are sent. Its limit covers that backlog too.
   MemoryBudget reply_memory = MemoryBudget();
   std::function<kv::RecoveryStatus()> get_recovery_status = [] { return kv::RecoveryStatus(); };
+  // Runs before the prepare of a change of the catalog is proposed.
+  std::function<void()> on_catalog_prepare = [] {};
   ContentionOptions contention;
   const mirror::MirrorSet* mirrors = nullptr;  // Null if this node can keep none.
   Random random;

@@ -28,6 +28,12 @@ constexpr std::uint64_t get_block_start(TransactionId id) {
 // A gateway starts no transaction from an older block.
 inline constexpr Duration id_block_lifetime = 10s;
 
+// Under survival "standby", each takeover of a site starts a new range of terms, its *epoch*. So
+// the terms that an isolated primary goes on using stay below those of its successor.
+inline constexpr std::uint64_t terms_per_epoch = 16384;
+constexpr std::uint64_t get_takeover_epoch(Term term) { return term.get_value() / terms_per_epoch; }
+constexpr Term get_first_term(std::uint64_t epoch) { return epoch * terms_per_epoch; }
+
 // The period of the timers that need no precision.
 inline constexpr Duration sweep_interval = 100ms;
 inline constexpr Duration heartbeat_interval = 250ms;

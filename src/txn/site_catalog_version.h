@@ -13,6 +13,14 @@ namespace interlock::txn {
 class SiteCatalogVersion {
  public:
   std::uint64_t get_version() const { return prepared_ ? prepared_->version : committed_version_; }
+  // Omits the change that `id` itself has prepared.
+  std::uint64_t get_version_before(TransactionId id) const {
+    return prepared_ && prepared_->id == id ? committed_version_ : get_version();
+  }
+  // True from the proposal of a change's prepare until its decision is applied.
+  bool is_changing() const { return prepared_ || unapplied_prepare_count_ != 0; }
+  void record_proposed_prepare() { ++unapplied_prepare_count_; }
+  void record_applied_prepare() { --unapplied_prepare_count_; }
 
   // For a change that is not prepared here. Any that is has been decided, and has released its
   // locks before its record was applied.
@@ -36,6 +44,7 @@ class SiteCatalogVersion {
   };
 
   std::uint64_t committed_version_ = 0;
+  int unapplied_prepare_count_ = 0;
   std::optional<PreparedChange> prepared_;  // Its lock on the version's row excludes a second one.
 };
 

@@ -26,6 +26,18 @@ class SiteLog {
     record.mutable_barrier();
     append_record(std::move(record), std::move(on_applied));
   }
+  // Under survival "standby", a record survives the loss of this region only once another site has
+  // *witnessed* it. Otherwise it counts as witnessed when it is applied.
+  virtual bool needs_witness() const { return false; }
+  virtual void append_witnessed_record(proto::Record record, std::function<void()> on_witnessed) {
+    append_record(std::move(record), std::move(on_witnessed));
+  }
+  // Runs `on_witnessed` once every record proposed before this call is witnessed.
+  void wait_for_witness(std::function<void()> on_witnessed) {
+    proto::Record record;
+    record.mutable_barrier();
+    append_witnessed_record(std::move(record), std::move(on_witnessed));
+  }
   virtual std::uint64_t get_next_record_number() const = 0;
   // Notes in some later entry that every participant has acknowledged the commit of `id`.
   virtual void append_acknowledgement(TransactionId id) = 0;
@@ -38,14 +50,16 @@ class SiteLog {
 
   // Includes an activation that is only proposed, which every later record follows in the log.
   virtual ClusterVersion get_cluster_version() const = 0;
-  virtual LogicalTime get_clock_bound() const = 0;
-  // True if a commit record with writes, and a timestamp up to `timestamp`, is proposed but not
-  // applied.
+  virtual LogicalTime get_clock_bound() const = 0;  // The last that is witnessed.
+  // True if a commit record with writes, or a prepare with a lease, is proposed but not applied,
+  // and its timestamp can be up to `timestamp`.
   virtual bool has_unapplied_commit(LogicalTime timestamp) const = 0;
   // Notes in some later entry that every replica should keep `timestamp` readable.
   virtual void append_held_timestamp(LogicalTime timestamp) = 0;
   // Returns null unless the prepare of `id` is applied and its decision is not.
   virtual const kv::SealedWrites* find_prepared_writes(TransactionId id) const = 0;
+  // True if `id` has an applied intent, and neither a commit record nor a withdrawal.
+  virtual bool has_intent(TransactionId /*id*/) const { return false; }
   // For an id of this site. Returns committed, unknown past the retention horizon, and otherwise
   // aborted: the absence of a record, which is final only if nothing can still propose one. If
   // the log may have lost that record, it returns pending until the sites have resolved such

@@ -106,6 +106,14 @@ add_test(NAME simulation_with_survival_and_jobs
          COMMAND simulate --survival --catalog-clients --job-clients --seeds 1:20)
 add_test(NAME simulation_with_survival_and_node_changes
          COMMAND simulate --survival --node-changes --seeds 1:60 --require "sites moved=10")
+add_test(NAME simulation_with_standby
+         COMMAND simulate --standby --seeds 1:100 --require "fault: destroy region=5"
+                 --require "fault: roll back region=5" --require "failbacks=20")
+add_test(NAME simulation_with_standby_and_every_client
+         COMMAND simulate --standby --mirrors --limit-clients --column-clients --sequence-clients
+                 --catalog-clients --job-clients --seeds 1:12)
+add_test(NAME simulation_with_standby_and_node_changes
+         COMMAND simulate --standby --node-changes --seeds 1:30 --require "changes of survival=3")
 add_test(NAME simulation_of_site_loss
          COMMAND simulate --site-loss --seeds 1:100 --require "commits adopted=200" --require "forced recoveries=8"
                  --require "half-applied transactions listed=400" --require "returns of fenced disks=8")

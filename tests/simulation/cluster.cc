@@ -1,6 +1,7 @@
 #include "simulation/cluster.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace interlock::simulation {
@@ -8,6 +9,8 @@ namespace {
 
 // After a fault, a site has this long to elect a leader and to reach the others again.
 Duration get_recovery_allowance(const Scenario& scenario) {
+  // A takeover waits for a lease, and a fenced primary for the withdrawal of a candidate.
+  if (scenario.has_standby) return 8s + 10 * scenario.max_round_trip;
   return 3s + (scenario.has_survival() ? 10 * scenario.max_round_trip : 0s);
 }
 
@@ -27,7 +30,8 @@ Cluster::Cluster(Context& context, const Scenario& scenario)
     if (scenario.has_survival())
       topology.get_site(site).nodes[node - 1].region = scenario.node_regions[site - 1][node - 1];
   }
-  if (scenario.has_survival()) topology.survival = kv::Survival::voters;
+  if (scenario.has_survival())
+    topology.survival = scenario.has_standby ? kv::Survival::standby : kv::Survival::voters;
   add_nodes();
 }
 
@@ -89,6 +93,16 @@ std::vector<Node*> Cluster::get_site_nodes(SiteId site) {
 }
 
 Node* Cluster::find_leader(SiteId site) {
+  if (scenario_.has_standby) {
+    const auto get_rank = [](const Node* node) {
+      const site::ReplicaStatus status =
+          node->process ? node->process->get_status() : site::ReplicaStatus();
+      return std::tuple(status.raft.role == raft::Role::leader, status.is_serving,
+                        status.raft.term);
+    };
+    Node* best = std::ranges::max(get_site_nodes(site), {}, get_rank);
+    return std::get<0>(get_rank(best)) ? best : nullptr;
+  }
   const std::map<Term, NodeId>& leaders = site_histories_[site].leaders;
   if (leaders.empty()) return nullptr;
   Node& node = nodes_.at({site, leaders.rbegin()->second});
@@ -129,6 +143,14 @@ void Cluster::record_fault(SiteId site, SiteId other_site, TimePoint end_time) {
   TimePoint& recorded = fault_end_times_[std::minmax(site, other_site)];
   recorded = std::max(recorded, end_time);
   const TimePoint now = context_.get_time();
+  // Under survival standby, a takeover or a restart needs every other site. So faults that overlap
+  // end together.
+  if (scenario_.has_standby) {
+    auto open_ends = std::views::values(fault_end_times_) | std::views::filter([&](TimePoint time) {
+                       return time + get_recovery_allowance(scenario_) >= now;
+                     });
+    if (!open_ends.empty()) std::ranges::fill(open_ends, std::ranges::max(open_ends));
+  }
   if (disturbances_.empty() || disturbances_.back().end_time < now)
     disturbances_.push_back({now, now});
   TimePoint& disturbance_end_time = disturbances_.back().end_time;
@@ -163,21 +185,40 @@ bool Cluster::is_undisturbed_since(SiteId site, SiteId other_site, TimePoint tim
     return entry == fault_end_times_.end() ||
            entry->second + get_recovery_allowance(scenario_) < time;
   };
-  return is_undisturbed(site, site) && is_undisturbed(other_site, other_site) &&
-         is_undisturbed(site, other_site);
+  // Under survival standby, a site that reaches no other stops.
+  const auto has_witness = [&](SiteId source) {
+    return !scenario_.has_standby ||
+           std::ranges::any_of(get_topology().get_sites(), [&](SiteId witness) {
+             return witness != source && is_undisturbed(witness, witness) &&
+                    is_undisturbed(source, witness);
+           });
+  };
+  return has_witness(site) && has_witness(other_site) && is_undisturbed(site, site) &&
+         is_undisturbed(other_site, other_site) && is_undisturbed(site, other_site);
 }
 
 // A disk that has an entry of the node's current term has the leader's log up to that entry.
 void Cluster::report_commits(const Node& node, const raft::Status& status) {
   const support::LogContents& log = node.machine.disk.log;
   if (log.entries.empty() || log.entries.back().term != status.term) return;
-  LogIndex& index = site_histories_[node.machine.address.site].next_reported_index;
+  SiteHistory& history = site_histories_[node.machine.address.site];
+  // A takeover can log a commit again, at another index.
+  auto& [scanned_term, node_index] = history.scanned_positions[node.machine.address.node];
+  if (std::exchange(scanned_term, status.term) != status.term || node_index < log.first_index)
+    node_index = log.first_index;
+  LogIndex& index = scenario_.has_standby ? node_index : history.next_reported_index;
   for (; index <= status.commit_index && log.find_entry(index) != nullptr; ++index) {
     const auto& payload = log.find_entry(index)->payload;
     proto::EntryPayload entry;
     if (!payload || !entry.ParseFromString(*payload)) continue;
-    for (const proto::Record& record : entry.records()) {
-      if (record.has_commit()) commit_observer_(record.commit());
+    for (proto::Record& record : *entry.mutable_records()) {
+      const TransactionId prepared_id{record.prepare().transaction_id()};
+      if (record.has_prepare() && get_home_site(prepared_id) == node.machine.address.site)
+        history.home_writes[prepared_id] = record.prepare().writes();
+      if (!record.has_commit()) continue;
+      const auto writes = history.home_writes.find(TransactionId{record.commit().transaction_id()});
+      if (writes != history.home_writes.end()) record.mutable_commit()->set_writes(writes->second);
+      commit_observer_(record.commit());
     }
   }
 }
@@ -187,7 +228,10 @@ void Cluster::check_raft_invariants(Node& node) {
   const raft::Status status = node.process->get_status().raft;
   SiteHistory& history = site_histories_[address.site];
 
-  if (status.role == raft::Role::leader) {
+  // A group on old disks repeats terms, but its leader never serves. A takeover loses the entries
+  // that no site has witnessed.
+  if (status.role == raft::Role::leader &&
+      (!scenario_.has_standby || node.process->get_status().is_serving)) {
     const auto [entry, is_new] = history.leaders.emplace(status.term, address.node);
     if (entry->second != address.node) {
       throw Violation("two leaders: {} and node {} lead term={}", address, entry->second,
@@ -201,7 +245,8 @@ void Cluster::check_raft_invariants(Node& node) {
 
   // The disk may still hold entries that a queued write replaces, so only an idle log is compared.
   const support::LogContents& log = node.machine.disk.log;
-  if (!scenario_.checks_invariants || !node.process->is_log_synced()) return;
+  if (!scenario_.checks_invariants || scenario_.has_standby || !node.process->is_log_synced())
+    return;
   LogIndex& index = history.checked_indexes[address.node];
   for (index = std::max(index, log.first_index); index <= status.commit_index; ++index) {
     const raft::LogEntry* entry = log.find_entry(index);

@@ -83,6 +83,8 @@ class Cluster {
     std::map<Term, NodeId> leaders;
     std::map<LogIndex, Term> committed_terms;
     std::map<NodeId, LogIndex> checked_indexes;
+    std::map<NodeId, std::pair<Term, LogIndex>> scanned_positions;
+    std::map<TransactionId, std::string> home_writes;  // Those that were prepared.
     LogIndex next_reported_index = 1;
   };
 

@@ -243,8 +243,12 @@ Task<> ColumnClients::read_final_state() {
 void ColumnClients::record_commit(const proto::CommitRecord& commit) {
   const std::size_t offset = commit.writes().find(commit_label);
   if (offset == std::string::npos) return;
-  transactions_.at(std::stoul(commit.writes().substr(offset + commit_label.size()))).stamp =
-      kv::CommitStamp{commit.timestamp(), TransactionId{commit.transaction_id()}};
+  Transaction& transaction =
+      transactions_.at(std::stoul(commit.writes().substr(offset + commit_label.size())));
+  if (transaction.stamp && transaction.stamp->timestamp != commit.timestamp())
+    throw Violation("changed timestamp: a takeover has moved {}",
+                    describe_transaction(transaction));
+  transaction.stamp = kv::CommitStamp{commit.timestamp(), TransactionId{commit.transaction_id()}};
 }
 
 void ColumnClients::check_history() const {

@@ -153,6 +153,8 @@ int main(int argument_count, char** arguments) {
                        "Add and remove nodes under load");
   application.add_flag("--survival", options.has_survival,
                        "Spread each site's voters over three regions, and add faults of regions");
+  application.add_flag("--standby", options.has_standby,
+                       "Give each site a standby in another region, and add faults of regions");
   application.add_flag("--node-races", options.runs_node_races,
                        "Run scripted races with changes of nodes instead of random faults");
   application.add_flag("--sequence-clients", options.has_sequence_clients,

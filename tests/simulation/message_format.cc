@@ -46,6 +46,11 @@ std::string format_site_message(const proto::SiteMessage& message) {
     text += fmt::format(" inquiry({:x})", inquiry.transaction_id());
   }
   for (const auto id : message.acknowledged_ids()) text += fmt::format(" acknowledged({:x})", id);
+  if (message.required_index() != 0) text += fmt::format(" required={}", message.required_index());
+  if (message.segment().has_last())
+    text += fmt::format(" segment({}, {}]", message.segment().previous().index(),
+                        message.segment().last().index());
+  if (message.has_receipt()) text += fmt::format(" receipt={}", message.receipt().index());
   return text;
 }
 
@@ -54,6 +59,17 @@ std::string format_site_message(const proto::SiteMessage& message) {
 std::string format_message(const proto::PeerMessage& message) {
   if (message.has_raft()) return format_raft_message(message.raft());
   if (message.has_site()) return format_site_message(message.site());
+  if (message.has_takeover()) {
+    const proto::TakeoverRequest& request = message.takeover().request();
+    const proto::TakeoverReply& reply = message.takeover().reply();
+    if (message.takeover().has_fenced_term()) return "takeover fence";
+    if (message.takeover().has_request())
+      return fmt::format("takeover step={} epoch={}", static_cast<int>(request.step()),
+                         request.epoch());
+    return fmt::format("takeover reply step={} granted={} witnessed={} index={}",
+                       static_cast<int>(reply.step()), reply.is_granted(), reply.is_witnessed(),
+                       reply.site().position().index());
+  }
   if (message.has_stream()) {
     const proto::ChangeBatch& batch = message.stream().batch();
     return fmt::format("stream body={} sequence={} kind={} index={}",

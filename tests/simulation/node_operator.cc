@@ -54,6 +54,8 @@ Task<> NodeOperator::change_topology(TimePoint end_time) {
   while (context_.get_time() < end_time) {
     if (cluster_.get_topology().find_changing_site() != 0) {
       co_await supervise_change(end_time);
+    } else if (scenario_.has_standby) {
+      co_await change_standby();
     } else if (scenario_.has_survival()) {
       co_await change_regions();
     } else {
@@ -140,6 +142,47 @@ Task<> NodeOperator::change_regions() {
                                       format_node_list(topology.epoch, regions.size(), regions),
                                       fmt::join(removed_nodes, ","));
   co_await call_function("interlock_change_nodes", std::move(arguments));
+}
+
+// The primary's nodes stay, so each site keeps its region.
+Task<> NodeOperator::change_standby() {
+  Random& random = context_.random;
+  const kv::Topology topology = cluster_.get_topology();
+  const auto get_standby_nodes = [&](SiteId id) {
+    const kv::Topology::Site& site = topology.get_site(id);
+    return site.get_connected_nodes() -
+           kv::get_region_nodes(site, scenario_.node_regions[id - 1].front());
+  };
+  if (random.draw_chance(0.05)) is_ending_standby_ = true;
+  SiteId id = draw_member(random, topology.get_sites());
+  for (const SiteId other : topology.get_sites()) {
+    if (is_ending_standby_ && !get_standby_nodes(other).empty()) id = other;
+  }
+  const NodeSet standby_nodes = get_standby_nodes(id);
+  std::string function = "interlock_change_nodes";
+  std::string arguments;
+  if (topology.survival == kv::Survival::none || (is_ending_standby_ && standby_nodes.empty())) {
+    if (topology.survival == kv::Survival::none)
+      co_await context_.sleep_for(context_.draw_duration(1ms, 2s));
+    is_ending_standby_ = false;
+    function = "interlock_set_survival";
+    arguments = topology.survival == kv::Survival::none ? ", 'standby'" : ", 'none'";
+    ++context_.statistics["changes of survival"];
+  } else if (!is_ending_standby_ && !standby_nodes.empty() && random.draw_chance(0.5)) {
+    function = "interlock_move_site";
+    const kv::Topology::Site& site = topology.get_site(id);
+    arguments = fmt::format(", {}, {}", id,
+                            draw_member(random, kv::get_regions(site, site.get_target_voters())));
+  } else {
+    const std::vector regions(is_ending_standby_ ? 0 : 1, scenario_.node_regions[id - 1].back());
+    if (topology.get_site(id).nodes.size() >= kv::max_node_id) co_return;
+    arguments = fmt::format(", {}, {}, '{{{}}}'", id,
+                            format_node_list(topology.epoch, regions.size(), regions),
+                            fmt::join(standby_nodes, ","));
+  }
+  // The request was valid for this epoch.
+  if (cluster_.get_topology().epoch == topology.epoch)
+    co_await call_function(function, std::move(arguments));
 }
 
 Task<> NodeOperator::supervise_change(TimePoint end_time) {

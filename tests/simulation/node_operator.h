@@ -30,6 +30,7 @@ class NodeOperator {
   Task<> change_nodes();
   // Also moves sites, and turns survival off and on.
   Task<> change_regions();
+  Task<> change_standby();
   Task<> supervise_change(TimePoint end_time);
   // Calls `function` with the current epoch, and then `arguments`. Returns true if it succeeded.
   Task<bool> call_function(std::string_view function, std::string arguments);
@@ -46,6 +47,7 @@ class NodeOperator {
   const double cancel_probability_;
   SqlClient client_;
   std::map<NodeAddress, Disk> old_disks_;  // From before each node's removal.
+  bool is_ending_standby_ = false;
   bool is_changing_topology_ = true;
 };
 

@@ -38,8 +38,10 @@ Task<> RegionFaultInjector::inject_faults(TimePoint end_time) {
         old_disks_[address] = node.machine.disk;
     }
     co_await context_.sleep_for(context_.draw_duration(1ms, 3s));
-    while (context_.get_time() < end_time && !are_sites_protected())
+    while (context_.get_time() < end_time && !are_sites_protected()) {
+      if (scenario_.has_standby) co_await fail_back(end_time);
       co_await context_.sleep_for(20ms);
+    }
     if (context_.get_time() >= end_time) co_return;
 
     auto kind = static_cast<Kind>(random.draw_below(region_fault_names.size()));
@@ -68,6 +70,37 @@ bool RegionFaultInjector::have_sites_returned() {
   });
 }
 
+Task<> RegionFaultInjector::fail_back(TimePoint end_time) {
+  for (; context_.get_time() < end_time && !are_sites_protected();
+       co_await context_.sleep_for(300ms)) {
+    const kv::Topology topology = cluster_.get_topology();
+    if (topology.survival != kv::Survival::standby || topology.find_changing_site() != 0 ||
+        std::ranges::any_of(topology.get_sites(), [&](SiteId id) {
+          const kv::Topology::Site& site = topology.get_site(id);
+          return kv::get_regions(site, site.get_target_voters()).size() == 1;
+        }))
+      co_return;
+    const std::string problem_query =
+        "SELECT site, problem FROM interlock_survival";  // For traces.
+    co_await client_.execute_query(problem_query);
+    for (const SiteId site : topology.get_sites()) {
+      const Node* leader = cluster_.find_leader(site);
+      const kv::RegionId region = scenario_.node_regions[site - 1].front();
+      if (leader == nullptr || topology.find_node(leader->machine.address)->region == region ||
+          context_.get_time() < next_move_times_[site])
+        continue;
+      const std::string query = fmt::format("SELECT interlock_move_site({}, {}, {})",
+                                            cluster_.get_topology().epoch, site, region);
+      client_.disconnect();
+      const Response response = co_await client_.execute_query(query);
+      if (!response.is_success()) continue;
+      ++context_.statistics["failbacks"];
+      next_move_times_[site] = context_.get_time() + 5s;
+      cluster_.record_fault(site, site, context_.get_time());
+    }
+  }
+}
+
 bool RegionFaultInjector::are_sites_protected() {
   return std::ranges::all_of(cluster_.get_topology().get_sites(), [this](SiteId site) {
     const Node* leader = cluster_.find_leader(site);
@@ -78,6 +111,8 @@ bool RegionFaultInjector::are_sites_protected() {
 // Other faults can delay a leader's report for any time, and change the voters meanwhile.
 bool RegionFaultInjector::can_replace_disks() {
   if (!has_other_faults(scenario_)) return true;
+  // A site that restarts whole needs every other, so that would be a second loss.
+  if (scenario_.has_standby) return false;
   const kv::Topology& topology = cluster_.get_topology();
   std::erase_if(replaced_disk_nodes_, [&](NodeAddress address) {
     const Node& node = cluster_.get_nodes().at(address);

@@ -22,6 +22,8 @@ class RegionFaultInjector {
 
   // True if each site's leader is in its home region, and protected unless its layout cannot be.
   bool have_sites_returned();
+  // Moves home the sites that a standby has taken over, until all are protected or `end_time`.
+  Task<> fail_back(TimePoint end_time);
 
  private:
   enum class Kind { destroy, roll_back, crash, pause, isolate, cut_link };
@@ -39,6 +41,7 @@ class RegionFaultInjector {
   SqlClient client_;
   std::map<NodeAddress, Disk> old_disks_;
   std::set<NodeAddress> replaced_disk_nodes_;  // They have not caught up since.
+  std::map<SiteId, TimePoint> next_move_times_;
   std::uint64_t probe_count_ = 0;
 };
 

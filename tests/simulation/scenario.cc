@@ -22,6 +22,16 @@ raft::Options draw_raft_options(Random& random) {
   return options;
 }
 
+void add_region_faults(Random& random, Scenario& scenario) {
+  // RegionFaultInjector replaces disks. Alone, it can also check the time of a takeover.
+  const bool has_other_faults = random.draw_chance(0.5);
+  std::erase_if(scenario.fault_kinds, [&](FaultKind kind) {
+    return !has_other_faults || kind == FaultKind::restore_old_disk ||
+           kind == FaultKind::erase_disk;
+  });
+  scenario.load_duration *= scenario.load_duration < 20s ? 2 : 1;
+}
+
 }  // namespace
 
 Scenario draw_scenario(Random& random) {
@@ -104,13 +114,26 @@ void add_survival(Random& random, Scenario& scenario) {
     count = scenario.node_regions.emplace_back(draw_voter_regions(random, scenario.region_count))
                 .size();
   }
-  // RegionFaultInjector replaces disks. Alone, it can also check the time of a takeover.
-  const bool has_other_faults = random.draw_chance(0.5);
-  std::erase_if(scenario.fault_kinds, [&](FaultKind kind) {
-    return !has_other_faults || kind == FaultKind::restore_old_disk ||
-           kind == FaultKind::erase_disk;
-  });
-  scenario.load_duration *= scenario.load_duration < 20s ? 2 : 1;
+  add_region_faults(random, scenario);
+}
+
+void add_standby(Random& random, Scenario& scenario) {
+  scenario.has_standby = true;
+  // The standby gets the entries of every site, across the WAN.
+  scenario.raft.max_message_bytes *= 10;
+  scenario.raft.max_inflight_bytes *= 10;
+  scenario.node_counts.resize(draw_choice<std::size_t>(random, {3, 3, 4}));
+  const std::size_t site_count = scenario.node_counts.size();
+  scenario.region_count = site_count + random.draw_below(2);
+  for (std::size_t index = 0; NodeId & count : scenario.node_counts) {
+    const kv::RegionId region = ++index;
+    auto& regions = scenario.node_regions.emplace_back(draw_choice(random, {1, 3, 3}), region);
+    const kv::RegionId standby_region =
+        (region + random.draw_below(scenario.region_count - 1)) % scenario.region_count + 1;
+    regions.insert(regions.end(), draw_choice(random, {1, 1, 1, 2}), standby_region);
+    count = regions.size();
+  }
+  add_region_faults(random, scenario);
 }
 
 std::string format_scenario(const Scenario& scenario) {

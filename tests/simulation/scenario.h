@@ -96,6 +96,7 @@ struct Scenario {
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
 
+  bool has_standby = false;  // The first node of each site is in its primary's region.
   bool has_survival() const { return !node_regions.empty(); }
   SiteId get_site_count() const { return node_counts.size(); }
   const tuner::TunerOptions& get_tuner_options(SiteId site) const {
@@ -109,6 +110,7 @@ Scenario draw_mirror_scenario(Random& random);
 std::vector<kv::RegionId> draw_voter_regions(Random& random, kv::RegionId region_count);
 // Spreads each site's voters over three regions.
 void add_survival(Random& random, Scenario& scenario);
+void add_standby(Random& random, Scenario& scenario);
 std::string format_scenario(const Scenario& scenario);
 
 }  // namespace interlock::simulation

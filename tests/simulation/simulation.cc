@@ -37,6 +37,7 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
   Scenario scenario =
       options.has_mirrors ? draw_mirror_scenario(random) : simulation::draw_scenario(random);
   if (options.has_survival) add_survival(random, scenario);
+  if (options.has_standby) add_standby(random, scenario);
   scenario.has_node_changes = options.has_node_changes;
   scenario.has_upgrade = options.has_upgrade;
   scenario.has_job_runner =
@@ -80,7 +81,7 @@ class Simulation {
         generation_client_(context, scenario_, cluster_),
         mirror_checker_(context, scenario_, cluster_) {
     context.trace_event("{}", format_scenario(scenario_));
-    if (options.has_survival) region_faults_.emplace(context, scenario_, cluster_);
+    if (scenario_.has_survival()) region_faults_.emplace(context, scenario_, cluster_);
     if (options.has_node_changes) node_operator_.emplace(context, scenario_, cluster_);
     if (options.has_site_changes) {
       site_operator_.emplace(context, scenario_, cluster_, /*retires_founding_sites=*/false);
@@ -176,7 +177,11 @@ class Simulation {
                [this] { return cluster_.get_topology().find_changing_site() == 0; });
     stop_removed_nodes();
     wait_for_convergence();
-    if (region_faults_) {
+    if (scenario_.has_standby) {
+      start_task(region_faults_->fail_back(TimePoint::max()));
+      wait_for_tasks("not returned: a site is unprotected, or its leader is not at home", 60s);
+      wait_for_convergence();
+    } else if (region_faults_) {
       wait_until("not returned: a site is unprotected, or its leader is not at home", 60s,
                  [this] { return region_faults_->have_sites_returned(); });
       wait_for_convergence();

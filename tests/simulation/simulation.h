@@ -25,6 +25,7 @@ struct SimulationOptions {
   bool has_node_changes = false;
   bool has_site_changes = false;
   bool has_survival = false;
+  bool has_standby = false;
   bool skips_invariants = false;  // Lets a defect reach the checks of the clients' history.
 };
 

@@ -16,6 +16,7 @@ Node = dict[str, Any]  # An entry of `interlock local status`.
 
 
 def list_endpoints(cluster: LocalCluster) -> list[list[str]]:
+    """By site. Includes the standbys, which accept clients once they have taken over."""
     return [[get_endpoint(node) for node in cluster.get_nodes(site)] for site in cluster.sites]
 
 

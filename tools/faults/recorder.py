@@ -124,10 +124,12 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
     """Asks for the status of every recorded id, from the site of the client that read it."""
     transactions = select_records(read_records(directory), Transaction)
 
-    def ask_node(endpoint: str) -> list[StatusAnswer]:
+    def ask_node(site: int, node_index: int) -> list[StatusAnswer]:
+        endpoint = target.endpoints[site - 1][node_index]
         server_ids = [transaction.server_id for transaction in transactions
                       if transaction.endpoint == endpoint and transaction.server_id is not None]
-        with contextlib.closing(Connection([endpoint])) as connection:
+        # A standby refuses the connection, and the site's next node answers.
+        with contextlib.closing(target.connect(site, node_index)) as connection:
             start_time, rows = get_time(), []
             for first in range(0, len(server_ids), STATUS_BATCH_SIZE):
                 rows += connection.fetch_rows(*(
@@ -136,6 +138,7 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
         return [StatusAnswer(server_id, start_time, status)
                 for server_id, (status,) in zip(server_ids, rows, strict=True)]
 
-    endpoints = [endpoint for site in target.endpoints for endpoint in site]
-    with ThreadPoolExecutor(len(endpoints)) as executor:
-        return [answer for answers in executor.map(ask_node, endpoints) for answer in answers]
+    nodes = [(site, index) for site in target.sites
+             for index in range(len(target.endpoints[site - 1]))]
+    with ThreadPoolExecutor(len(nodes)) as executor:
+        return [answer for answers in executor.map(ask_node, *zip(*nodes)) for answer in answers]

@@ -63,6 +63,10 @@ std::uint64_t get_latest_epoch(const std::vector<NodeHealth>& nodes) {
 }
 
 std::string_view describe_survival(kv::Survival survival) {
+  if (survival == kv::Survival::standby) {
+    return "Survival is standby: the loss of any one region loses no transaction, and a region "
+           "that is cut off stops.";
+  }
   return survival == kv::Survival::voters
              ? "Survival is voters: the loss of any one region loses no transaction, and a region "
                "that is cut off stops."

@@ -128,18 +128,36 @@ void set_local_survival(const LocalCluster& cluster, kv::Survival survival,
                         std::optional<std::uint16_t> base_port) {
   TopologyClient client = create_topology_client(cluster);
   finish_running_change(cluster, client);
-  // The requirement holds only while every site's layout meets it.
-  if (survival == kv::Survival::none) client.start_change(request_survival(survival));
-  const kv::Topology topology = client.get_config().topology;
-  for (const SiteId id : topology.get_sites()) {
-    const kv::Topology::Site& site = topology.get_site(id);
-    const NodeSet voters = site.get_target_voters();
-    if (survival == kv::Survival::voters && kv::find_critical_region(site, voters) == 0) continue;
-    relocate_nodes(cluster, client, id,
-                   choose_node_regions(survival, kv::get_home_region(site), topology.sites.size(),
-                                       voters.size()),
-                   base_port);
+  const auto relocate_sites = [&](kv::Survival layout) {
+    const kv::Topology topology = client.get_config().topology;
+    for (const SiteId id : topology.get_sites()) {
+      const kv::Topology::Site& site = topology.get_site(id);
+      const kv::RegionId home_region = kv::get_home_region(site);
+      NodeSet voters = site.get_target_voters();
+      if (layout == kv::Survival::voters && kv::find_critical_region(site, voters) == 0) continue;
+      if (layout == kv::Survival::standby && kv::get_regions(site, voters).size() > 1) continue;
+      if (topology.survival == kv::Survival::standby)
+        voters = voters & kv::get_region_nodes(site, home_region);
+      relocate_nodes(cluster, client, id,
+                     choose_node_regions(layout, home_region, topology.sites.size(), voters.size()),
+                     base_port);
+    }
+  };
+  // Voters need their layout before the mode is set, and standby nodes need the mode.
+  const kv::Survival previous = client.get_config().topology.survival;
+  if (survival == kv::Survival::standby) {
+    kv::Topology planned = client.get_config().topology;
+    planned.survival = survival;
+    kv::validate_regions(planned, planned.get_sites().get_min());
   }
+  if (previous == kv::Survival::standby && survival != previous) relocate_sites(kv::Survival::none);
+  if (previous != kv::Survival::none && survival != previous)
+    client.start_change(request_survival(kv::Survival::none));
+  if (survival == kv::Survival::standby && previous != survival) {
+    relocate_sites(kv::Survival::none);
+    client.start_change(request_survival(survival));
+  }
+  relocate_sites(survival);
   client.set_survival(survival);
 }
 

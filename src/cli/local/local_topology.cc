@@ -59,6 +59,11 @@ Duration get_round_trip_time(const RoundTripRange& range, kv::RegionId region_co
 std::vector<kv::RegionId> choose_node_regions(kv::Survival survival, kv::RegionId home_region,
                                               SiteId site_count, std::size_t node_count) {
   if (survival == kv::Survival::none) return std::vector(node_count, home_region);
+  if (survival == kv::Survival::standby) {
+    std::vector regions(node_count, home_region);
+    regions.emplace_back(home_region % std::max<std::uint32_t>(site_count, 2) + 1);
+    return regions;
+  }
   constexpr std::uint32_t voter_region_count = 3;
   const auto ring_size = std::max<std::uint32_t>({voter_region_count, site_count, home_region});
   // Of 4 nodes in three regions, one region would have half.

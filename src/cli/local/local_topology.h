@@ -29,6 +29,7 @@ Duration get_round_trip_time(const RoundTripRange& range, kv::RegionId region_co
 
 // Returns the region of each node of a site with about `node_count` nodes. With voters they are in
 // `home_region` and its two neighbours on the ring, and there may be more nodes than asked for.
+// With standby, one more node is in the next region.
 std::vector<kv::RegionId> choose_node_regions(kv::Survival survival, kv::RegionId home_region,
                                               SiteId site_count, std::size_t node_count);
 

@@ -74,12 +74,14 @@ ChangeRequest request_survival(kv::Survival survival) {
           [=](const kv::Topology& topology) { return topology.survival == survival; }};
 }
 
-ChangeRequest request_site_move(SiteId site, kv::RegionId region) {
+ChangeRequest request_site_move(SiteId site, kv::RegionId region, std::uint64_t epoch) {
   return {"SELECT interlock_move_site($1, $2, $3)",
           {std::to_string(site), std::to_string(region)},
           [=](const kv::Topology& topology) { return kv::move_site(topology, site, region); },
           [=](const kv::Topology& topology) {
-            return kv::get_home_region(topology.get_site(site)) == region;
+            return kv::get_home_region(topology.get_site(site)) == region &&
+                   (topology.survival != kv::Survival::standby ||
+                    topology.get_site(site).move_epoch > epoch);
           },
           site};
 }

@@ -27,7 +27,8 @@ struct ChangeRequest {
 ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,
                                   NodeSet removed_nodes);
 ChangeRequest request_survival(kv::Survival survival);
-ChangeRequest request_site_move(SiteId site, kv::RegionId region);
+// A move up to `epoch` does not count under survival standby, since a takeover may have undone it.
+ChangeRequest request_site_move(SiteId site, kv::RegionId region, std::uint64_t epoch);
 ChangeRequest request_site_addition(const std::vector<kv::NewNode>& nodes);
 ChangeRequest request_site_removal(SiteId site, std::optional<SiteId> target);
 ChangeRequest request_site_abandonment(SiteId site);

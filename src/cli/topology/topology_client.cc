@@ -10,6 +10,7 @@
 #include "cli/common/connection_string.h"
 #include "cli/common/directory_lock.h"
 #include "cli/common/node_health.h"
+#include "kv/survival.h"
 #include "net/certificates.h"
 #include "net/event_loop.h"
 
@@ -111,6 +112,14 @@ void TopologyClient::finish_change(const ChangeRequest& request) {
 
 void TopologyClient::set_survival(kv::Survival survival) {
   start_change(request_survival(survival));
+  // Standby nodes are added afterwards.
+  const bool lacks_standby = std::ranges::any_of(config_.topology.get_sites(), [&](SiteId id) {
+    const kv::Topology::Site& site = config_.topology.get_site(id);
+    return kv::get_regions(site, site.get_target_voters()).size() == 1;
+  });
+  if (survival == kv::Survival::standby && lacks_standby)
+    return print_progress(
+        "Now give each site a node in another region, with `topology change-nodes`.");
   if (survival != kv::Survival::none) {
     wait_for_empty_result(
         "SELECT 'Site ' || site || ' is not protected: ' || problem || '.' "
@@ -120,7 +129,8 @@ void TopologyClient::set_survival(kv::Survival survival) {
 }
 
 void TopologyClient::move_site(SiteId site, kv::RegionId region) {
-  start_change(request_site_move(site, region));
+  refresh_config();
+  start_change(request_site_move(site, region, config_.topology.epoch));
   wait_for_empty_result(fmt::format(
       "SELECT 'Waiting for a node of site {0} in region {1} to lead.' FROM interlock_survival "
       "WHERE site = {0} AND region IS DISTINCT FROM {1}",

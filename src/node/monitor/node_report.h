@@ -23,6 +23,7 @@ struct NodeReport {
   std::string_view get_role() const {
     const raft::Status& status = replica.status.raft;
     if (status.role == raft::Role::leader) return "leader";
+    if (replica.status.is_standby && status.is_caught_up) return "standby";
     if (status.is_recovering) return "recovering";
     return status.role == raft::Role::follower ? "follower" : "candidate";
   }

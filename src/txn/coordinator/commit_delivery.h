@@ -20,6 +20,9 @@ class CommitDelivery {
   void sweep_timeouts();
   // Makes the next sweep resend every commit that `site` has not acknowledged.
   void schedule_resend(SiteId site);
+  void resend_commits() {
+    for (auto& [id, delivery] : deliveries_) send_commit(id, delivery);
+  }
 
   // The next sweep stops waiting for `sites`, which are removed.
   void set_removed_sites(SiteMask sites) { removed_sites_ = sites; }

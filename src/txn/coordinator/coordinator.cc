@@ -63,7 +63,9 @@ Coordinator::Coordinator(LeaderContext& context, Participant& home_participant,
       delivery_(delivery),
       tuner_(tuner),
       send_to_gateway_(std::move(send_to_gateway)),
-      ids_(context.site, context.term) {}
+      ids_(context.site, context.term) {
+  context.on_catalog_prepare = [this] { withdraw_open_intents(); };
+}
 
 Coordinator::Transaction* Coordinator::find_transaction(TransactionId id) const {
   const std::unique_ptr<Transaction>* found = transactions_.find(id);
@@ -179,7 +181,7 @@ void Coordinator::interrupt_round(Transaction& transaction) {
 void Coordinator::abandon_transaction(TransactionId id, bool expects_retry) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
-  if (transaction != nullptr && transaction->phase != Phase::committing) {
+  if (transaction != nullptr && !transaction->has_outcome()) {
     // Only a shorter transaction_timeout gives a retryable error during a round. One holder can
     // outlast it, so during an outage it does not show that aborting holders would help.
     if (expects_retry && transaction->phase == Phase::executing &&
@@ -200,11 +202,14 @@ void Coordinator::resolve_status(TransactionId id,
       // A follower may have applied the record, and acknowledged the commit, before this node.
       return context_.log.append_barrier(std::bind_front(on_status, proto::TRANSACTION_COMMITTED));
     }
-    if (transaction != nullptr || ids_.is_future_id(id)) {
+    if (transaction != nullptr || ids_.is_future_id(id) || context_.log.has_intent(id)) {
       return on_status(proto::TRANSACTION_PENDING);
     }
     ids_.claim_id(id);
-    on_status(context_.log.get_logged_status(id));
+    const proto::TransactionStatus status = context_.log.get_logged_status(id);
+    if (!context_.log.needs_witness()) return on_status(status);
+    // A successor in another region could still find an intent that this log has withdrawn or lost.
+    context_.log.wait_for_witness(std::bind_front(on_status, status));
   });
 }
 
@@ -283,8 +288,7 @@ void Coordinator::abort_if_stalled(TransactionId id) {
 
 void Coordinator::receive_preemption(const proto::Preemption& preemption) {
   Transaction* transaction = find_transaction(TransactionId{preemption.transaction_id()});
-  if (transaction == nullptr || transaction->phase == Phase::committing ||
-      !transaction->attempt.has_client) {
+  if (transaction == nullptr || transaction->has_outcome() || !transaction->attempt.has_client) {
     return;
   }
   const bool is_older_retry =
@@ -429,12 +433,14 @@ void Coordinator::send_rank_notices(Transaction& transaction) {
 // the same order, which prevents most deadlocks. See journal/lock_scheduling.md.
 void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_round_trip) {
   SiteState* home = transaction.find_site(context_.site);
-  if (home == nullptr || !needs_request(transaction, *home)) return;
+  if (home == nullptr || !needs_request(transaction, *home)) return log_intent(transaction);
   if (longest_round_trip < min_home_part_round_trip || !context_.contention.delays_home_part)
     return send_execute(transaction, *home);
+  // An intent follows the home part, and should be witnessed by the time that the votes return.
+  const int divisor = context_.log.needs_witness() && transaction.request.commit() ? 4 : 2;
   // The other sites read the requests at a tick too.
   const TimePoint start_time =
-      find_next_multiple(context_.now + longest_round_trip / 2, context_.tick_interval);
+      find_next_multiple(context_.now + longest_round_trip / divisor, context_.tick_interval);
   home->is_reply_pending = true;
   if (home->part_index >= 0)
     home_participant_.load_rows(transaction.request.parts(home->part_index).part());
@@ -505,6 +511,7 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
   execute.set_round_number(++site.round_number);
   execute.set_participant_term(site.term);
   execute.set_prepare(round.commit() && !transaction.is_preliminary_round);
+  execute.set_logs_lease(execute.prepare() && context_.log.needs_witness());
   execute.set_rank(static_cast<std::uint64_t>(transaction.rank));
   execute.set_remaining_us(std::max(transaction.deadline - context_.now, Duration{}).count());
   if (byte_count == 0) return;
@@ -543,9 +550,17 @@ void Coordinator::prefetch_replies(const proto::SiteMessage& message) const {
 void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& reply) {
   Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
   SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source);
-  if (site == nullptr || !site->is_reply_pending || reply.round_number() != site->round_number) {
+  if (site == nullptr || !site->is_reply_pending || reply.round_number() != site->round_number ||
+      transaction->has_outcome()) {
     return;
   }
+  // Any other abort may come from a site that has logged a prepare all the same.
+  const bool is_unprepared = reply.has_abort()
+                                 ? reply.differing_result_number() != 0 ||
+                                       reply.abort().code() == error_code::deadlock_detected
+                                 : reply.logged_lease() == 0;
+  const bool is_last_round = transaction->request.commit() && !transaction->is_preliminary_round;
+  if (is_last_round && is_unprepared && source != context_.site) transaction->lacks_vote = true;
   if (!reply.has_abort()) site->lock_report.clear();
   site->is_lock_report_new = true;
   if (!reply.lock_report().empty()) site->lock_report = std::move(*reply.mutable_lock_report());
@@ -564,6 +579,7 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
     return abort_transaction(*transaction, reply.abort(), cause);
   }
   site->vote_time = reply.vote_time();
+  site->logged_lease = reply.logged_lease();
   site->is_reply_pending = false;
   site->next_probe_time = {};
   site->lease = std::max<LogicalTime>(site->lease, reply.lease());
@@ -582,6 +598,7 @@ void Coordinator::receive_execute_reply(SiteId source, proto::ExecuteReply& repl
                                    context_, transaction->gateway.node(), result_bytes)) {
     return abort_transaction(*transaction, kv::encode_error(*error));
   }
+  if (source == context_.site) log_intent(*transaction);
   try_finish_round(*transaction);
 }
 
@@ -603,7 +620,7 @@ proto::LeaseRequest& Coordinator::add_lease_request(const Transaction& transacti
 void Coordinator::receive_lease_reply(SiteId source, const proto::LeaseReply& reply) {
   Transaction* transaction = find_transaction(TransactionId{reply.transaction_id()});
   SiteState* site = transaction == nullptr ? nullptr : transaction->find_site(source);
-  if (site == nullptr || transaction->phase == Phase::committing) return;
+  if (site == nullptr || transaction->has_outcome()) return;
   if (site->is_reply_pending && reply.round_number() == site->round_number &&
       !reply.is_executing() && context_.now >= site->request_arrival_time) {
     return abort_transaction(
@@ -642,6 +659,8 @@ void Coordinator::try_finish_round(Transaction& transaction) {
   const bool is_logged =
       round.commit() && !transaction.has_failed &&
       (round.record_outcome() || std::ranges::any_of(transaction.sites, &SiteState::has_writes));
+  const bool is_too_large = estimate_size(transaction.results) > kv::max_transaction_bytes;
+  if (is_logged && !is_too_large && try_commit_implicitly(transaction)) return;
   if (is_logged &&
       !assigner_clocks_.check_requirements(transaction.id, transaction.required_clocks))
     return;
@@ -654,9 +673,9 @@ void Coordinator::try_finish_round(Transaction& transaction) {
     context_.clock.move_past(transaction.timestamp, context_.now);
   }
   if (!check_leases(transaction)) return;
-  if (estimate_size(transaction.results) > kv::max_transaction_bytes) {
+  if (is_too_large)
     return abort_transaction(transaction, kv::encode_error(make_result_size_error()));
-  }
+  if (is_logged && context_.log.needs_witness()) return log_final_intent(transaction);
   if (is_logged) return propose_commit(transaction);
   const SiteState* home = transaction.find_site(context_.site);
   if ((home == nullptr || home->part_index < 0) && !round.has_catalog_version())
@@ -671,7 +690,8 @@ void Coordinator::try_finish_round(Transaction& transaction) {
 // Otherwise asks its gateway to validate them again, which leads back to try_finish_round().
 bool Coordinator::check_catalog_version(const Transaction& transaction) {
   const proto::RoundRequest& round = transaction.request;
-  if (!round.has_catalog_version() || round.catalog_version() == context_.catalog.get_version())
+  if (!round.has_catalog_version() ||
+      round.catalog_version() == context_.catalog.get_version_before(transaction.id))
     return true;
   proto::GatewayReply reply;
   reply.mutable_status()->set_transaction_id(to_integer(transaction.id));
@@ -694,25 +714,28 @@ bool Coordinator::check_leases(Transaction& transaction) {
   // may report it as aborted, and the participants then release it at that leader's clock.
   if (transaction.timestamp <= context_.log.get_clock_bound()) return is_within_leases;
   transaction.awaits_clock_bound = true;
-  context_.log.append_barrier([this, id = transaction.id] {
+  context_.log.wait_for_witness([this, id = transaction.id] {
     if (Transaction* waiting = find_transaction(id)) try_finish_round(*waiting);
   });
   return false;
+}
+
+SiteMask Coordinator::get_prepared_sites(const Transaction& transaction) const {
+  SiteMask prepared_sites = 0;
+  for (const SiteState& site : transaction.sites) {
+    if (site.has_writes && site.site != context_.site) prepared_sites |= get_site_bit(site.site);
+  }
+  return prepared_sites;
 }
 
 void Coordinator::propose_commit(Transaction& transaction) {
   transaction.phase = Phase::committing;
   proto::Record record;
   proto::CommitRecord& commit = *record.mutable_commit();
-  SiteMask prepared_sites = 0;
-  for (const SiteState& site : transaction.sites) {
-    if (!site.has_writes) continue;
-    if (site.site == context_.site) {
-      commit.set_writes(home_participant_.begin_home_commit(transaction.id, transaction.timestamp));
-    } else {
-      prepared_sites |= get_site_bit(site.site);
-    }
-  }
+  const SiteMask prepared_sites = get_prepared_sites(transaction);
+  transaction.intent.reset();
+  if (const SiteState* home = transaction.find_site(context_.site); home && home->has_writes)
+    commit.set_writes(home_participant_.begin_home_commit(transaction.id, transaction.timestamp));
   commit.set_transaction_id(to_integer(transaction.id));
   commit.set_prepared_sites(prepared_sites);
   commit.set_timestamp(transaction.timestamp);
@@ -758,6 +781,10 @@ void Coordinator::send_result(Transaction& transaction) {
 
 void Coordinator::abort_transaction(Transaction& transaction, const proto::Error& error,
                                     AbortCause cause, const proto::RoundReply& details) {
+  if (transaction.intent && try_withdraw_intent(transaction, [=, this, &transaction] {
+        abort_transaction(transaction, error, cause, details);
+      }))
+    return;
   send_abort_reply(transaction.gateway, transaction.id, error, details);
   transaction.expects_retry =
       cause != AbortCause::rollback && kv::decode_error(error).is_retryable();
@@ -814,9 +841,14 @@ void Coordinator::send_abort_reply(const proto::GatewayAddress& gateway, Transac
 // which is past the transaction's timestamp.
 void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outcome) {
   const bool is_committed = outcome == AttemptOutcome::committed;
+  if (transaction.intent) {
+    CHECK(transaction.lacks_vote);
+    context_.log.append_record(make_intent_withdrawal(transaction.id), nullptr);
+  }
   for (const SiteState& site : transaction.sites) {
     if (site.round_number == 0) continue;
-    if (is_committed && site.has_writes && site.site != context_.site) continue;
+    const bool is_prepared = site.site != context_.site || context_.log.needs_witness();
+    if (is_committed && site.has_writes && is_prepared) continue;
     proto::Decision& decision = *context_.outbox.get_message(site.site).add_decisions();
     decision.set_transaction_id(to_integer(transaction.id));
     decision.set_serial(transaction.serial);
@@ -898,7 +930,7 @@ void Coordinator::sweep_timeouts() {
   std::vector<std::pair<Transaction*, Error>> aborts;
   std::vector<TransactionId> covered_ids;
   for (const auto& [id, transaction] : transactions_) {
-    if (transaction->phase == Phase::committing) continue;
+    if (transaction->has_outcome()) continue;
     if (std::optional<Error> error = find_abort_cause(*transaction)) {
       aborts.emplace_back(transaction.get(), std::move(*error));
       continue;

@@ -35,6 +35,8 @@ namespace interlock::txn {
 
 using GatewaySender = std::function<void(const proto::GatewayAddress&, proto::GatewayReply)>;
 
+proto::Record make_intent_withdrawal(TransactionId id);
+
 // Counts since the start of the term.
 struct CoordinatorStatistics {
   std::uint64_t commit_count = 0;
@@ -119,6 +121,7 @@ class Coordinator {
     TimePoint next_probe_time;
     TimePoint progress_deadline;
     LogicalTime vote_time = 0;
+    LogicalTime logged_lease = 0;
     std::string lock_report;          // The last proto::LockReport, for a retry.
     bool is_lock_report_new = false;  // The gateway does not have it.
     std::string predicted_locks;      // A proto::Part that this round must send, or empty.
@@ -129,7 +132,19 @@ class Coordinator {
     executing,   // The round waits for replies or leases.
     confirming,  // The result waits for a confirmation of leadership.
     idle,
-    committing,  // The commit record is proposed, so the transaction can no longer be aborted.
+    // The remaining phases have their outcome.
+    withdrawing,  // It aborts once the withdrawal of its intent is witnessed.
+    witnessing,   // It commits once its intent is witnessed.
+    committing,   // The commit record is proposed.
+  };
+
+  // As in proto::Intent.
+  struct Intent {
+    LogicalTime min_timestamp = 0;
+    LogicalTime max_timestamp = 0;
+    SiteMask prepared_sites = 0;
+    bool is_witnessed = false;
+    bool is_withdrawn = false;  // That record may not be witnessed yet.
   };
 
   struct Transaction {
@@ -157,7 +172,12 @@ class Coordinator {
     absl::InlinedVector<SiteState, 4> sites;
     bool is_validated = false;    // As in CoordinatorStatistics.
     SiteMask admitted_sites = 0;  // Those for which RemoteAdmission counts it.
+    std::optional<Intent> intent;
+    // A remote site has ended the last round without a lease in its log, so an intent cannot
+    // commit.
+    bool lacks_vote = false;
 
+    bool has_outcome() const { return phase >= Phase::withdrawing; }
     SiteState* find_site(SiteId site);
   };
 
@@ -190,9 +210,17 @@ class Coordinator {
   void try_finish_rounds(const std::vector<TransactionId>& ids);
   bool check_catalog_version(const Transaction& transaction);
   bool check_leases(Transaction& transaction);
+  SiteMask get_prepared_sites(const Transaction& transaction) const;
   void propose_commit(Transaction& transaction);
   void describe_locks(Transaction& transaction, proto::RoundReply& reply) const;
   void send_result(Transaction& transaction);
+
+  // intents.cc. The two with a result return false, and do nothing, if they do not apply.
+  void log_intent(Transaction& transaction);
+  void withdraw_open_intents();
+  bool try_commit_implicitly(Transaction& transaction);
+  void log_final_intent(Transaction& transaction);
+  bool try_withdraw_intent(Transaction& transaction, std::function<void()> on_witnessed);
 
   std::optional<Error> find_abort_cause(const Transaction& transaction) const;
   enum class AbortCause { rollback, lock_timeout, local_deadlock, failed_validation, failure };

@@ -25,7 +25,7 @@ void Coordinator::check_invariants() const {
     ++admitted_count;
     // Participants refuse the requests of serials below the watermark.
     CHECK(running_serials_.contains(transaction->serial));
-    if (phase == Phase::executing) continue;
+    if (phase == Phase::executing || phase == Phase::withdrawing) continue;
 
     // A result or a commit needs every reply, and every lock guaranteed at the timestamp.
     CHECK(transaction->timestamp <= context_.log.get_clock_bound());

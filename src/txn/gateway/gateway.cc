@@ -428,6 +428,17 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     } else if (attempt->phase == Phase::resolving && !attempt->needs_results &&
                reply.status() == proto::TRANSACTION_COMMITTED) {
       complete_round(*attempt, Phase::ended, {});
+    } else if (attempt->phase == Phase::resolving &&
+               reply.status() == proto::TRANSACTION_COMMITTED &&
+               get_takeover_epoch(get_home_term(*attempt->id)) < get_takeover_epoch(term_)) {
+      // A commit that a successor has derived from its intent has no results.
+      attempt->error = Error(
+          error_code::statement_completion_unknown,
+          fmt::format(
+              "transaction {} has committed, but its results were lost in a takeover of site {}",
+              to_integer(*attempt->id), get_home_site()));
+      attempt->error->hint = fmt::format("Call pg_xact_status('{}').", to_integer(*attempt->id));
+      report_error(*attempt);
     } else if (reply.status() == proto::TRANSACTION_PENDING) {
       attempt->progress_deadline =
           std::max(attempt->progress_deadline, environment_.get_time() + progress_timeout);

@@ -131,6 +131,7 @@ struct RoundProgress {
   std::size_t result_byte_count = 0;
   WaitingResults waiting_results;
   LogicalTime vote_time = 0;
+  LogicalTime logged_lease = 0;                // As in proto::LoggedLocks.
   TimePoint seal_deadline = TimePoint::max();  // While its writes wait for the WriteAccount.
 };
 

@@ -184,6 +184,11 @@ void Participant::on_round_finished(Branch& branch) {
   const bool has_final_writes =
       round.request.prepare() && !round.result.has_error() && !branch.workspace->writes.empty();
   if (get_home_site(branch.id) == context_.site) {
+    if (has_final_writes && context_.log.needs_witness()) {
+      // The coordinator's records follow the prepare in this log, so it need not wait for it.
+      prepare_branch(branch);
+      return send_round_reply(branch.id);
+    }
     if (has_final_writes) branch.home_writes = seal_writes(branch);
     // The coordinator confirms this leadership itself, or logs a commit, which implies it.
     return send_round_reply(branch.id);
@@ -228,31 +233,52 @@ kv::SealedWrites Participant::seal_writes(Branch& branch) {
   sealed.locks.reserve(typical_version_key_bytes * branch.version_keys.size());
   for (const std::string_view key : branch.version_keys)
     kv::append_bytes_field(sealed.locks, proto::LoggedLocks::kVersionKeysFieldNumber, key);
+  if (branch.round->logged_lease != 0) {
+    kv::append_varint_field(sealed.locks, proto::LoggedLocks::kLeaseFieldNumber,
+                            branch.round->logged_lease);
+    kv::append_varint_field(sealed.locks, proto::LoggedLocks::kVoteTimeFieldNumber,
+                            branch.round->vote_time);
+  }
   return sealed;
 }
 
 void Participant::prepare_branch(Branch& branch) {
   branch.state = State::prepared;
   branch.prepare_time = context_.now;
+  RoundProgress& round = *branch.round;
+  round.vote_time = context_.read_clock();
+  // A concurrent assigner makes the timestamp depend on a clock that no log has.
+  if (round.request.logs_lease()) {
+    proto::ExecuteReply vote;
+    vote.set_clock(round.vote_time);
+    const LogicalTime lease = extend_lease(branch);
+    assigners_.describe_vote(branch, lock_table_, vote);
+    if (vote.concurrent_assigners().empty()) round.logged_lease = lease;
+  }
   kv::SealedWrites sealed = seal_writes(branch);
   const std::optional<std::uint64_t> catalog_version =
       executor_.find_catalog_version(sealed.writes);
   proto::Record record;
   record.mutable_prepare()->set_transaction_id(to_integer(branch.id));
-  record.mutable_prepare()->set_vote_time(context_.read_clock());
-  branch.round->vote_time = record.prepare().vote_time();
+  record.mutable_prepare()->set_vote_time(round.vote_time);
+  record.mutable_prepare()->set_has_lease(round.logged_lease != 0);
   record.mutable_prepare()->set_writes(std::move(sealed.writes));
   record.mutable_prepare()->set_locks(std::move(sealed.locks));
-  if (!catalog_version) {
-    return context_.log.append_record(std::move(record),
-                                      [this, id = branch.id] { send_round_reply(id); });
-  }
-  context_.log.append_record(std::move(record), [this, id = branch.id, version = *catalog_version] {
-    // After an early abort, a later change may already have its commit record.
-    if (find_branch(branches_, id)->state == State::prepared)
-      context_.catalog.record_prepare(id, version);
-    send_round_reply(id);
-  });
+  const auto send_vote = [this, id = branch.id] {
+    if (get_home_site(id) != context_.site) send_round_reply(id);
+  };
+  if (!catalog_version) return context_.log.append_record(std::move(record), send_vote);
+  context_.on_catalog_prepare();
+  context_.catalog.record_proposed_prepare();
+  context_.log.append_record(std::move(record),
+                             [this, send_vote, id = branch.id, version = *catalog_version] {
+                               context_.catalog.record_applied_prepare();
+                               // After an early abort, a later change may already have its commit
+                               // record.
+                               if (find_branch(branches_, id)->state == State::prepared)
+                                 context_.catalog.record_prepare(id, version);
+                               send_vote();
+                             });
 }
 
 void Participant::send_round_reply(TransactionId id) {
@@ -273,6 +299,7 @@ void Participant::send_round_reply(TransactionId id) {
   reply.set_clock(context_.read_clock());
   reply.set_lease(extend_lease(*branch));
   reply.set_vote_time(branch->round->vote_time);
+  reply.set_logged_lease(branch->round->logged_lease);
   context_.record_vote(context_.site, branch->round->vote_time);
   if (!branch->workspace) assigners_.describe_vote(*branch, lock_table_, reply);
   if (!branch->round->request.prepare()) {
@@ -316,7 +343,7 @@ void Participant::receive_lease_request(const proto::LeaseRequest& request) {
     return;
   }
   if (context_.read_clock() <= context_.log.get_clock_bound()) return send_lease_reply(request);
-  context_.log.append_barrier([this, request] { send_lease_reply(request); });
+  context_.log.wait_for_witness([this, request] { send_lease_reply(request); });
 }
 
 void Participant::send_lease_reply(const proto::LeaseRequest& request) {
@@ -392,14 +419,17 @@ void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime
     const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
     CHECK(sealed != nullptr);
     record.mutable_decision()->set_counter_writes(commit_updates(branch, *sealed, timestamp));
-    releases_early = allows_early_release(sealed->writes);
+    // A later leader would not learn a decision of this site again, if it lost the record.
+    releases_early = get_home_site(id) != context_.site && allows_early_release(sealed->writes);
+    if (get_home_site(id) == context_.site && !record.decision().counter_writes().empty())
+      lock_table_.begin_commit(id);
     if (releases_early) rows_.add_writes(sealed->writes, context_.log.get_next_record_number());
   }
   branch.has_lost_locks = true;
   context_.log.append_record(std::move(record), [this, id, is_committed] {
     context_.catalog.record_decision(id, is_committed);
     end_branch(*find_branch(branches_, id));
-    if (is_committed) acknowledge_commit(id);
+    if (is_committed && get_home_site(id) != context_.site) acknowledge_commit(id);
   });
   // If this record is lost, the next leader restores the locks and learns the same decision, and
   // every record that depends on this one is lost with it.
@@ -446,6 +476,11 @@ const std::string& Participant::commit_updates(const Branch& branch, const kv::S
 std::string Participant::begin_home_commit(TransactionId id, LogicalTime timestamp) {
   prefetch_commits({&id, 1});
   Branch* branch = find_branch(branches_, id);
+  if (branch != nullptr && branch->state == State::prepared) {
+    branch->has_committed = true;
+    decide_prepared(*branch, true, timestamp);
+    return {};
+  }
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
   branch->state = State::committing;
   kv::SealedWrites sealed = std::move(branch->home_writes);

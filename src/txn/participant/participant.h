@@ -60,7 +60,8 @@ class Participant final : private RoundExecutor::Listener {
   // Returns the decision on a transaction that was prepared here, if it is recent.
   std::optional<proto::Decision> find_decision(TransactionId id) const;
 
-  // Returns the writes of a transaction of this site, which must go into the next record.
+  // Returns the writes of a transaction of this site, which must go into the next record, its
+  // commit record. If they are prepared, it appends their decision and returns none.
   std::string begin_home_commit(TransactionId id, LogicalTime timestamp);
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {

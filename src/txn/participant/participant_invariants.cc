@@ -59,11 +59,11 @@ void Participant::check_invariants() const {
         CHECK(branch->round == nullptr);
         break;
       case State::prepared: {
-        CHECK(!is_home);
+        CHECK(!is_home || branch->serial == 0 || context_.log.needs_witness());
         CHECK(branch->workspace == nullptr);
         // The vote, which ends the round, follows the prepare record.
         const auto* sealed = context_.log.find_prepared_writes(id);
-        CHECK(sealed != nullptr || branch->round != nullptr);
+        CHECK(sealed != nullptr || branch->round != nullptr || is_home);
         if (sealed != nullptr && !branch->has_downgraded_locks &&
             sealed->writes.size() <= max_compared_write_bytes) {
           check_writes_are_locked(sealed->writes, lock_table_.get_held_locks(id));
@@ -71,7 +71,6 @@ void Participant::check_invariants() const {
         break;
       }
       case State::decided:
-        CHECK(!is_home);
         CHECK(branch->has_lost_locks);
         break;
     }

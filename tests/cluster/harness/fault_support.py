@@ -32,7 +32,8 @@ def check_history(cluster, features=FEATURES, changes_sites=False):
         yield injector
         wait_for_commits(cluster, cluster.sites)
     checker = Checker(list(read_records(directory)))
-    assert checker.find_anomalies() == []
+    anomalies = checker.find_anomalies()
+    assert anomalies == [], anomalies[:5]
     summary = checker.summarize_history()
     assert summary["outcomes"]["committed"] > 0 and summary["acknowledged_bookings"] > 0
 

@@ -205,13 +205,13 @@ class LocalCluster(Cluster, local_cluster.LocalCluster):
             list(executor.map(lambda site: self.run_command("kill", site=site), self.sites))
 
     def get_sql_port(self, site, node):
-        if node > self.nodes_per_site or self.is_changed:
+        if node > self.nodes_per_site or self.is_changed or self.survival == "standby":
             return next(entry["sql_port"] for entry in self.get_nodes(site)
                         if entry["node"] == node)
         return self.base_port + (site - 1) * self.nodes_per_site + node - 1
 
     def get_connection_parameters(self, site=1, node=None):
-        if node is None and (self.nodes_per_site > 1 or self.is_changed):
+        if node is None and (self.nodes_per_site > 1 or self.survival or self.is_changed):
             node = self.get_nodes(site)[0]["node"]
         return super().get_connection_parameters(site, node)
 
@@ -293,7 +293,9 @@ def run_cluster(site_count=1, nodes_per_site=1, *, is_manual=False, is_started=T
     `options` are those of the constructors. The parent of its directory is free for other files.
     """
     cluster_class = ManualCluster if is_manual else LocalCluster
-    with (reserve_ports(local_cluster.compute_port_count(site_count, nodes_per_site)) as base_port,
+    port_count = local_cluster.compute_port_count(site_count, nodes_per_site,
+                                                  options.get("survival"))
+    with (reserve_ports(port_count) as base_port,
           tempfile.TemporaryDirectory(prefix="interlock-") as directory,
           contextlib.closing(cluster_class(Path(directory, "cluster"), base_port, site_count,
                                            nodes_per_site, **options)) as cluster):

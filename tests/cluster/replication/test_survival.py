@@ -1,6 +1,4 @@
 """With voters in three regions, a cluster survives the loss of any one."""
-import shutil
-
 import pytest
 
 from fault_support import check_history, connect_to_node, execute_with_retries, wait_for_commits
@@ -8,32 +6,9 @@ from faults.injector import REGION_FAULTS
 from local_cluster import wait_until
 from log_readers import (create_backup, follow_changes, restore_cluster, run_archive,
                          wait_for_archive)
+from regions import (destroy_region, list_regions, read_survival, wait_for_protection,
+                     wait_for_takeover)
 from servers import run_interlock
-
-
-def read_survival(cluster, columns="region, is_protected", site=1):
-    return execute_with_retries(
-        cluster, f"SELECT {columns} FROM interlock_survival ORDER BY site", site)
-
-
-def wait_for_protection(cluster, regions):
-    """Waits until each site is protected, and serves in its element of `regions`."""
-    wait_until(lambda: read_survival(cluster) == [[str(region), "t"] for region in regions])
-
-
-def list_regions(cluster, site):
-    return sorted(node["region"] for node in cluster.get_nodes(site))
-
-
-def wait_for_takeover(cluster, site, lost_region):
-    return wait_until(lambda: [node for node in cluster.get_nodes(site) if node["is_serving"]
-                               and node["role"] == "leader" and node["region"] != lost_region])[0]
-
-
-def destroy_region(cluster, region):
-    cluster.run_command("kill", f"--region={region}")
-    for node in cluster.get_region_nodes(region):
-        shutil.rmtree(node["data_dir"])
 
 
 @pytest.mark.parametrize("faults", [("destroy_region", "roll_back_region"),
@@ -98,7 +73,7 @@ def test_survival_is_turned_on_and_off_and_sites_move(start_cluster):
     wait_for_protection(cluster, [1, 2])
     for command, arguments, message in [
             ("remove-node", ["--site=1", "--node=2"], "would not survive the loss of region 1"),
-            ("set-survival", ["standby"], "not available"),
+            ("set-survival", ["standby"], "needs at least 3 sites"),
             ("set-survival", ["all"], "unknown survival"),
             ("move-site", ["--site=3", "--region=1"], "site 3 does not exist"),
             ("up", ["--survival=none"], "set-survival")]:
@@ -146,7 +121,9 @@ def test_five_voters_stay_protected_only_while_any_region_could_fail(start_clust
     (["--site=a,b,c", "--survival=voters"], "site 1 would not survive the loss of region 1"),
     (["--site=a,b,c@2,d@3"], "would not survive the loss of region 1"),
     (["--site=a,b@2", "--survival=none"], "must be in one region, or in three or more"),
-    (["--site=a,b@2,c@3", "--survival=standby"], "not available"),
+    (["--site=a,b@2,c@3", "--survival=standby"], "needs at least 3 sites"),
+    (["--site=a,b@2", "--site=c,d@3", "--site=e,f@1", "--survival=standby"], "Survival is standby"),
+    (["--site=a,b@2", "--site=c,d@3", "--site=e@1,f@2", "--survival=standby"], "shares region 1"),
     (["--site=a@64"], "invalid region"),
 ])
 def test_init_states_the_survival_or_refuses_the_layout(tmp_path, arguments, expected_text):

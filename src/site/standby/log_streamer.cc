@@ -1,0 +1,189 @@
+#include "site/standby/log_streamer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "site/standby/log_segment.h"
+#include "site/standby/timeouts.h"
+
+namespace interlock::site {
+namespace {
+
+constexpr std::uint64_t max_segment_bytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t max_unacknowledged_segment_bytes = std::uint64_t{8} << 20;
+// Beyond these sizes the witnesses drop their tails, and the site is not protected until a standby
+// has caught up. Every checkpoint of every site has those tails.
+constexpr std::uint64_t max_window_bytes = std::uint64_t{192} << 20;
+constexpr std::uint64_t max_window_bytes_without_standby = std::uint64_t{8} << 20;
+constexpr Duration segment_retransmission_timeout = 300ms;  // After two round trips.
+
+}  // namespace
+
+LogStreamer::LogStreamer(txn::LeaderContext& context, const raft::ReplicatedLog& raft_log,
+                         const proto::LogStream& stream)
+    : context_(context),
+      raft_log_(raft_log),
+      stream_term_(stream.stream_term()),
+      cursor_(raft_log.get_log()) {
+  floor_.index = std::max<LogIndex>(stream.floor_index(), raft_log.get_log().get_base_index());
+  floor_.term = raft_log.get_log().get_term(floor_.index);
+}
+
+void LogStreamer::record_applied_entry(LogIndex index, LogicalTime clock_bound, bool is_required) {
+  applied_index_ = index;
+  if (clock_bound >
+      (unwitnessed_bounds_.empty() ? witnessed_clock_bound_ : unwitnessed_bounds_.back().second))
+    unwitnessed_bounds_.emplace_back(index, clock_bound);
+  advance_window();
+  if (is_required) request_messages(index);
+}
+
+void LogStreamer::request_messages(LogIndex required_index) {
+  if (std::exchange(required_index_, required_index) == required_index) return;
+  for (const SiteId site : context_.get_sites()) {
+    if (site != context_.site && is_heard(site)) context_.outbox.get_message(site);
+  }
+}
+
+void LogStreamer::wait_for_witness(std::function<void()> on_witnessed) {
+  if (has_started() && witnessed_index_ >= applied_index_ && waiters_.empty())
+    return on_witnessed();
+  request_messages(applied_index_);
+  waiters_.emplace_back(applied_index_, std::move(on_witnessed));
+}
+
+void LogStreamer::advance_window() {
+  const raft::Log& log = raft_log_.get_log();
+  // Only a new leader can lag behind the truncation of its log.
+  if (get_window_end() < log.get_base_index()) {
+    floor_offset_ = get_end_offset(get_window_end());
+    window_.clear();
+    floor_ = {log.get_term(log.get_base_index()), log.get_base_index()};
+  }
+  while (get_window_end() < applied_index_) {
+    const raft::LogEntry* entry = cursor_.fetch_entry(get_window_end() + 1);
+    if (entry == nullptr) break;
+    std::string encoded = encode_segment_entry(*entry);
+    const std::uint64_t end_offset = get_end_offset(get_window_end()) + encoded.size();
+    window_.push_back({entry->term, end_offset, std::move(encoded)});
+  }
+
+  const std::optional<LogIndex> standby_index = raft_log_.get_standby_index();
+  const bool is_standby_current = standby_index && *standby_index >= floor_.index;
+  const bool is_full = get_end_offset(get_window_end()) - floor_offset_ >
+                       (is_standby_current ? max_window_bytes : max_window_bytes_without_standby);
+  const LogIndex floor_index =
+      std::min(get_window_end(),
+               std::max(standby_index.value_or(0), is_full ? witnessed_index_ : LogIndex{}));
+  for (; floor_.index < floor_index; window_.pop_front()) {
+    floor_ = {window_.front().term, floor_.index + 1};
+    floor_offset_ = window_.front().end_offset;
+  }
+}
+
+raft::LogPosition LogStreamer::get_position(LogIndex index) const {
+  if (index <= floor_.index) return floor_;
+  return {window_[index - floor_.index - 1].term, index};
+}
+
+std::uint64_t LogStreamer::get_end_offset(LogIndex index) const {
+  return index <= floor_.index ? floor_offset_ : window_[index - floor_.index - 1].end_offset;
+}
+
+void LogStreamer::stamp_message(proto::SiteMessage& message) const {
+  message.set_required_index(required_index_);
+}
+
+std::optional<proto::LogSegment> LogStreamer::take_segment(SiteId site) {
+  Peer& peer = peers_[site];
+  const bool has_entries =
+      peer.sent_index < std::min(required_index_, get_window_end()) && is_heard(site) &&
+      get_end_offset(peer.sent_index) - get_end_offset(peer.acknowledged_index) <
+          max_unacknowledged_segment_bytes;
+  if (!has_entries && context_.now < peer.segment_time + lease_renewal_interval / 2)
+    return std::nullopt;
+  peer.segment_time = context_.now;
+  proto::LogSegment segment;
+  segment.set_stream_term(stream_term_);
+  segment.set_floor_index(floor_.index);
+  segment.set_send_time_us(context_.now.time_since_epoch().count());
+  segment.set_has_lease(has_lease());
+  segment.set_is_final(is_stopping_);
+  if (!has_entries) return segment;
+
+  if (peer.sent_index <= peer.acknowledged_index) peer.progress_time = context_.now;
+  peer.sent_index = std::max(peer.sent_index, floor_.index);
+  set_point(*segment.mutable_previous(), get_position(peer.sent_index));
+  std::string& entries = *segment.mutable_entries();
+  for (; peer.sent_index < get_window_end() && entries.size() < max_segment_bytes;
+       ++peer.sent_index)
+    entries += window_[peer.sent_index - floor_.index].encoded;
+  set_point(*segment.mutable_last(), get_position(peer.sent_index));
+  return segment;
+}
+
+void LogStreamer::receive_receipt(SiteId source, Term source_term,
+                                  const proto::WitnessReceipt& receipt) {
+  if (receipt.term() != context_.term) return;
+  Peer& peer = peers_[source];
+  // A new leader of the witness may lack what its predecessor had received, or even logged.
+  const Term previous_term = std::exchange(peer.term, source_term);
+  if (previous_term != 0 && previous_term != source_term)
+    peer.sent_index = peer.acknowledged_index = 0;
+  const LogIndex index = std::min<LogIndex>(receipt.index(), get_window_end());
+  if (index > peer.acknowledged_index) {
+    peer.acknowledged_index = index;
+    peer.progress_time = context_.now;
+  }
+  peer.sent_index = std::max(peer.sent_index, index);
+  if (peer.sent_index < std::min(required_index_, get_window_end()))
+    context_.outbox.get_message(source);
+  peer.is_final = peer.is_final || receipt.is_final();
+  is_stopping_ = is_stopping_ || receipt.is_final();  // An earlier leader has begun to stop.
+  lease_end_time_ = std::max(lease_end_time_,
+                             TimePoint(Duration(receipt.send_time_us())) + region_lease_duration);
+
+  witnessed_index_ = std::max(witnessed_index_, index);
+  while (!unwitnessed_bounds_.empty() && unwitnessed_bounds_.front().first <= witnessed_index_) {
+    witnessed_clock_bound_ = unwitnessed_bounds_.front().second;
+    unwitnessed_bounds_.pop_front();
+  }
+  while (has_been_witnessed() && !waiters_.empty() && waiters_.front().first <= witnessed_index_) {
+    const std::function<void()> on_witnessed = std::move(waiters_.front().second);
+    waiters_.pop_front();
+    on_witnessed();
+  }
+}
+
+void LogStreamer::sweep_timeouts() {
+  for (auto& [site, peer] : peers_) {
+    const Duration timeout =
+        segment_retransmission_timeout + 2 * context_.round_trip_times.get_estimate(site) +
+        txn::get_transfer_allowance(
+            (get_end_offset(peer.sent_index) - get_end_offset(peer.acknowledged_index)) / 8);
+    if (context_.now >= peer.progress_time + timeout) peer.sent_index = peer.acknowledged_index;
+  }
+}
+
+bool LogStreamer::can_stop() const {
+  return std::ranges::all_of(context_.get_sites(), [this](SiteId site) {
+    const auto peer = peers_.find(site);
+    return site == context_.site || (peer != peers_.end() && peer->second.is_final);
+  });
+}
+
+std::string LogStreamer::find_problem() const {
+  if (is_stopping_) return "it is ending the stream of its log";
+  for (const SiteId site : context_.get_sites()) {
+    const auto peer = peers_.find(site);
+    if (site != context_.site && (peer == peers_.end() || peer->second.acknowledged_index == 0 ||
+                                  !context_.is_reachable(site) || !has_lease()))
+      return fmt::format("site {} does not witness its log", site);
+  }
+  const std::optional<LogIndex> standby_index = raft_log_.get_standby_index();
+  if (!standby_index) return "it has no running standby";
+  return *standby_index < floor_.index ? "its standby has not caught up" : "";
+}
+
+}  // namespace interlock::site

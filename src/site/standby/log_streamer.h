@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "proto/site.pb.h"
+#include "raft/replicated_log.h"
+#include "txn/leader_context.h"
+
+namespace interlock::site {
+
+// Sends a leader's committed entries to every other site, and learns which of them are witnessed.
+// Exists for one term. Not thread-safe. Performs no I/O. See docs/standby.md.
+class LogStreamer {
+ public:
+  // The references must outlive it. `stream` is the site's first record of this term.
+  LogStreamer(txn::LeaderContext& context, const raft::ReplicatedLog& raft_log,
+              const proto::LogStream& stream);
+
+  // Call it before the callbacks of the entry's records. No message depends on an entry that has
+  // only witness records, so it is not `is_required`.
+  void record_applied_entry(LogIndex index, LogicalTime clock_bound, bool is_required);
+  // Runs `on_witnessed` once the entries that are applied now are witnessed, perhaps in this call.
+  void wait_for_witness(std::function<void()> on_witnessed);
+
+  // Names the entries that `message` depends on. It must not be sent before the first entry.
+  void stamp_message(proto::SiteMessage& message) const;
+  // Returns the next segment for the leader of `site`, if one is due.
+  std::optional<proto::LogSegment> take_segment(SiteId site);
+  void receive_receipt(SiteId source, Term source_term, const proto::WitnessReceipt& receipt);
+  // Reads applied entries, and drops those that are no longer needed. Call it in each turn.
+  void advance_window();
+  // Call it every sweep_interval.
+  void sweep_timeouts();
+
+  // From now on no standby may take over.
+  void begin_stop() { is_stopping_ = true; }
+  bool is_stopping() const { return is_stopping_; }
+  // True once every witness has logged that.
+  bool can_stop() const;
+
+  bool has_started() const { return required_index_ != 0; }
+  bool has_been_witnessed() const { return witnessed_clock_bound_ != 0; }
+  bool has_lease() const { return has_been_witnessed() && context_.now < lease_end_time_; }
+  // True if only witness records follow the witnessed entries.
+  LogIndex get_witnessed_index() const { return witnessed_index_; }
+  LogicalTime get_clock_bound() const { return witnessed_clock_bound_; }
+  LogIndex get_floor_index() const { return floor_.index; }
+  // Returns why no standby could take over with the witnesses' help, or nothing.
+  std::string find_problem() const;
+
+ private:
+  struct WindowEntry {
+    Term term;
+    std::uint64_t end_offset = 0;  // Counts the encoded bytes since the start of the term.
+    std::string encoded;
+  };
+  struct Peer {
+    Term term;  // Of its leader's last receipt. 0 if it has logged no segment of this term.
+    LogIndex sent_index = 0;
+    LogIndex acknowledged_index = 0;
+    bool is_final = false;
+    TimePoint segment_time;   // Of the last that was sent.
+    TimePoint progress_time;  // Of the last advance of its receipts, or the first send after it.
+  };
+
+  // A site cannot become reachable without entries, since it handles no message before it has them.
+  bool is_heard(SiteId site) const {
+    return !context_.failure_detector.is_silent(site, context_.now);
+  }
+  LogIndex get_window_end() const { return floor_.index + window_.size(); }
+  // `index` is at most the window's end. One below the floor counts as the floor.
+  raft::LogPosition get_position(LogIndex index) const;
+  std::uint64_t get_end_offset(LogIndex index) const;
+  void request_messages(LogIndex required_index);
+
+  txn::LeaderContext& context_;
+  const raft::ReplicatedLog& raft_log_;
+  const Term stream_term_;
+  raft::LogCursor cursor_;
+  raft::LogPosition floor_;  // The window has the entries after it.
+  std::uint64_t floor_offset_ = 0;
+  std::deque<WindowEntry> window_;
+  LogIndex applied_index_ = 0;
+  LogIndex required_index_ = 0;
+  LogIndex witnessed_index_ = 0;
+  std::deque<std::pair<LogIndex, LogicalTime>> unwitnessed_bounds_;
+  LogicalTime witnessed_clock_bound_ = 0;
+  TimePoint lease_end_time_;
+  std::deque<std::pair<LogIndex, std::function<void()>>> waiters_;
+  absl::btree_map<SiteId, Peer> peers_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace interlock::site

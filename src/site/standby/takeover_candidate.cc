@@ -1,0 +1,336 @@
+#include "site/standby/takeover_candidate.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <ranges>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "site/standby/log_segment.h"
+#include "site/standby/timeouts.h"
+#include "txn/protocol.h"
+
+namespace interlock::site {
+namespace {
+
+// The standby's nodes campaign in turn. A voter waits longer, because its group may still recover.
+constexpr Duration standby_campaign_spacing = 400ms;
+constexpr Duration voter_campaign_delay = 5s;
+// A candidate that has failed withdraws. The primary campaigns only if the fence outlasts that.
+constexpr Duration fenced_campaign_delay = campaign_timeout + 1s;
+// It outlasts the restart of a site.
+constexpr Duration unwitnessed_client_timeout = 4s;
+constexpr Duration fence_notice_timeout = 1500ms;
+constexpr Duration withdrawal_duration = 1s;
+constexpr Duration max_campaign_backoff = 400ms;
+constexpr Duration failed_campaign_report_interval = 30s;
+
+using txn::get_takeover_epoch;
+
+}  // namespace
+
+TakeoverCandidate::TakeoverCandidate(NodeAddress address, raft::ReplicatedLog& raft_log,
+                                     StandbyState& state, std::uint64_t seed, Callbacks callbacks)
+    : address_(address),
+      raft_log_(raft_log),
+      state_(state),
+      random_(seed),
+      callbacks_(std::move(callbacks)) {}
+
+void TakeoverCandidate::record_applied_entry(LogIndex index, const proto::EntryPayload& entry,
+                                             TimePoint now) {
+  if (entry.is_unverified()) return;
+  state_.set_verified_index(index);
+  if (index > caught_up_index_) is_verified_ = true;
+  if (!entry.lacks_lease()) lease_time_ = now;
+}
+
+StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
+                                               proto::LogStream& stream) {
+  const raft::Status status = raft_log_.get_status();
+  const std::uint64_t epoch = get_takeover_epoch(term);
+  campaign_.reset();
+  stream = state_.get_stream();
+  // After a forced recovery, the witnesses have entries that this log will never have.
+  if (!state_.is_streaming() || status.forced_recovery_term > stream.stream_term()) {
+    is_verified_ = true;
+    if (!should_stream && !state_.is_streaming()) return *(role_ = StreamRole::none);
+    stream.clear_previous_epoch_index();
+    stream.set_stream_term(term);
+    stream.set_floor_index(status.applied_index);
+  } else if (adoption_ && adoption_->epoch == epoch) {
+    is_verified_ = true;
+    if (stream.epoch() != epoch) {
+      stream.set_previous_epoch(stream.epoch());
+      stream.set_previous_epoch_index(adoption_->verified_index);
+    }
+    if (adoption_->has_moved) {
+      stream.set_takeover_region(callbacks_.get_topology().find_node(address_)->region);
+      stream.set_topology_epoch(callbacks_.get_topology().epoch);
+    }
+  } else if (!is_verified_ || epoch != stream.epoch()) {
+    return *(role_ = StreamRole::unverified);
+  }
+  stream.set_epoch(epoch);
+  // A group that restarts on old disks goes on if it lacks only entries that no site has witnessed.
+  proto::RaftBranch branch;
+  if (stream.previous_epoch_index() != 0) branch.set_first_term(txn::get_first_term(epoch));
+  branch.set_previous_first_term(txn::get_first_term(stream.previous_epoch()));
+  branch.set_index(stream.previous_epoch_index());
+  raft_log_.set_branch(std::move(branch));
+  return *(role_ = StreamRole::primary);
+}
+
+void TakeoverCandidate::end_leadership() {
+  role_.reset();
+  raft_log_.set_branch({});
+  last_fence_time_ = {};
+  if (adoption_ && state_.get_stream().epoch() >= adoption_->epoch) adoption_.reset();
+}
+
+bool TakeoverCandidate::is_site_unwitnessed(TimePoint now) const {
+  return state_.is_streaming() && lease_time_ && now >= *lease_time_ + unwitnessed_client_timeout;
+}
+
+void TakeoverCandidate::record_fence(Term term, TimePoint now) {
+  if (!role_ || term != raft_log_.get_status().term) return;
+  if (now >= last_fence_time_ + fence_notice_timeout) first_fence_time_ = now;
+  last_fence_time_ = now;
+}
+
+bool TakeoverCandidate::should_campaign(const raft::Status& status, TimePoint now) const {
+  if (!state_.is_streaming()) return false;
+  if (role_) {
+    const bool is_fenced = now < last_fence_time_ + fence_notice_timeout &&
+                           now >= first_fence_time_ + fenced_campaign_delay;
+    const bool is_ending_term = adoption_ && adoption_->epoch > get_takeover_epoch(status.term);
+    return !is_ending_term && (role_ == StreamRole::unverified || is_fenced);
+  }
+  if (status.role == raft::Role::leader || raft_log_.is_installing_snapshot()) return false;
+  if (status.learners.contains(address_.node)) {
+    const NodeSet lower_learners = status.learners & NodeSet::from_count(address_.node - 1);
+    return now >= *lease_time_ + lease_expiry_wait +
+                      standby_campaign_spacing * static_cast<int>(lower_learners.size());
+  }
+  // The entries of an unverified leader can have the terms and indexes of other entries.
+  return is_verified_ && now >= *lease_time_ + voter_campaign_delay &&
+         get_takeover_epoch(raft_log_.get_log().get_last_position().term) <=
+             state_.get_stream().epoch();
+}
+
+void TakeoverCandidate::advance_time(TimePoint now) {
+  const raft::Status status = raft_log_.get_status();
+  if (!lease_time_) lease_time_ = now;
+  if (caught_up_index_ == UINT64_MAX && status.is_caught_up) caught_up_index_ = status.last_index;
+  if (withdrawal_ && now >= withdrawal_->deadline) withdrawal_.reset();
+  if (withdrawal_) send_requests(*withdrawal_);
+  if (campaign_) {
+    const bool is_obsolete = campaign_->request.step() == proto::TakeoverRequest::PRE_VOTE &&
+                             !should_campaign(status, now);
+    if (is_obsolete || now >= campaign_->deadline ||
+        campaign_->request.is_leader() != role_.has_value())
+      return end_campaign(now);
+    return send_requests(*campaign_);
+  }
+  if (now < next_campaign_time_ || !should_campaign(status, now)) return;
+  proto::TakeoverRequest request;
+  request.set_campaign_id(random_.draw_bits() | 1);
+  request.set_origin(callbacks_.get_origin());
+  request.set_stream_term(state_.get_stream().stream_term());
+  request.set_is_leader(role_.has_value());
+  request.set_commit_index(status.commit_index);
+  campaign_ = Campaign{request, now + campaign_timeout / 2};
+  send_requests(*campaign_);
+}
+
+SiteSet TakeoverCandidate::get_witnesses() const {
+  return callbacks_.get_topology().get_sites() - SiteSet{address_.site};
+}
+
+// A node may not know a witness's leader, so it asks every node.
+void TakeoverCandidate::send_requests(const Campaign& campaign) const {
+  for (const NodeAddress node : callbacks_.get_topology().list_nodes()) {
+    const auto reply = campaign.replies.find(node.site);
+    const bool has_answered = reply != campaign.replies.end() &&
+                              (reply->second.is_witnessed() ||
+                               campaign.request.step() != proto::TakeoverRequest::PROMISE);
+    if (node.site != address_.site && !has_answered)
+      callbacks_.send_request(node, campaign.request);
+  }
+}
+
+void TakeoverCandidate::end_campaign(TimePoint now) {
+  if (campaign_->request.step() == proto::TakeoverRequest::PROMISE) {
+    withdrawal_ = Campaign{campaign_->request, now + withdrawal_duration};
+    withdrawal_->request.set_step(proto::TakeoverRequest::WITHDRAWAL);
+    send_requests(*withdrawal_);
+  }
+  // Candidates that began together would split the promises again.
+  next_campaign_time_ =
+      now + from_milliseconds(to_milliseconds(max_campaign_backoff) * random_.draw_uniform(0, 1));
+  campaign_.reset();
+}
+
+void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply, TimePoint now) {
+  if (!campaign_ || reply.campaign_id() != campaign_->request.campaign_id() ||
+      reply.step() != campaign_->request.step() || !get_witnesses().contains(source) ||
+      campaign_->request.is_leader() != role_.has_value())
+    return;
+  const bool is_pre_vote = reply.step() == proto::TakeoverRequest::PRE_VOTE;
+  if (!reply.is_granted()) return end_campaign(now);
+  proto::TakeoverReply& stored = campaign_->replies[source];
+  if (!stored.is_witnessed()) stored = std::move(reply);
+  if (campaign_->replies.size() < get_witnesses().size()) return;
+  if (is_pre_vote) return finish_pre_vote(now);
+
+  const auto replies = std::views::values(campaign_->replies);
+  if (needs_witnessed_promises() &&
+      !std::ranges::all_of(replies, &proto::TakeoverReply::is_witnessed))
+    return;
+  const bool may_have_stopped =
+      std::ranges::any_of(replies, [this](const auto& other) { return is_final(other); });
+  if ((may_have_stopped && !role_) || !adopt_epoch()) return end_campaign(now);
+  campaign_.reset();
+  lease_time_ = now;
+}
+
+// A site that has stopped sending its log may have acknowledged commits that no witness has.
+bool TakeoverCandidate::is_final(const proto::TakeoverReply& reply) const {
+  return reply.site().is_final() || reply.site().stream_term() != campaign_->request.stream_term();
+}
+
+raft::LogPosition TakeoverCandidate::find_best_position() const {
+  raft::LogPosition best;
+  for (const auto& [site, reply] : campaign_->replies) {
+    if (reply.site().stream_term() == campaign_->request.stream_term())
+      best = std::max(best, to_position(reply.site().position()));
+  }
+  return best;
+}
+
+bool TakeoverCandidate::has_entry(raft::LogPosition position) const {
+  const raft::Log& log = raft_log_.get_log();
+  return position == log.get_last_position() || (!log.is_backfilling() && log.contains(position));
+}
+
+// The committed entries of one epoch are a prefix of one log, and an epoch starts with all that is
+// witnessed of the earlier ones.
+bool TakeoverCandidate::has_witnessed_entries() const {
+  const raft::LogPosition best = find_best_position();
+  const bool is_verified = get_takeover_epoch(best.term) <= state_.get_stream().epoch() &&
+                           best.index <= state_.get_verified_index();
+  return is_verified || (!role_ && has_entry(best));
+}
+
+bool TakeoverCandidate::can_complete_log() const {
+  if (has_witnessed_entries()) return true;
+  LogIndex index = raft_log_.get_log().get_last_position().index;
+  const raft::LogPosition best = find_best_position();
+  // A leader takes no entries. Another node may first truncate some, if it is in the same epoch.
+  if (role_ || (index >= best.index && get_takeover_epoch(best.term) > state_.get_stream().epoch()))
+    return false;
+  for (LogIndex earlier_index = 0; std::exchange(earlier_index, index) != index;) {
+    for (const auto& [site, reply] : campaign_->replies) {
+      for (const proto::LogSegment& segment : reply.site().tail()) {
+        if (segment.previous().index() <= index)
+          index = std::max<LogIndex>(index, segment.last().index());
+      }
+    }
+  }
+  return index >= best.index;
+}
+
+// After a restart of the whole cluster no site can witness a promise. A group that only succeeds
+// itself needs none, because its earlier processes have ended.
+bool TakeoverCandidate::needs_witnessed_promises() const {
+  if (!role_) return true;
+  const std::uint64_t own_epoch = state_.get_stream().epoch();
+  return std::ranges::any_of(std::views::values(campaign_->replies), [&](const auto& reply) {
+    return get_takeover_epoch(reply.site().leader_term()) > own_epoch ||
+           std::ranges::any_of(reply.site().promises(), [&](const proto::Promise& promise) {
+             return promise.epoch() > own_epoch &&
+                    callbacks_.get_topology().are_in_different_regions(
+                        address_, {address_.site, promise.node()});
+           });
+  });
+}
+
+void TakeoverCandidate::finish_pre_vote(TimePoint now) {
+  if (!can_complete_log()) {
+    if (now >= next_report_time_) {
+      next_report_time_ = now + failed_campaign_report_interval;
+      const raft::LogPosition best = find_best_position();
+      callbacks_.log_event(
+          fmt::format("this node cannot take its site over: another site has witnessed index={} of "
+                      "term={}, and this node's log is old or belongs to an earlier primary",
+                      best.index, best.term));
+    }
+    next_campaign_time_ = now + max_campaign_backoff;
+    return campaign_.reset();
+  }
+  std::uint64_t epoch = get_takeover_epoch(raft_log_.get_status().term);
+  for (const auto& [site, reply] : campaign_->replies)
+    epoch = std::max({epoch, reply.site().highest_epoch(), get_fence_epoch(reply.site())});
+  campaign_->request.set_step(proto::TakeoverRequest::PROMISE);
+  campaign_->request.set_epoch(epoch + (role_ ? 2 : 1));  // The primary wins a tie.
+  campaign_->deadline = now + campaign_timeout;
+  campaign_->replies.clear();
+  send_requests(*campaign_);
+}
+
+bool TakeoverCandidate::adopt_epoch() {
+  const std::uint64_t epoch = campaign_->request.epoch();
+  const Term term = txn::get_first_term(epoch);
+  const raft::Status status = raft_log_.get_status();
+  if (term <= status.term || (status.role == raft::Role::leader) != role_.has_value()) return false;
+  if (role_ ? !has_witnessed_entries() : !take_over_log(term)) return false;
+  if (role_) raft_log_.skip_to_term(term);
+  adoption_ = {epoch, !role_, state_.get_verified_index()};
+  callbacks_.log_event(fmt::format("{} at term={}, with the witnessed entries up to index={}",
+                                   role_ ? "the site resumes" : "taking the site over", term,
+                                   find_best_position().index));
+  return true;
+}
+
+bool TakeoverCandidate::take_over_log(Term term) {
+  if (raft_log_.is_installing_snapshot()) return false;
+  const raft::LogPosition own_end = raft_log_.get_log().get_last_position();
+  if (has_witnessed_entries()) {
+    raft_log_.take_over(term, own_end.index, {});
+    return true;
+  }
+  const raft::LogPosition best = find_best_position();
+  absl::btree_map<LogIndex, std::pair<Term, std::string_view>> entries;
+  std::optional<LogIndex> kept_index;
+  const auto record_match = [&](raft::LogPosition position) {
+    if (has_entry(position)) kept_index = std::max(kept_index.value_or(0), position.index);
+  };
+  for (const auto& [site, reply] : campaign_->replies) {
+    for (const proto::LogSegment& segment : reply.site().tail()) {
+      record_match(to_position(segment.previous()));
+      visit_segment_entries(segment, [&](raft::LogPosition position, std::string_view payload) {
+        record_match(position);
+        entries[position.index] = {position.term, payload};
+      });
+    }
+  }
+  // Entries of an earlier epoch may be applied, although this process does not know them committed.
+  const bool may_truncate = get_takeover_epoch(own_end.term) == get_takeover_epoch(best.term);
+  if (!kept_index ||
+      *kept_index < (may_truncate ? raft_log_.get_status().commit_index : own_end.index))
+    return false;
+  std::vector<raft::LogEntry> missing_entries;
+  for (LogIndex index = *kept_index + 1; index <= best.index; ++index) {
+    const auto entry = entries.find(index);
+    if (entry == entries.end()) return false;
+    missing_entries.push_back(
+        {entry->second.first, std::make_shared<const std::string>(entry->second.second)});
+  }
+  raft_log_.take_over(term, *kept_index, std::move(missing_entries));
+  return true;
+}
+
+}  // namespace interlock::site

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "base/random.h"
+#include "kv/topology.h"
+#include "proto/records.pb.h"
+#include "raft/replicated_log.h"
+#include "site/standby/standby_state.h"
+
+namespace interlock::site {
+
+// What a new leader does about the stream of its site's log.
+enum class StreamRole {
+  none,
+  primary,
+  // Its disks may be old, or another region may have taken over. It only answers candidates.
+  unverified,
+};
+
+// Decides whether a node may lead its site under survival "standby", and wins the promises of the
+// witnesses when it may not or the primary has failed. Not thread-safe. Performs no I/O. See
+// docs/standby.md.
+class TakeoverCandidate {
+ public:
+  struct Callbacks {
+    std::function<const kv::Topology&()> get_topology;
+    std::function<std::uint64_t()> get_origin;  // See LineageGuard::get_origin().
+    std::function<void(NodeAddress destination, const proto::TakeoverRequest&)> send_request;
+    std::function<void(std::string_view message)> log_event;
+  };
+
+  // The references must outlive it. `seed` must differ after every restart.
+  TakeoverCandidate(NodeAddress address, raft::ReplicatedLog& raft_log, StandbyState& state,
+                    std::uint64_t seed, Callbacks callbacks);
+
+  void record_applied_entry(LogIndex index, const proto::EntryPayload& entry, TimePoint now);
+  // Returns the role for `term`. A primary logs `stream` first. Without a stream in the log, it
+  // starts one if `should_stream`.
+  StreamRole begin_leadership(Term term, bool should_stream, proto::LogStream& stream);
+  void end_leadership();
+  // True if this node's entries may be sent to a standby, whose own may be the only copy.
+  bool may_replicate_to_standby() const { return role_ && role_ != StreamRole::unverified; }
+
+  // True if no leader that this node follows has had a region lease for so long that its clients
+  // should go to another region.
+  bool is_site_unwitnessed(TimePoint now) const;
+
+  void receive_reply(SiteId source, proto::TakeoverReply reply, TimePoint now);
+  void record_fence(Term term, TimePoint now);
+  // Call it every 100 ms.
+  void advance_time(TimePoint now);
+
+ private:
+  struct Campaign {
+    proto::TakeoverRequest request;
+    TimePoint deadline;
+    absl::btree_map<SiteId, proto::TakeoverReply> replies;
+  };
+  struct Adoption {
+    std::uint64_t epoch = 0;
+    bool has_moved = false;  // This node was not the leader.
+    LogIndex verified_index = 0;
+  };
+
+  bool should_campaign(const raft::Status& status, TimePoint now) const;
+  SiteSet get_witnesses() const;
+  void send_requests(const Campaign& campaign) const;
+  void end_campaign(TimePoint now);
+  raft::LogPosition find_best_position() const;
+  bool has_entry(raft::LogPosition position) const;
+  bool has_witnessed_entries() const;
+  bool can_complete_log() const;
+  bool needs_witnessed_promises() const;
+  bool is_final(const proto::TakeoverReply& reply) const;
+  void finish_pre_vote(TimePoint now);
+  // Returns false if the log cannot be completed.
+  bool adopt_epoch();
+  bool take_over_log(Term term);
+
+  const NodeAddress address_;
+  raft::ReplicatedLog& raft_log_;
+  StandbyState& state_;
+  Random random_;
+  const Callbacks callbacks_;
+
+  LogIndex caught_up_index_ = UINT64_MAX;
+  // This process has followed a primary, so its log has every committed entry of its epoch.
+  bool is_verified_ = false;
+  std::optional<StreamRole> role_;       // While it leads.
+  std::optional<TimePoint> lease_time_;  // Of the last applied entry whose leader had a lease.
+  TimePoint first_fence_time_;
+  TimePoint last_fence_time_;
+  TimePoint next_campaign_time_;
+  TimePoint next_report_time_;
+  std::optional<Campaign> campaign_;
+  std::optional<Campaign> withdrawal_;  // It is repeated until its deadline.
+  std::optional<Adoption> adoption_;
+};
+
+}  // namespace interlock::site

@@ -1,0 +1,86 @@
+"""With a standby and the other sites as witnesses, a cluster survives the loss of any region."""
+import pytest
+
+from fault_support import check_history, connect_to_node, execute_with_retries, wait_for_commits
+from faults.injector import REGION_FAULTS
+from local_cluster import wait_until
+from log_readers import (create_backup, follow_changes, restore_cluster, run_archive,
+                         wait_for_archive)
+from regions import (destroy_region, list_regions, read_survival, wait_for_protection,
+                     wait_for_takeover)
+
+CREATE_ITEMS = ("CREATE TABLE items (site integer, id integer, PRIMARY KEY (site, id)) "
+                "WITH (site_column = 'site')")
+
+
+def insert_items(cluster, number):
+    execute_with_retries(cluster, f"INSERT INTO items SELECT site, {number} "
+                                  "FROM generate_series(1, 3) site ON CONFLICT DO NOTHING", site=2)
+
+
+@pytest.mark.parametrize("faults", [("destroy_region", "roll_back_region"),
+                                    ("partition_region", "pause_region")], ids="-".join)
+def test_history_has_no_anomaly_while_regions_fail(start_cluster, faults):
+    cluster = start_cluster(3, 3, rtt_ms="20:30", survival="standby")
+    with check_history(cluster) as injector:
+        for region, name in enumerate(faults, start=2):
+            with REGION_FAULTS[name](injector, region):
+                if name != "roll_back_region":
+                    leader = wait_for_takeover(cluster, region, region)
+                    with connect_to_node(cluster, leader) as connection:
+                        connection.fetch_rows(f"CREATE TABLE IF NOT EXISTS {name} (id integer)")
+                wait_for_commits(cluster, cluster.sites)
+            wait_for_commits(cluster, cluster.sites)
+            cluster.wait_until_protected()
+
+
+def test_feed_and_archive_continue_while_a_region_is_destroyed(start_cluster, tmp_path):
+    cluster = start_cluster(3, 1, survival="standby")
+    assert [list_regions(cluster, site) for site in cluster.sites] == [[1, 2], [2, 3], [1, 3]]
+    execute_with_retries(cluster, CREATE_ITEMS)
+    with run_archive(cluster, tmp_path), follow_changes(cluster) as feed:
+        create_backup(cluster, tmp_path)
+        for region in (1, 2):
+            insert_items(cluster, 10 * region)
+            cluster.wait_until_protected()
+            destroy_region(cluster, region)
+            wait_for_takeover(cluster, region, region)
+            insert_items(cluster, 10 * region + 1)
+            assert read_survival(cluster, "is_protected", site=3) == [["f"]] * 3
+            wait_for_archive(cluster)
+            cluster.run_command("restart", f"--region={region}")
+            cluster.wait_until_protected()
+        for number in (10, 11, 20, 21):
+            assert [int(change["key"]["id"]) for change in feed.read_changes()] == [number] * 3
+        wait_for_archive(cluster)
+    restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
+    assert restored.execute("SELECT count(*) FROM items") == [(12,)]
+
+
+def test_standby_is_turned_on_and_off_and_survives_a_restart(start_cluster):
+    cluster = start_cluster(3, 1)
+    execute_with_retries(cluster, CREATE_ITEMS)
+    insert_items(cluster, 1)
+    cluster.run_command("set-survival", "standby", "--base-port", cluster.reserve_node_ports(3))
+    cluster.survival = "standby"
+    wait_for_protection(cluster, [1, 2, 3])
+    assert [node["role"] for node in cluster.get_nodes(1)] == ["leader", "standby"]
+    insert_items(cluster, 2)
+    cluster.stop()
+    cluster.start()
+    cluster.wait_until_protected()
+
+    cluster.run_command("move-site", "--site=1", "--region=2")
+    wait_until(lambda: read_survival(cluster, "problem")[0] == ["it shares region 2 with site 2"])
+    insert_items(cluster, 3)
+    cluster.run_command("move-site", "--site=1", "--region=1")
+    wait_for_protection(cluster, [1, 2, 3])
+
+    cluster.run_command("set-survival", "none")
+    assert [list_regions(cluster, site) for site in cluster.sites] == [[1], [2], [3]]
+    wait_until(lambda: all(f"site {site} no longer sends its log" in cluster.read_log(site)
+                           for site in cluster.sites))
+    assert execute_with_retries(cluster, "SELECT count(*) FROM items") == [["9"]]
+    # Without survival, a site that reaches no other goes on.
+    cluster.run_command("partition", "--region=1")
+    execute_with_retries(cluster, "INSERT INTO items VALUES (1, 4) ON CONFLICT DO NOTHING")
