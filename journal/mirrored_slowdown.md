@@ -1,6 +1,6 @@
 # Why `statements --mirrored` became slower in 0.3.1
 
-The cause is known and **not fixed**.
+Fixed in 0.4.0, by [another store](mirror_layouts.md) and [shared pages](shared_copy_pages.md), and by none of the options below.
 
 ## Problem
 

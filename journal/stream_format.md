@@ -1,6 +1,6 @@
 # One stream for mirrors and witnesses
 
-**State: decided, not built.** It becomes part of cluster version 5, and moves to `docs/formats.md` with its code.
+**State: segments are not built.** Mirrors get one copy for each WAN link from a [relay of the existing batches](mirror_relay.md), and read their entries in place.
 
 ## Problem
 

@@ -1,7 +1,6 @@
 """Other sites never combine their data with a site that has lost commits, unless it is forced."""
 
 import contextlib
-import os
 import shutil
 import subprocess
 
@@ -53,11 +52,12 @@ def test_mirror_drops_commits_that_a_forced_recovery_lost(start_cluster):
     def has_stored_lost_rows():
         manifest_time = (mirror_directory / "manifest").stat().st_mtime_ns
         with contextlib.suppress(FileNotFoundError):
-            return any(file.st_size > 50_000 and file.st_mtime_ns <= manifest_time
-                       for file in map(os.stat, mirror_directory.glob("*.runs")))
+            return any(path.stat().st_mtime_ns <= manifest_time
+                       for path in set(mirror_directory.glob("*.runs")) - earlier_paths)
 
     wait_until(is_mirror_current, 60)
     copy_disks(cluster)
+    earlier_paths = set(mirror_directory.glob("*.runs"))
     for statement in ("INSERT INTO legs SELECT 2, -n FROM generate_series(1, 3000) n",
                       "DELETE FROM legs WHERE site = 2"):
         assert cluster.poll_query(statement, site=2, timeout_s=60)
