@@ -14,6 +14,9 @@ Our cursors also read all rows when they opened, so nothing ran at a fetch.
 
 The check is above the sort and the outputs, as PostgreSQL's is. My first expectation for `SELECT delete_next(id) ... FOR UPDATE` was wrong: PostgreSQL also calls the function for the rows that it then omits.
 
+**Two faults of the first fix,** found by an independent tester (a model). Every test had a sort or a join. Without one, and with the key among the outputs, the site's encoded rows went straight to the
+result, past the check; so `SELECT * FROM jobs FOR UPDATE` was not fixed. And a writing `WITH` query that nothing reads omitted rows, although PostgreSQL runs it after the main query.
+
 **Still different.** An update that leaves all values as they were does not omit the row, whose returned values are then current. A cursor reads and locks its rows at once, so its `LIMIT` is applied before the check, and counts an omitted row.
 Applying it afterwards would lock the whole range. That case is an expected failure.
 

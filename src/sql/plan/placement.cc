@@ -322,7 +322,11 @@ OperatorPointer GatewayCompiler::place_fragment(const LogicalNode& node, const D
 
 bool GatewayCompiler::arrange_as_result(const LogicalNode& node, ColumnIds& columns) const {
   const ColumnIds& result = get_plan().result_columns;
-  if (&node != &get_plan().root || !std::ranges::is_permutation(columns, result)) return false;
+  // A LockedRowCheck above the root must see each row.
+  if (&node != &get_plan().root || !checked_scans_.empty() ||
+      !std::ranges::is_permutation(columns, result)) {
+    return false;
+  }
   columns = result;
   return true;
 }

@@ -98,6 +98,21 @@ LogicalNode select_unchanged_rows(LogicalPlan& plan, LogicalNode rows, const log
                    std::move(is_unchanged));
 }
 
+// Returns the effects of `statement`, without those of the WITH queries that nothing else reads.
+// PostgreSQL runs these last. Only `write_counts` and `referenced_common_tables` are complete.
+Effects find_main_query_effects(LogicalPlan& plan, LogicalNode& statement) {
+  check_stack_depth();
+  const auto* with = statement.get_if<logical::With>();
+  if (with == nullptr) return find_effects(plan, statement);
+  Effects effects = find_main_query_effects(plan, statement.inputs[1]);
+  if (!effects.referenced_common_tables.contains(with->table_index)) return effects;
+  const Effects added = find_effects(plan, statement.inputs[0]);
+  for (const auto& [table_id, count] : added.write_counts) effects.write_counts[table_id] += count;
+  effects.referenced_common_tables.insert(added.referenced_common_tables.begin(),
+                                          added.referenced_common_tables.end());
+  return effects;
+}
+
 // Sets the statement_index of the scans of one statement, without those of its VOLATILE routines.
 class ScanMarker {
  public:
@@ -109,6 +124,7 @@ class ScanMarker {
     const WriteCounts writes = find_effects(plan_, writer).write_counts;
     may_have_cursor_ = writes.empty() && (is_cursor || &writer == &plan_.root);
     if (writes.empty() && !may_have_cursor_) return false;
+    if (!writes.empty()) main_query_writes_ = find_main_query_effects(plan_, writer).write_counts;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
       if (const TableColumns* target = find_written_table(node)) ++own_writes_[target->table->id];
     });
@@ -174,7 +190,8 @@ class ScanMarker {
     scan.needs_later_writes = skips_rows && !target->verifies_rows;
     if (!scan.needs_later_writes && !is_batch) scan.statement_index = statement_index_;
     reads_after_write_ |= !is_batch;
-    scan.omits_changed_rows = target == nullptr && (scan.is_for_update || scan.is_for_share);
+    scan.omits_changed_rows = target == nullptr && (scan.is_for_update || scan.is_for_share) &&
+                              main_query_writes_.contains(scan.table->id);
     if (!skips_rows) return;
     const logical::Scan original = scan;
     // The keys of a row-by-row write are recorded too late for its own Scan.
@@ -189,6 +206,7 @@ class ScanMarker {
   bool may_have_cursor_ = false;
   bool reads_after_write_ = false;
   absl::flat_hash_map<ColumnId, Target> targets_;  // By first column.
+  WriteCounts main_query_writes_;                  // See find_main_query_effects().
   WriteCounts own_writes_;                         // Without those of routines.
   absl::flat_hash_map<std::uint32_t, std::vector<WriteCounts>> subquery_visits_;
 };

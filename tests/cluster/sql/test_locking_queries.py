@@ -42,6 +42,11 @@ CASES = {
     "statement_aggregate": ("", CHANGED + f"SELECT count(*) FROM ({LOCKED} FOR UPDATE) s", [3]),
     "statement_join": ("", CHANGED + """SELECT id FROM owners JOIN jobs USING (site, id)
         WHERE EXISTS (TABLE changed) ORDER BY id FOR UPDATE OF jobs""", [1, 3, 4]),
+    # A WITH query that nothing reads runs last.
+    "statement_unread_update": (
+        "", CHANGED + "SELECT id FROM jobs ORDER BY id FOR UPDATE", [1, 2, 3, 4]),
+    "statement_indirectly_read_update": ("", CHANGED + """, counted AS MATERIALIZED (TABLE changed)
+        SELECT id FROM jobs WHERE EXISTS (TABLE counted) ORDER BY id FOR UPDATE""", [1, 3, 4]),
     "statement_function": (
         "", "SELECT delete_next(id) FROM jobs WHERE id <> 3 ORDER BY id FOR UPDATE", [1, 4]),
     "cursor_delete": (CURSOR + "DELETE FROM jobs WHERE id = 2", FETCH, [3, 4]),
@@ -63,6 +68,11 @@ DELETE FROM jobs WHERE id = 3""", FETCH, [2, 4]),
     "cursor_write_before_first_fetch": ("""
 DECLARE claims CURSOR FOR SELECT id * 2 FROM jobs ORDER BY id FOR SHARE SKIP LOCKED
 DELETE FROM jobs WHERE id = 1""", FETCH, [4, 6, 8]),
+    # Its rows are exactly those that the site returns.
+    "cursor_without_sort": ("""CREATE TABLE tickets (id integer PRIMARY KEY)
+INSERT INTO tickets VALUES (1), (2), (3)
+DECLARE claims CURSOR FOR SELECT * FROM tickets FOR UPDATE
+DELETE FROM tickets WHERE id = 2""", FETCH, [1, 3]),
     "cursor_join": ("""
 DECLARE claims CURSOR FOR SELECT id FROM jobs JOIN owners USING (site, id) ORDER BY id
   FOR UPDATE OF owners
