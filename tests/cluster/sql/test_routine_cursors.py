@@ -104,3 +104,24 @@ def test_fetch_is_refused_after_rename_of_own_table_and_write(start_cluster, ren
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="RENAME"):
         connection.execute("FETCH counts")
     connection.execute("ROLLBACK")
+
+
+EXITED_LOOP_SCRIPT = SCHEMA + """
+CREATE FUNCTION add_note(k integer) RETURNS integer LANGUAGE sql
+  AS 'INSERT INTO notes VALUES (k) RETURNING id'
+DO $$ DECLARE c CURSOR FOR SELECT add_note(id) FROM jobs ORDER BY id;
+  BEGIN FOR job IN c LOOP EXIT; END LOOP; END $$
+SELECT count(*) FROM notes
+-- expected: 1
+ROLLBACK
+"""
+
+
+def test_postgresql_writes_only_for_fetched_rows(postgresql):
+    with postgresql.connect() as connection:
+        assert_script_results(connection, EXITED_LOOP_SCRIPT)
+
+
+@pytest.mark.xfail(strict=True, reason="the query of a cursor that writes is computed whole")
+def test_loop_over_cursor_writes_only_for_fetched_rows(start_cluster):
+    assert_script_results(start_cluster().connect(), EXITED_LOOP_SCRIPT)
