@@ -36,6 +36,8 @@ Task<bool> is_large_table(StatementContext& session, const Table& table) {
   }
   const OperationResults results =
       co_await session.run_operations(std::move(operations), Continuation::more_rounds);
+  // The round took no lock, so it must not shorten the statement's later waits.
+  if (!session.has_schema_lock()) session.release_schema_lock();
   RangeSplit total;
   for (const proto::OperationResult& result : results) {
     const RangeSplit split = decode_range_split(result);

@@ -63,7 +63,8 @@ std::vector<OnlinePass> list_online_passes(const Table& table) {
 }
 
 PassRunner::PassRunner(LeaderJobContext& context, const Catalog& catalog,
-                       std::shared_ptr<const Table> table, OnlinePass pass, Environment environment)
+                       const std::shared_ptr<const Table>& table, OnlinePass pass,
+                       Environment environment)
     : context_(context),
       pass_(pass),
       environment_(std::move(environment)),

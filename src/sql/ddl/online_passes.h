@@ -29,8 +29,8 @@ std::vector<OnlinePass> list_online_passes(const Table& table);
 class PassRunner {
  public:
   // `context` must outlive it. `environment` is that of the existing rows' new values.
-  PassRunner(LeaderJobContext& context, const Catalog& catalog, std::shared_ptr<const Table> table,
-             OnlinePass pass, Environment environment);
+  PassRunner(LeaderJobContext& context, const Catalog& catalog,
+             const std::shared_ptr<const Table>& table, OnlinePass pass, Environment environment);
 
   // Returns the parts of `chunk` that are left. Throws Error.
   Task<std::vector<KeySpan>> run_chunk(SiteSpan chunk);

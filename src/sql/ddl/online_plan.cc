@@ -226,7 +226,7 @@ class OnlinePlanner {
   // Returns nullopt if only a gateway can compute the value of `position`.
   std::optional<Expression> find_new_value(std::uint32_t position) const {
     const Column& column = target_.columns[position];
-    const Expression null = make_constant({}, column.type);
+    Expression null = make_constant({}, column.type);
     if (has_new_value(position) && column.generated_value) return null;
     if (edit_.converted_values.contains(position)) return edit_.converted_values.at(position);
     if (position < original_.columns.size()) {

@@ -159,6 +159,7 @@ class StatementContext : public RoundRunner {
   virtual Task<> lock_schema(std::uint64_t /*planned_version*/, proto::Precedence /*precedence*/) {
     co_return;
   }
+  virtual bool has_schema_lock() const { return false; }
   // Requires is_whole_transaction(), and that the statement has only written autonomously.
   virtual void release_schema_lock() {}
   // As JobContext::share_schema_lock().

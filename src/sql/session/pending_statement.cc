@@ -492,6 +492,10 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
   }
 }
 
+bool PendingStatement::has_schema_lock() const {
+  return session_.get_scheduler().has_schema_lock();
+}
+
 void PendingStatement::release_schema_lock() {
   CHECK(is_whole_transaction_);
   session_.get_scheduler().release_attempt();

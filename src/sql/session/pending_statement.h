@@ -88,6 +88,7 @@ class PendingStatement final : public StatementContext {
   Task<> wait_for_table_leases(std::vector<std::shared_ptr<const Table>> tables) override;
   std::uint32_t get_process_id() const override;
   Task<> lock_schema(std::uint64_t planned_version, proto::Precedence precedence) override;
+  bool has_schema_lock() const override;
   void release_schema_lock() override;
   Task<std::shared_ptr<void>> share_schema_lock() override;
   Task<std::uint64_t> add_savepoint() override;

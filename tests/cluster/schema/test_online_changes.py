@@ -1,4 +1,6 @@
 """A job changes a large table as one transaction would, while the table stays in use."""
+import time
+
 import psycopg
 import pytest
 
@@ -164,6 +166,15 @@ def test_switch_follows_changes_that_committed_during_the_job(start_cluster):
         cluster.execute(statement)
         reader.execute("COMMIT")
         assert change.result() == expected
+
+
+def test_change_of_small_table_waits_for_a_dump(start_cluster):
+    cluster, _ = create_tickets(start_cluster, 1)
+    reader = cluster.connect(2)
+    reader.execute("BEGIN READ ONLY; LOCK TABLE tickets IN ACCESS SHARE MODE")
+    start_time = time.monotonic()
+    assert try_statement(cluster.connect(), CONVERSION) == "40P01"
+    assert time.monotonic() - start_time > 9  # A transaction that has locks waits 2 s.
 
 
 def test_row_with_null_in_its_key_is_deleted_during_a_move(start_cluster):
