@@ -39,6 +39,23 @@ def test_reference_workload_is_correct(start_cluster, arguments):
     assert json.loads(result.stdout)["correct"]
 
 
+def test_search_load_checks_its_results(start_cluster):
+    cluster = start_cluster(2, 1, rtt_ms="4:8")
+
+    def run_searches(*arguments):
+        return json.loads(cluster.run_client(
+            sys.executable, REPOSITORY / "tools/workload.py", *arguments, "--warmup=0",
+            "--endpoints", ",".join(cluster.get_endpoints()), "--rows-per-site=2000", "--clients=4",
+            "--seconds=2", "--rate=20", "--searches-per-booking=10", "--search-clients=4",
+            check=False).stdout)
+
+    result = run_searches("--mirrored")
+    assert result["correct"] and result["searches"]["per_second"] > 0
+    cluster.execute("UPDATE wagons SET serial_number = 'W0'")
+    result = run_searches("--skip-load", "--search-staleness=0")
+    assert not result["correct"] and "division by zero" in result["searches"]["errors"][0]
+
+
 def test_opposite_lock_orders_end_in_a_lock_timeout(cluster, table_name):
     cluster.execute(f"CREATE TABLE {table_name} (site integer PRIMARY KEY, owner integer) "
                     + BY_SITE)
