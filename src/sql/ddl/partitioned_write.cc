@@ -6,9 +6,11 @@
 
 #include "base/serialization.h"
 #include "sql/bind/bind_context.h"
+#include "sql/catalog/keys.h"
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/partitioned_write_job.h"
 #include "sql/ddl/table_change.h"
+#include "sql/execute/raw_operations.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/jobs/job_driver.h"
 #include "sql/jobs/job_store.h"
@@ -42,6 +44,11 @@ class PartitionedWrite final : public Statement {
   Task<StatementResult> execute(StatementContext& session, Row parameters) const override {
     refuse_if(session.get_cluster_version() < ClusterVersion::v5,
               "a partitioned statement before every node is upgraded");
+    const SiteMap& sites = session.get_site_map();
+    if (sites.get_sites(SiteRole::rows) != sites.get_sites(SiteRole::inserts)) {
+      throw Error(error_code::object_not_in_prerequisite_state,
+                  "a partitioned statement cannot start while a site is draining");
+    }
     StatementJobContext context(session);
     JobDefinition definition{.id = draw_job_id(session.get_environment()),
                              .kind = JobKind::partitioned_write,
@@ -52,7 +59,12 @@ class PartitionedWrite final : public Statement {
                              .step_row_count = session.get_job_step_row_count()};
     definition.recovery_epoch = co_await read_recovery_epoch(context, definition.site);
     JobDriver observer(context, definition.id);
+    // So a site that starts to drain finds the job, and waits for it.
     SiteOperations operations;
+    operations.push_back(
+        {definition.site,
+         make_check_operation(make_catalog_version_key(),
+                              encode_version(environment_.catalog->get_version()))});
     operations.push_back({definition.site, observer.make_creation_operation(definition)});
     Error unknown_outcome(error_code::statement_completion_unknown,
                           "the outcome of the partitioned statement is unknown");

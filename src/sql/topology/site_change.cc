@@ -196,11 +196,15 @@ Task<> SiteChange::advance_change(SiteStep& step) {
       co_return co_await step.wait_for(std::move(wait));
   }
   if (!is_copy_running && step.get_progress().scope != scope_) {
-    const auto is_repair = [](JobKind kind) {
-      return kind == JobKind::forced_recovery || kind == JobKind::global_key_rebuild;
+    // A partitioned statement would miss a moved row, or change it twice. None starts meanwhile.
+    const bool may_move_rows = changing.state == kv::SiteState::draining &&
+                               changing.removal_mode == kv::RemovalMode::move_rows;
+    const auto is_awaited = [may_move_rows](JobKind kind) {
+      return kind == JobKind::forced_recovery || kind == JobKind::global_key_rebuild ||
+             (may_move_rows && kind == JobKind::partitioned_write);
     };
     std::string wait =
-        co_await find_awaited_job(step, step.get_sites().get_catalog_sites(), is_repair);
+        co_await find_awaited_job(step, step.get_sites().get_catalog_sites(), is_awaited);
     if (!wait.empty()) co_return co_await step.wait_for(std::move(wait));
     mover_.reset();
     move_keys_.clear();

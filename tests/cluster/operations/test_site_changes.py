@@ -16,7 +16,7 @@ from log_readers import (create_backup, follow_changes, restore_cluster, run_arc
                          wait_for_archive)
 from port_reservation import reserve_ports
 from servers import run_interlock
-from support import BY_SITE, RETRYABLE_ERRORS, fetch_value, start_call, try_statement
+from support import BY_SITE, RETRYABLE_ERRORS, SUCCESS, fetch_value, start_call, try_statement
 
 REMOVED_EXIT_STATUS = 78
 ROW_COUNT = 250  # At each site. A move needs several batches for them.
@@ -168,6 +168,32 @@ def test_rows_move_while_clients_change_them(start_cluster, site, target):
     connection.execute(f"INSERT INTO parts (site) SELECT {target} FROM generate_series(1, 100)")
     assert fetch_value(connection, "SELECT count(*) = count(DISTINCT id) FROM parts")
     connection.execute("ALTER TABLE items ADD CHECK (id > 0); CREATE TABLE later (id int)")
+
+
+@pytest.mark.parametrize("change", [
+    "UPDATE items SET amount = amount + 1",
+    "ALTER TABLE items ALTER amount TYPE bigint USING amount + 1",
+    "CREATE INDEX CONCURRENTLY ON items (amount)"], ids=["partitioned", "rewrite", "index"])
+def test_rows_of_a_retired_site_are_changed_once(start_cluster, change):
+    cluster = start_cluster(2, rtt_ms="20")
+    create_items(cluster)
+    cluster.execute("INSERT INTO items SELECT 2, id, 0 FROM generate_series(3001, 4000) id")
+    writer, observer = cluster.connect(1), cluster.connect(1)
+    for connection in (writer, observer):
+        connection.execute("SET interlock.job_step_rows = 2; SET interlock.dml_mode = partitioned")
+    job = start_call(try_statement, writer, change)
+    running_jobs = "SELECT count(*) FROM interlock_jobs WHERE state = 'running'"
+    wait_until(lambda: fetch_value(observer, running_jobs) == 1)
+    removal = start_call(cluster.remove_site, 2, "--move-to", 1)
+    if change.startswith("UPDATE"):
+        wait_until(lambda: try_statement(
+            observer, "INSERT INTO items VALUES (2, 2001, 0)") != "23505")
+        assert try_statement(observer, change) == "55000"
+    assert job.result() == SUCCESS
+    removal.result()
+    amount = 0 if "INDEX" in change else 1
+    assert cluster.execute(f"SELECT site, count(*) FROM items WHERE amount = {amount} "
+                           "GROUP BY site") == [(1, 2 * ROW_COUNT + 1000)]
 
 
 def test_history_has_no_anomaly_while_sites_change_and_leaders_fail(start_cluster):
