@@ -64,8 +64,11 @@ struct Machine {
   kv::Topology cluster_file;                                  // It may be outdated.
   Disk disk;
   bool is_recovery_forced = false;  // For the next start.
-  // If not 0, the node has one processor, on which each received byte takes this long.
+  // If any is not 0, the node has one processor, on which each received byte, each round of its
+  // gateway and each lock that such a round declares take this long.
   std::chrono::nanoseconds time_per_byte{};
+  std::chrono::nanoseconds time_per_round{};
+  std::chrono::nanoseconds time_per_lock{};
   TimePoint slow_disk_end_time;
   Duration min_slow_disk_latency{};
   Duration max_slow_disk_latency{};

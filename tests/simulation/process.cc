@@ -111,7 +111,8 @@ Process::~Process() {
 
 void Process::receive_message(NodeAddress source, proto::PeerMessage message) {
   schedule_task(Duration(0), [this, source, message = std::move(message)]() mutable {
-    if (machine_.time_per_byte > 0ns) unpaid_byte_count_ += message.ByteSizeLong();
+    if (machine_.time_per_byte > 0ns)
+      unpaid_work_ += machine_.time_per_byte * message.ByteSizeLong();
     if (message.has_session()) return receive_session_message(source, message.session());
     if (!message.stream().has_batch() && !message.stream().has_copy_reply()) {
       return replica_->receive_message(source, std::move(message));
@@ -269,7 +270,11 @@ void Process::log_event(std::string_view message) {
 void Process::send_request(proto::GatewayRequest request) {
   context_.gateway_meter->exclude_work([&] {
     schedule_task(thread_latency_, [this, request = std::move(request)]() mutable {
-      if (machine_.time_per_byte > 0ns) unpaid_byte_count_ += request.ByteSizeLong();
+      if (machine_.time_per_byte > 0ns)
+        unpaid_work_ += machine_.time_per_byte * request.ByteSizeLong();
+      if (request.has_round()) unpaid_work_ += machine_.time_per_round;
+      for (const proto::EncodedPart& part : request.round().parts())
+        unpaid_work_ += machine_.time_per_lock * part.lock_count();
       replica_->receive_gateway_request(std::move(request));
     });
   });
@@ -341,8 +346,7 @@ void Process::schedule_task(Duration delay, std::function<void()> task) {
 
 void Process::run_ready_tasks() {
   auto task = ready_tasks_.begin();
-  for (; task != ready_tasks_.end() && machine_.time_per_byte * unpaid_byte_count_ < max_turn_work;
-       ++task) {
+  for (; task != ready_tasks_.end() && unpaid_work_ < max_turn_work; ++task) {
     (*task)();
     check_invariants();
   }
@@ -392,11 +396,9 @@ void Process::run_turn() {
 }
 
 void Process::spend_processor_time() {
-  if (machine_.time_per_byte == 0ns) return;
+  if (unpaid_work_ == 0ns) return;
   const TimePoint now = context_.get_time();
-  const auto duration =
-      std::chrono::ceil<Duration>(machine_.time_per_byte * std::exchange(unpaid_byte_count_, 0));
-  if (duration == 0us) return;
+  const auto duration = std::chrono::ceil<Duration>(std::exchange(unpaid_work_, 0ns));
   delay_meter_.record_turn(now, now + duration, ready_tasks_.empty());
   pause_until(now + duration);
 }

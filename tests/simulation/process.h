@@ -135,7 +135,7 @@ class Process final : site::ReplicaEnvironment,
   bool is_leaving_ = false;
   TimePoint pause_end_time_;
   std::vector<std::function<void()>> ready_tasks_;
-  std::size_t unpaid_byte_count_ = 0;  // See Machine::time_per_byte.
+  std::chrono::nanoseconds unpaid_work_{};  // See Machine::time_per_byte.
   QueueDelayMeter delay_meter_;
   TimePoint next_turn_time_ = TimePoint::max();
   std::size_t overdue_turn_count_ = 0;

@@ -44,8 +44,6 @@ void print_summary(Scenario scenario, const SimulationResult& result) {
   const int begin_s = scenario.warmup_s;
   const int end_s = scenario.duration_s;
   const double rate = result.get_commit_rate(begin_s, end_s);
-  double abort_count = 0;
-  for (const auto& [code, count] : result.abort_counts) abort_count += count;
   double retrying_count = 0;
   double oldest_retrying_s = 0;
   for (const SiteSample& sample : result.samples.back()) {
@@ -61,7 +59,7 @@ void print_summary(Scenario scenario, const SimulationResult& result) {
       "commits/s={:.0f} aborts/commit={:.2f} p50={:.0f} p99={:.0f} p999={:.0f} max={:.0f} "
       "retrying={:.0f} oldest_retrying_s={:.1f} fairness={:.2f} site1={:.0f} timeline=[{:.0f}] "
       "timeouts=[{:.0f}]\n",
-      rate, abort_count / (rate * (end_s - begin_s)), result.get_latency_ms(0.5),
+      rate, result.get_abort_rate(begin_s, end_s) / rate, result.get_latency_ms(0.5),
       result.get_latency_ms(0.99), result.get_latency_ms(0.999), result.get_latency_ms(1),
       retrying_count, oldest_retrying_s, compute_fairness(scenario, result),
       result.get_commit_rate(begin_s, end_s, 0), fmt::join(timeline, " "),

@@ -18,10 +18,10 @@ using simulation::Violation;
 
 constexpr std::int64_t initial_value = 1'000'000'000;
 constexpr std::int64_t load_chunk_row_count = 20'000;
-// Of a site's busiest thread. It then serves 4,400 attempts a second of `booking`, and 2,200 of
-// `statements`.
-constexpr Duration batch_cpu_time = 25us;
-constexpr Duration statement_cpu_time = 20us;
+// Of a site's busiest thread. It then serves about 4,400 attempts a second of `booking`, and 2,200
+// of `statements`. A repeat that the client does not see costs as much as any other attempt.
+constexpr std::chrono::nanoseconds round_cpu_time = 35us;
+constexpr std::chrono::nanoseconds lock_cpu_time = 20us;
 
 simulation::Scenario make_cluster_scenario(const Scenario& scenario) {
   simulation::Scenario cluster =
@@ -79,7 +79,7 @@ class Simulation {
     }
     for (const Site& site : sites_) {
       for (const Client& client : site.clients) {
-        if (client.retry_count > 0) record_latency(client);
+        if (client.is_booking) record_latency(client);
       }
     }
     std::ranges::sort(result_.latencies_ms);
@@ -95,7 +95,7 @@ class Simulation {
  private:
   struct Client {
     TimePoint first_attempt_time;
-    int retry_count = 0;
+    bool is_booking = false;
   };
 
   struct Site {
@@ -105,7 +105,7 @@ class Simulation {
     std::deque<Client> clients;
     std::deque<SqlClient*> idle_connections;
     TimePoint next_arrival_time;
-    TimePoint cpu_idle_time;  // When the CPU will have served its queue.
+    double reported_abort_count = 0;  // By its current leader.
     SiteSample sample;
   };
 
@@ -140,7 +140,17 @@ class Simulation {
     }
   }
 
+  // A scaled-down site has fewer rounds, so each occupies its processor for longer.
+  void limit_processors() {
+    const double factor = scenario_.cpu_scale / scenario_.scale;
+    for (auto& [address, node] : cluster_.get_cluster().get_nodes()) {
+      node.machine.time_per_round = std::chrono::round<Duration>(factor * round_cpu_time);
+      node.machine.time_per_lock = std::chrono::round<Duration>(factor * lock_cpu_time);
+    }
+  }
+
   void apply_scenario() {
+    limit_processors();
     for (std::size_t index = 0; index < sites_.size(); ++index) {
       Site& site = sites_[index];
       site.workload = make_workload(scenario_, index);
@@ -202,7 +212,8 @@ class Simulation {
       }
       const Booking booking = site.workload.draw_booking(
           site_index + 1, context_.get_time() - start_time_, site.random);
-      for (; !is_stopping_; ++client.retry_count) {
+      client.is_booking = true;
+      while (!is_stopping_) {
         ++running_count_;
         const Response response = co_await run_attempt(*connection, booking);
         --running_count_;
@@ -210,7 +221,7 @@ class Simulation {
         if (!simulation::is_retryable_abort(response) || !settings.retries) break;
         if (booking.retries_on_another_connection) exchange_connection(site, connection);
       }
-      if (!is_stopping_) client.retry_count = 0;
+      client.is_booking = false;
     }
   }
 
@@ -222,17 +233,6 @@ class Simulation {
     }
     site.idle_connections.push_back(std::exchange(connection, site.idle_connections.front()));
     site.idle_connections.pop_front();
-  }
-
-  // Returns the delay until `site` has served a batch. A scaled-down site has fewer batches, so
-  // each occupies its CPU for longer.
-  Duration reserve_cpu(SiteId site, std::size_t statement_count) {
-    const double cpu_ms = scenario_.cpu_scale *
-                          to_milliseconds(batch_cpu_time + statement_count * statement_cpu_time);
-    TimePoint& idle_time = sites_[site - 1].cpu_idle_time;
-    const TimePoint start_time = std::max(idle_time, context_.get_time());
-    idle_time = start_time + from_milliseconds(cpu_ms / scenario_.scale);
-    return start_time - context_.get_time() + from_milliseconds(cpu_ms);
   }
 
   // Returns the response to the last batch that it sent.
@@ -248,32 +248,25 @@ class Simulation {
         std::string& value = statements.back().parameters.back();
         value = std::to_string(std::stoll(first_values[*source_batch_index]) + std::stoll(value));
       }
-      co_await context_.sleep_for(reserve_cpu(connection.get_site(), statements.size()));
       response = co_await connection.execute_batch(std::move(statements));
       if (!response.is_success()) break;
       const std::vector<Row>& rows = response.results.back().rows;
       first_values.push_back(rows.empty() ? "" : rows[0][0]);
       if (batch.think_time > 0s) co_await context_.sleep_for(batch.think_time);
     }
-    if (response.is_in_transaction) {
-      co_await context_.sleep_for(reserve_cpu(connection.get_site(), 1));
-      co_await connection.execute_query("ROLLBACK");
-    }
+    if (response.is_in_transaction) co_await connection.execute_query("ROLLBACK");
     co_return response;
   }
 
   void record_response(Site& site, const Client& client, const Booking& booking,
                        const Response& response) {
-    const bool is_measured =
-        !is_stopping_ && context_.get_time() >= start_time_ + scenario_.warmup_s * 1s;
     if (response.is_success()) {
       acknowledged_slot_count_ += booking.slot_count;
       site.sample.commit_count += 1 / scenario_.scale;
-      if (is_measured) record_latency(client);
+      if (!is_stopping_ && context_.get_time() >= start_time_ + scenario_.warmup_s * 1s)
+        record_latency(client);
       return;
     }
-    site.sample.abort_count += 1 / scenario_.scale;
-    if (is_measured) result_.abort_counts[response.error_code] += 1 / scenario_.scale;
     if (response.error_code == error_code::connection_failure ||
         response.error_code == error_code::statement_completion_unknown) {
       unknown_slot_count_ += booking.slot_count;
@@ -292,38 +285,43 @@ class Simulation {
     while (!is_stopping_) {
       std::vector<simulation::Statement> queries = {
           {"SELECT site, timeout_ms FROM interlock_timeouts ORDER BY site, locks_held"},
-          {"SELECT site, count(*) FROM interlock_lock_waits GROUP BY site"}};
+          {"SELECT site, count(*) FROM interlock_lock_waits GROUP BY site"},
+          {"SELECT site, lock_timeouts + other_aborts, retrying_transactions, oldest_retry_ms FROM "
+           "interlock_sites"}};
       co_await observer_.connect();
       const Response response = co_await observer_.execute_batch(std::move(queries));
-      if (response.is_success()) record_views(response.results[0].rows, response.results[1].rows);
-      co_await context_.sleep_for(800ms);
+      if (response.is_success()) record_views(response);
+      co_await context_.sleep_for(1s - (context_.get_time() - start_time_ + 400ms) % 1s);
     }
   }
 
-  void record_views(const std::vector<Row>& timeout_rows, const std::vector<Row>& waiter_rows) {
+  void record_views(const Response& response) {
+    const std::vector<Row>& timeout_rows = response.results[0].rows;
     const auto get_sample = [this](const Row& row) -> SiteSample& {
       return sites_.at(std::stoul(row[0]) - 1).sample;
     };
     for (Site& site : sites_) site.sample.waiter_count = 0;
     for (const Row& row : timeout_rows) get_sample(row).timeouts_ms.clear();
     for (const Row& row : timeout_rows) get_sample(row).timeouts_ms.push_back(std::stod(row[1]));
-    for (const Row& row : waiter_rows) {
+    for (const Row& row : response.results[1].rows) {
       get_sample(row).waiter_count = std::stod(row[1]) / scenario_.scale;
+    }
+    for (const Row& row : response.results[2].rows) {
+      Site& site = sites_.at(std::stoul(row[0]) - 1);
+      const double abort_count = std::stod(row[1]);
+      // A new leader counts from 0.
+      const double earlier_count = std::exchange(site.reported_abort_count, abort_count);
+      site.sample.abort_count += std::max(abort_count - earlier_count, 0.0) / scenario_.scale;
+      site.sample.retrying_count = std::stod(row[2]) / scenario_.scale;
+      site.sample.oldest_retrying_s = site.sample.retrying_count > 0 ? std::stod(row[3]) / 1000 : 0;
     }
   }
 
   void take_samples() {
     std::vector<SiteSample>& samples = result_.samples.emplace_back();
     for (Site& site : sites_) {
-      SiteSample& sample = samples.emplace_back(site.sample);
+      samples.push_back(site.sample);
       site.sample.commit_count = site.sample.abort_count = 0;
-      for (const Client& client : site.clients) {
-        if (client.retry_count == 0) continue;
-        sample.retrying_count += 1 / scenario_.scale;
-        sample.oldest_retrying_s =
-            std::max(sample.oldest_retrying_s,
-                     to_milliseconds(context_.get_time() - client.first_attempt_time) / 1000);
-      }
     }
   }
 
@@ -380,6 +378,14 @@ double SimulationResult::get_commit_rate(int begin_s, int end_s,
     }
   }
   return commit_count / (end_s - begin_s);
+}
+
+double SimulationResult::get_abort_rate(int begin_s, int end_s) const {
+  double abort_count = 0;
+  for (int second = begin_s; second < end_s; ++second) {
+    for (const SiteSample& sample : samples[second]) abort_count += sample.abort_count;
+  }
+  return abort_count / (end_s - begin_s);
 }
 
 double SimulationResult::get_latency_ms(double quantile) const {

@@ -65,8 +65,7 @@ void expect_recovery_from_storm(const std::string& options, double min_rate_rati
       simulate(settings + " mode=off retry_backoff=0 seconds=14 warmup=4");
   const SimulationResult tuned = simulate(settings + " seconds=120 warmup=90");
   EXPECT_GT(tuned.get_commit_rate(90, 120), min_rate_ratio * storm.get_commit_rate(4, 14));
-  EXPECT_LT(tuned.abort_counts.at("40P01") / 30,
-            max_abort_ratio * storm.abort_counts.at("40P01") / 10);
+  EXPECT_LT(tuned.get_abort_rate(90, 120), max_abort_ratio * storm.get_abort_rate(4, 14));
 }
 
 // With priority the storm keeps over 90% of the best table's commits, so there is little to regain.
