@@ -267,7 +267,10 @@ void ReplicaThread::run_in_background(txn::WorkKind kind, std::function<void()> 
   get_pool(kind).add_task([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
     work();
     // What `work` captured is destroyed on the replica thread too.
-    loop_.post([work = std::move(work), on_done = std::move(on_done)] { on_done(); });
+    const net::Urgency urgency = on_done ? net::Urgency::immediate : net::Urgency::next_turn;
+    loop_.post_with(urgency, [work = std::move(work), on_done = std::move(on_done)] {
+      if (on_done) on_done();
+    });
   });
 }
 

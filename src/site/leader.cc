@@ -38,6 +38,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
           .run_in_background =
               [this](txn::WorkKind kind, std::function<void()> work,
                      std::function<void()> on_done) {
+                if (!on_done)
+                  return resources_.environment.run_in_background(kind, std::move(work), nullptr);
                 resources_.environment.run_in_background(
                     kind, std::move(work),
                     lifetime_.bind_callback([this, on_done = std::move(on_done)] {

@@ -110,7 +110,7 @@ struct Node final : site::ReplicaEnvironment {
     });
     for (auto& [work, on_done] : std::exchange(background_tasks, {})) {
       measure_work(background_cost, work);
-      loop.schedule_task(0us, std::move(on_done));
+      if (on_done) loop.schedule_task(0us, std::move(on_done));
     }
   }
 

@@ -259,7 +259,7 @@ void Process::run_in_background(txn::WorkKind /*kind*/, std::function<void()> wo
   const Duration max_delay = is_slow ? 300ms : 2ms;
   const Duration delay = context_.draw_duration(10us, max_delay);
   schedule_task(delay, std::move(work));
-  schedule_task(delay + context_.draw_duration(10us, max_delay), std::move(on_done));
+  if (on_done) schedule_task(delay + context_.draw_duration(10us, max_delay), std::move(on_done));
 }
 
 void Process::log_event(std::string_view message) {

@@ -1,5 +1,6 @@
 #include "storage/rows/database.h"
 
+#include <absl/container/fixed_array.h>
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
@@ -417,6 +418,32 @@ void Database::hide_from_snapshots(const kv::KeyRange& range) {
     const std::lock_guard lock(snapshot->mutex_);
     snapshot->empty_ranges_.push_back(range);
   }
+}
+
+std::size_t Database::read_rows(std::span<const std::string_view> keys,
+                                std::span<std::optional<std::string>> rows) const {
+  constexpr std::size_t max_key_count = 32;  // RocksDB's own batch.
+  const std::size_t count = std::min(keys.size(), max_key_count);
+  rocksdb::SetPerfLevel(rocksdb::kDisable);
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  options.value_size_soft_limit = std::uint64_t{1} << 20;
+  const absl::FixedArray<rocksdb::Slice, max_key_count> slices(keys.begin(), keys.begin() + count);
+  absl::FixedArray<rocksdb::PinnableSlice, max_key_count> values(count);
+  absl::FixedArray<rocksdb::Status, max_key_count> statuses(count);
+  if (count > 1) {
+    rocksdb_->MultiGet(options, rocksdb_->DefaultColumnFamily(), count, slices.data(),
+                       values.data(), statuses.data());
+  }
+  std::size_t index = 0;
+  for (; count > 1 && index < count && !statuses[index].IsAborted(); ++index) {
+    const rocksdb::Status& status = statuses[index];
+    if (!status.ok() && !status.IsNotFound()) stop_process(convert_status(status, path_));
+    rows[index] = status.ok() ? std::optional(values[index].ToString()) : std::nullopt;
+  }
+  if (index > 0) return index;
+  if (!read_row(keys.front(), rows.front().emplace())) rows.front().reset();
+  return 1;
 }
 
 bool Database::read_row(std::string_view key, std::string& row,

@@ -6,7 +6,9 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
+#include <span>
 #include <stop_token>
 #include <string>
 #include <string_view>
@@ -77,6 +79,10 @@ class Database {
   // These read the current rows if `snapshot` is null.
   bool read_row(std::string_view key, std::string& row,
                 const DatabaseSnapshot* snapshot = nullptr) const;
+  // Sets the element of `rows` for each of the leading `keys`, and returns their number. It stops
+  // after a few megabytes. That is cheaper than read_row() for each.
+  std::size_t read_rows(std::span<const std::string_view> keys,
+                        std::span<std::optional<std::string>> rows) const;
   // Visits `range` as it is after the writes of `runs`.
   // Adds the tombstones before the first row to `tombstone_count`, before it visits that row.
   void scan_rows(const RunList& runs, const kv::KeyRange& range, kv::ScanOrder order,

@@ -92,7 +92,13 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
     for (const auto& layer : version->layers | std::views::drop(1)) layer->find_rows(misses);
   }
 
-  absl::InlinedVector<std::string, 1> stored_rows(misses.size());
+  absl::InlinedVector<std::string_view, 1> stored_keys;
+  for (const Lookup& miss : misses) {
+    if (!miss.is_resolved) stored_keys.push_back(miss.key.key);
+  }
+  absl::InlinedVector<std::optional<std::string>, 1> stored_rows(stored_keys.size());
+  std::size_t read_count = 0;     // Of `stored_keys`.
+  std::size_t visited_count = 0;  // Likewise.
   std::size_t miss_count = 0;
   std::size_t cached_count = 0;  // The first of `misses` become those to cache.
   for (const Lookup& lookup : lookups) {
@@ -101,12 +107,17 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
       continue;
     }
     Lookup miss = misses[miss_count++];
-    std::string& row = stored_rows[cached_count];
-    if (!miss.is_resolved && version->database->read_row(miss.key.key, row)) miss.row = row;
+    if (!miss.is_resolved) {
+      if (visited_count == read_count) {
+        read_count += version->database->read_rows(std::span(stored_keys).subspan(read_count),
+                                                   std::span(stored_rows).subspan(read_count));
+      }
+      miss.row = stored_rows[visited_count++];
+    }
     const bool is_cached = get_byte_count(miss) <= max_cached_row_bytes;
     if (is_cached) misses[cached_count++] = miss;
     if (!visitor(miss.key.key, miss.row)) break;
-    if (!is_cached) std::string().swap(row);
+    if (!is_cached && !miss.is_resolved) stored_rows[visited_count - 1].reset();
   }
   if (miss_count == 0) return;
   read_load_.record_read(start_time);

@@ -63,7 +63,7 @@ void RowPrefetcher::load_future_parts() {
     }
     load_rows(store, keys);
   };
-  context_.run_in_background(WorkKind::prefetch, load_parts, [] {});
+  context_.run_in_background(WorkKind::prefetch, load_parts, nullptr);
   future_parts_.clear();
 }
 
