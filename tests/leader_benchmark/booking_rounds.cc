@@ -130,22 +130,23 @@ std::string read_schema() {
   return schema;
 }
 
-std::string draw_booking(Random& random) {
+std::string draw_booking(Random& random, bool is_stamped) {
   const auto draw_id = [&](int row_count, int skew) {
     const auto rank =
         static_cast<std::uint64_t>(std::pow(random.draw_uniform(0, 1), skew) * (row_count - 1));
     return rank * 2654435761 % row_count + 1;
   };
   const std::uint64_t booking_id = 1 + (random.draw_bits() >> 2);
+  const std::string stamp = is_stamped ? fmt::format(", last_booking_id = {}", booking_id) : "";
   std::string sql =
-      fmt::format("UPDATE customers SET credit = credit - {} WHERE site = 1 AND id = {};",
-                  100 + random.draw_below(5000), draw_id(customer_count, 4));
+      fmt::format("UPDATE customers SET credit = credit - {}{} WHERE site = 1 AND id = {};",
+                  100 + random.draw_below(5000), stamp, draw_id(customer_count, 4));
   for (std::uint64_t leg_count = 2 + random.draw_below(3); leg_count > 0; --leg_count) {
     sql += fmt::format(
-        "UPDATE slots SET available = available - 1 WHERE site = 1 AND id = {};"
+        "UPDATE slots SET available = available - 1{} WHERE site = 1 AND id = {};"
         "UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = {} "
         "WHERE site = 1 AND id = {} AND last_booking_id IS DISTINCT FROM 0;",
-        draw_id(slot_count, 4), booking_id, draw_id(wagon_count, 1));
+        stamp, draw_id(slot_count, 4), booking_id, draw_id(wagon_count, 1));
   }
   return sql + fmt::format(
                    "INSERT INTO bookings (site, id, customer_site, customer_id, leg_count, price) "
@@ -155,7 +156,7 @@ std::string draw_booking(Random& random) {
 
 }  // namespace
 
-BookingRounds plan_booking_rounds(SiteId site_count, int booking_count) {
+BookingRounds plan_booking_rounds(SiteId site_count, int booking_count, bool is_stamped) {
   RoundRecorder recorder;
   BookingRounds rounds;
   const auto add_setup = [&](const std::string& sql) {
@@ -181,7 +182,7 @@ BookingRounds plan_booking_rounds(SiteId site_count, int booking_count) {
   };
   for (int index = 0; index < booking_count; ++index) {
     rounds.bookings.push_back(
-        encode_request(recorder.record_rounds(draw_booking(random)), choose_site));
+        encode_request(recorder.record_rounds(draw_booking(random, is_stamped)), choose_site));
   }
   return rounds;
 }

@@ -260,10 +260,16 @@ void print_samples(std::string_view name, std::vector<Cost>& samples) {
 }  // namespace
 }  // namespace interlock::benchmark
 
-int main() {
+int main(int argument_count, char** arguments) {
   using namespace interlock::benchmark;
+  const std::string_view workload = argument_count > 1 ? arguments[1] : "booking";
+  if (workload != "booking" && workload != "stamped") {
+    fmt::print(stderr, "usage: leader_benchmark [booking | stamped]\n");
+    return 2;
+  }
   const BookingRounds rounds =
-      plan_booking_rounds(site_count, warmup_booking_count + sample_count * sample_booking_count);
+      plan_booking_rounds(site_count, warmup_booking_count + sample_count * sample_booking_count,
+                          workload == "stamped");
   const auto site = std::make_unique<ReflectedSite>();
   for (const std::string& request : rounds.setup) {
     site->send_requests({&request, 1}, 1);
