@@ -88,7 +88,7 @@ void parse_reservation(std::string_view encoding, ReservationView& reservation) 
 }
 
 // Handles a field that most operations lack.
-void parse_option(const WireField& field, OperationView& operation) {
+[[gnu::noinline]] void parse_option(const WireField& field, OperationView& operation) {
   using proto::Operation;
   const bool is_true = field.value != 0;
   switch (field.tag) {
@@ -196,7 +196,7 @@ OperationView::OperationView(const proto::Operation& operation)
   if (operation.has_second_row_error()) second_row_error = {&operation.second_row_error()};
 }
 
-void parse_operation(std::string_view encoding, OperationView& operation) {
+[[gnu::flatten]] void parse_operation(std::string_view encoding, OperationView& operation) {
   using proto::Operation;
   while (!encoding.empty()) {
     switch (const WireField field = consume_wire_field(encoding); field.tag) {

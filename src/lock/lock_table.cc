@@ -23,7 +23,8 @@ constexpr std::size_t max_searched_edge_count = 512;
 
 struct Transaction {
   Priority priority = no_priority;
-  EntryList held_entries;  // In order of first acquisition.
+  EntryList held_entries;           // In order of first acquisition.
+  bool may_assign_blindly = false;  // If false, each lock reads every column that it may assign.
   LockEntry* waiting_entry = nullptr;
   std::list<Waiter>::iterator waiter;                    // Valid with waiting_entry.
   std::unique_ptr<kv::Reservation> waiting_reservation;  // What waiter->reservation points to.
@@ -87,7 +88,7 @@ class LockTable::Implementation {
     LockEntry& entry = index_.find_or_create_entry(key, end_key);
     add_holder(entry, request, find_or_create_transaction(request.transaction));
     if (!request.reservation) return;
-    if (!entry.escrow) entry.escrow = std::make_unique<Escrow>();
+    if (!entry.escrow) entry.escrow = std::make_unique_for_overwrite<Escrow>();
     entry.escrow->restore_deltas(request.transaction, request.reservation->deltas);
   }
 
@@ -147,6 +148,7 @@ class LockTable::Implementation {
     CHECK(!transaction->waiting_entry);
     EntryList changed_entries;
     EntryList kept_entries;
+    transaction->may_assign_blindly = true;
     for (LockEntry* entry : transaction->held_entries) {
       if (Holder holder = entry->holders.get_holder(id);
           !holder.is_logged && !holder.mode.covers(LockMode::for_update)) {
@@ -315,7 +317,7 @@ class LockTable::Implementation {
   }
 
   LockStatus try_reserve(LockEntry& entry, const Waiter& request, Transaction& transaction) {
-    if (!entry.escrow) entry.escrow = std::make_unique<Escrow>();
+    if (!entry.escrow) entry.escrow = std::make_unique_for_overwrite<Escrow>();
     const LockStatus status = entry.escrow->add_reservation(request.transaction, entry.get_key(),
                                                             *request.reservation, read_counter_);
     if (status == LockStatus::granted) add_holder(entry, request, transaction);
@@ -329,8 +331,9 @@ class LockTable::Implementation {
       transaction.held_entries.push_back(&entry);
       ++total_lock_count_;
     }
-    entry.holders.exchange_holder(request.transaction,
-                                  {held.mode | request.mode, held.is_logged || request.is_logged});
+    const LockMode mode = held.mode | request.mode;
+    transaction.may_assign_blindly |= !mode.reads.contains(mode.assigns);
+    entry.holders.exchange_holder(request.transaction, {mode, held.is_logged || request.is_logged});
   }
 
   static void remove_holder(LockEntry& entry, TransactionId id) {
@@ -484,7 +487,7 @@ kv::ColumnMask LockTable::get_columns_assigned_by_others(TransactionId transacti
 bool LockTable::visit_concurrent_assigners(TransactionId id,
                                            absl::FunctionRef<bool(TransactionId)> visitor) const {
   const Transaction* transaction = implementation_->find_transaction(id);
-  if (!transaction) return false;
+  if (!transaction || !transaction->may_assign_blindly) return false;
   bool has_blind_assignment = false;
   for (LockEntry* entry : transaction->held_entries) {
     const LockMode held = entry->holders.get_holder(id).mode;

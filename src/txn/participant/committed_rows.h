@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/inline_string.h"
 #include "kv/row_store.h"
@@ -23,6 +24,8 @@ class CommittedRows {
   explicit CommittedRows(const kv::RowReader& store) : store_(store) {}
 
   bool read_row(std::string_view key, std::string& row) const;
+  // For a small row that most operations read. An absent row equals the empty `value`.
+  bool has_value(std::string_view key, std::string_view value) const;
 
   // `batch` erases no range, and its updates are ignored. `record_number` never decreases.
   void add_writes(std::string_view batch, std::uint64_t record_number);
@@ -67,7 +70,13 @@ class CommittedRows {
     bool operator()(const Slot& left, const Slot& right) const { return left.write == right.write; }
   };
 
+  struct CheckedRow {
+    InlineKey key;
+    std::string value;
+  };
+
   const kv::RowReader& store_;
+  mutable std::vector<CheckedRow> checked_rows_;  // By has_value(), since they last changed.
   absl::flat_hash_set<Slot, SlotHash, SlotEqual> last_writes_;
   // In the order of their records.
   boost::container::deque<UnappliedWrite, void,

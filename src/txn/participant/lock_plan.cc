@@ -1,7 +1,6 @@
 #include "txn/participant/lock_plan.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace interlock::txn {
@@ -32,18 +31,23 @@ void add_owned_steps(Branch& branch, std::vector<proto::Lock> locks) {
 
 // Sorts the steps, and merges those for one key so that the round never upgrades its own lock.
 void order_steps(RoundProgress& round) {
-  const auto get_target = [](const LockStep& step) {
-    return std::tuple(!step.request.is_logged, step.request.key, step.request.end_key);
+  const auto compare_targets = [](const lock::LockRequest& left, const lock::LockRequest& right) {
+    if (left.is_logged != right.is_logged) return left.is_logged ? -1 : 1;
+    const int order = left.key.compare(right.key);
+    return order != 0 ? order : left.end_key.compare(right.end_key);
   };
   auto& steps = round.steps;
-  std::ranges::sort(steps, {}, [&](const LockStep& step) {
-    return std::tuple(get_target(step), step.reservation != nullptr, step.operation_index);
+  std::ranges::sort(steps, [&](const LockStep& left, const LockStep& right) {
+    const int order = compare_targets(left.request, right.request);
+    return order != 0 ? order < 0
+                      : std::pair(left.reservation != nullptr, left.operation_index) <
+                            std::pair(right.reservation != nullptr, right.operation_index);
   });
   std::size_t kept_count = 0;
   for (std::size_t first = 0, end = 0; first < steps.size(); first = end) {
     LockStep merged = steps[first];
-    for (end = first + 1; end < steps.size() && get_target(steps[end]) == get_target(merged);
-         ++end) {
+    for (end = first + 1;
+         end < steps.size() && compare_targets(steps[end].request, merged.request) == 0; ++end) {
       merged.request.mode |= steps[end].request.mode;
       merged.is_exclusive_if_absent |= steps[end].is_exclusive_if_absent;
     }
@@ -70,14 +74,20 @@ void plan_declared_locks(Branch& branch) {
   std::size_t lock_count = branch.workspace->locks.size();
   for (const kv::OperationView& operation : operations) lock_count += operation.locks.size();
 
-  round.steps.reserve(2 * operations.size());
+  round.steps.reserve(operations.size());
   std::size_t reservation_count = branch.workspace->reservation_count;
   std::vector<proto::Lock> escalated_locks;
+  constexpr std::size_t max_planned_key_count = 8;
+  absl::InlinedVector<std::string_view, max_planned_key_count> planned_version_keys;
   for (int index = 0; index < std::ssize(operations); ++index) {
     const kv::OperationView& operation = operations[index];
     for (const kv::VersionCheckView& check : operation.version_checks) {
       if (std::count(branch.version_keys.begin(), branch.version_keys.end(), check.key) != 0)
         continue;
+      // Most parts use a few tables. order_steps() merges any further repetitions.
+      if (std::ranges::count(planned_version_keys, check.key) != 0) continue;
+      if (planned_version_keys.size() < max_planned_key_count)
+        planned_version_keys.push_back(check.key);
       round.steps.push_back({{check.key, {}, LockMode::shared, true}, index});
     }
     if (operation.reservation && reservation_count++ < max_reservation_count) {

@@ -165,10 +165,10 @@ void Participant::receive_execute(proto::Execute request) {
       send_abort_reply(id, round_number, make_recovering_site_error(context_.site, recovery));
       return;
     }
-    branch = (branches_[id] = std::make_unique<Branch>()).get();
+    branch = (branches_[id] = std::make_unique_for_overwrite<Branch>()).get();
     branch->id = id;
     branch->serial = request.serial();
-    branch->workspace = std::make_shared<Workspace>();
+    branch->workspace = std::make_shared_for_overwrite<Workspace>();
     branch->workspace->arrival_time = context_.get_leader_time();
   } else if (branch->state != State::idle || round_number != branch->round_number + 1) {
     return;  // A duplicate.

@@ -120,7 +120,7 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.rank = std::min(branch.rank, decode_rank(request.rank()));
   if (has_priority(branch.rank))
     lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
-  branch.round = std::make_unique<RoundProgress>();
+  branch.round = std::make_unique_for_overwrite<RoundProgress>();  // Zeroes no inline buffer.
   branch.round->deadline = context_.now + Duration(request.remaining_us());
   branch.round->is_part_predicted = request.has_predicted_locks();
   if (branch.start_time == TimePoint{}) branch.start_time = context_.now;
@@ -621,14 +621,12 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
 
 std::optional<Error> RoundExecutor::find_version_error(const Branch& branch,
                                                        const kv::OperationView& operation) const {
-  std::string version;
-  for (const kv::VersionCheckView& check : operation.version_checks) {
-    if (const auto* written = branch.workspace->find_written_row(check.key, operation)) {
-      version = written->value_or("");
-    } else if (!rows_.read_row(check.key, version)) {
-      version.clear();
+  for (const auto& [key, expected_value] : operation.version_checks) {
+    const auto* written = branch.workspace->find_written_row(key, operation);
+    if (written != nullptr ? written->value_or("") != expected_value
+                           : !rows_.has_value(key, expected_value)) {
+      return make_changed_table_error();
     }
-    if (version != check.expected_value) return make_changed_table_error();
   }
   return std::nullopt;
 }

@@ -19,8 +19,11 @@ void WriteBuffer::erase_update(std::string_view key) {
 
 void WriteBuffer::add_update(std::string_view key, std::string update) {
   byte_count_ += key.size() + update.size();
-  std::string& merged = updates_[InlineKey(key)];
-  merged = merged.empty() ? std::move(update) : kv::merge_updates(merged, update);
+  if (const auto next = updates_.lower_bound(key); next != updates_.end() && next->first == key) {
+    next->second = kv::merge_updates(next->second, update);
+  } else {
+    updates_.emplace_hint(next, InlineKey(key), std::move(update));
+  }
 }
 
 WriteBuffer::KeyState WriteBuffer::copy_state(std::string_view key) const {
