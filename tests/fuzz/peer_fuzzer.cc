@@ -1,4 +1,4 @@
-// The decoders of a peer connection: preamble, frames, messages and write batches.
+// The decoders of a peer connection: preamble, frames, messages, parts and write batches.
 
 #include <algorithm>
 #include <cstdint>
@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "kv/operation_view.h"
 #include "kv/write_batch.h"
 #include "net/framing.h"
 #include "net/preamble.h"
@@ -44,6 +45,33 @@ void check_write_batch(std::string_view batch) {
   }
 }
 
+void check_equality(const kv::OperationView& parsed, const kv::OperationView& expected) {
+  CHECK(parsed.program == expected.program && parsed.arguments == expected.arguments);
+  CHECK(parsed.version_checks.size() == expected.version_checks.size());
+  CHECK(parsed.reservation.has_value() == expected.reservation.has_value());
+  CHECK(std::ranges::equal(parsed.locks, expected.locks, [](const auto& left, const auto& right) {
+    return left.key == right.key && left.end_key == right.end_key && left.access == right.access;
+  }));
+}
+
+// Any bytes are safe to parse in place, and the library's encoding gives the library's values.
+void check_part(const std::string& encoding) {
+  kv::PartView view;
+  if (kv::parse_part(encoding, view)) {
+    for (const kv::OperationView& operation : view.operations) {
+      CHECK(std::string(operation.program).size() < encoding.size());
+      if (operation.no_row_error) operation.no_row_error->decode_error();
+    }
+  }
+  proto::Part part;
+  if (!part.ParseFromString(encoding)) return;
+  const std::string canonical = part.SerializeAsString();
+  if (!kv::parse_part(canonical, view)) return;  // It has an unknown field that is a group.
+  CHECK(std::ssize(view.operations) == part.operations_size());
+  for (int index = 0; index < part.operations_size(); ++index)
+    check_equality(view.operations[index], part.operations(index));
+}
+
 void check_input(std::string_view bytes) {
   if (bytes.empty()) return;
   check_preamble(bytes);
@@ -53,6 +81,7 @@ void check_input(std::string_view bytes) {
   for (const std::string& payload : payloads.value_or(std::vector{std::string(bytes)})) {
     net::decode_acknowledgement(payload);
     proto::PeerMessage().ParseFromString(payload);
+    check_part(payload);
     check_write_batch(payload);
   }
 }

@@ -67,7 +67,8 @@ def build_startup_seeds():
 SEEDS = {
     "value": [b"2027-01-08 04:05:06.7+01", b"1 day 02:30", b"-12.50e3"],
     "log": [b"\1"],
-    "peer": [b"ILCK\1\0\0\1\0\1\0\2\0\1", b"\0\0\0\4\x0a\2\x08\1\0\0\0\5\1\1k\1v"],
+    "peer": [b"ILCK\1\0\0\1\0\1\0\2\0\1", b"\0\0\0\4\x0a\2\x08\1\0\0\0\5\1\1k\1v",
+             b"\x12\x1b\x0a\3\x0a\1v\x12\5\x0a\1k\x18\1\x1a\1p\x22\1a\x2a\7\x0a\1k\x12\2\x10\1"],
     "startup": build_startup_seeds(),
     "wire": build_wire_seeds(),
 }
