@@ -1,6 +1,24 @@
 # The format of flat records
 
-**State: decided, not built.** It becomes part of cluster version 5, and moves to `docs/formats.md` with its code. Sizes are counted from the layout, not measured.
+**State: replaced before it was built.** The first section says what was built instead. The rest is the earlier design, whose sizes are counted from the layout.
+
+## What was built
+
+**A record is the Protocol Buffers encoding of `Operation`, read and written in place.** The cost was in the generated classes, not in the encoding. Fields may come in any order, so a gateway copies a statement's
+static fields and appends the rest (`kv/operation.h`), and a site parses them into views (`kv/operation_view.h`). Replies are appended as bytes too. The coordinator had never parsed parts.
+
+| | The earlier design | Built |
+|---|---|---|
+| A node of cluster version 4 | One conversion in each direction | Reads and writes the same bytes |
+| Operations | Two kinds, with the second still a message | One |
+| Programs | Sent once, by SHA-256, with a retry for an unknown one | In each operation |
+| Bytes between sites, for a booking of `leader_benchmark` | Not measured | 1,045, of all messages and without TLS |
+
+Wrong guess: the profile's 2,900 peer bytes a booking seemed to be mostly programs. Most are Raft's. Ids could save only a part of the 1,045, and encoding and parsing all messages is about 7% of the leader in that benchmark.
+So ids were not built. They would cost the coordinator a copy of each part, and the protocol a new failure.
+
+A record that carries its own write was not built either: running the programs is about 6% of a real leader's thread, and a counter's update already runs none.
+[The replica thread](replica_thread.md#a-flatter-participant) has the measurements.
 
 ## Problem
 

@@ -34,6 +34,52 @@ On three machines that led in both of the middle runs, the `wan` thread took the
 Wrong guess: the thread ran 85% of the time, so it seemed to lose its processor to the workers that it woke. Neither `SCHED_BATCH` for
 all others nor a core of its own changed that by more than 3 points.
 
+## A flatter participant
+
+Target: 90 us a booking on the leader's thread, with 12,000 bookings/s on one 32-core machine. **It is missed by a factor of three.**
+
+`tests/leader_benchmark` runs a leader and a follower in virtual time, with real row stores and encoded messages. The machine had a load average near 100, and one binary took from 78 to 148 us.
+So the binaries of a comparison ran at the same time on one core. Each figure is the median of 7 samples of one such run. Two runs on separate cores had put the first change at 2% and 7%.
+
+| Change, each on top of the last | Leader, us | Its workers, us | Leader's allocations |
+|---|---|---|---|
+| Before | 125 | 42 | 270 |
+| Parts are read in place, and small results are encoded at once | 125 | 38 | 234 |
+| `IdMap` for branches, transactions, holders and reservations | 126 | 37 | 229 |
+| Keys, held locks, updates and unapplied rows are inline | 117 | 36 | 185 |
+| A turn's parts, and a message's decisions, prefetch their rows and locks together. Workers read a deferred home part's rows | 107 | 38 | 180 |
+| Second run: `MultiGet` for uncached rows. Ticks and the gateway's encoding came in between, and explain the leader's part | 104 to 99 | 35 to 32 | 172 |
+| Third run: checked table versions are remembered; no zeroing of inline buffers; a vote skips the search for assigners; a cheaper sort. Within the noise, and not timed apart | 84 to 83 | 25 to 24 | 173 |
+
+The follower went from 15.5 to 13.7 us, from prefetching the keys that a batch overwrites. It has 22 allocations.
+
+Real processes on an idle 32-core EPYC machine: `booking`, 8 sites of 3 nodes, 4 million rows a site, 12,000/s offered, three alternations. Both versions have the first row above.
+
+| us a booking | Before | After |
+|---|---|---|
+| Leaders' replica threads | 338, 318, 304 | 272, 285, 269 |
+| Of that, in the kernel | 102, 73, 71 | 61, 65, 63 |
+| Their workers | 2, 2, 2 | 31, 32, 30 |
+| Gateways, which did not change | 201, 188, 182 | 193, 201, 191 |
+| Followers' replica threads | 81, 77, 75 | 77, 80, 76 |
+| All threads | 708, 667, 642 | 657, 684, 647 |
+| p99, ms | 307, 300, 294 | 308, 320, 324 |
+
+So the thread gained 14%, but two thirds of that only moved to the workers, and the total is within the noise.
+
+**What is left** is flat. A real leader with a `wan` thread, at 1,300 bookings/s, had: the kernel 18%, RocksDB 10% (the remote parts' rows), applying entries 10%, running operations 9%, taking locks 7%, receiving and
+planning parts 7%, decisions and home commits 9% with their prefetches. No function has 3%. The same code takes two to three times as long in a real node as in the benchmark. The likely cause is that it
+runs only a few times after each wake-up, with cold caches; there were no hardware counters to confirm that. Of the 173 allocations, about 110 are messages and records.
+
+| Tried or considered | Result |
+|---|---|
+| The executable's code on huge pages, at two of four sites of one cluster, and then at the other two | No gain: 323 and 326 us against 322 and 322; 274 and 258 against 252 and 262. It was not checked that the kernel granted the pages |
+| The row inside its lock entry, so that one probe finds both | Not built. With prefetching, all probes of the row cache are about 3% of the thread. Large commits and home commits reach the store without passing the lock table, so each would have to invalidate entries |
+| Workers read every uncached row | Not built. A remote part would miss its tick's entry and vote 4 ms later, or each tick would need another wake-up. A home part has half a round trip to spare |
+| Entries applied in place | Not built. Parsing is 1% of a leader and 7% of a follower, and a prepare's writes must be copied anyway |
+
+Wrong guesses: removing a third of the allocations was expected to give far more than 7%, and `IdMap` something by itself. It only pays as the first step of a prefetch.
+
 ## Statement by statement
 
 With speculation on the gateways, the replica thread is 46% busy at 1,400 bookings/s a site, against 81% before. The limit is now the four

@@ -109,6 +109,50 @@ TEST_F(RowStoreTest, ScansOfQueuesSeeRowsPutAmongTombstones) {
   }
 }
 
+// A batch has absent, repeated and unordered keys, and more bytes than RocksDB returns at once.
+TEST_F(RowStoreTest, ReadsBatchesOfUncachedRows) {
+  constexpr std::uint64_t key_count = 200;
+  const auto make_batch_key = [](std::uint64_t number) {
+    return fmt::format("batch---{:03}", number);
+  };
+  const auto make_row = [](std::uint64_t number) -> std::optional<std::string> {
+    if (number % 7 == 0) return std::nullopt;
+    return std::string(number % 10 == 1 ? 700'000 : number, 'r') + std::to_string(number);
+  };
+  auto store = open_store();
+  std::string batch;
+  for (std::uint64_t number = 0; number < key_count; ++number) {
+    if (const auto row = make_row(number))
+      kv::append_write(batch, {kv::WriteKind::put, make_batch_key(number), *row});
+  }
+  store->apply_writes(std::move(batch));
+  save_checkpoint(*store, 1);
+  store.reset();
+  store = open_store();
+
+  Random random(1);
+  for (int trial = 0; trial < 10; ++trial) {
+    std::vector<std::uint64_t> numbers;
+    std::vector<std::string> keys;
+    while (keys.size() < 50)
+      keys.push_back(make_batch_key(numbers.emplace_back(random.draw_below(key_count))));
+    const std::vector<std::string_view> views(keys.begin(), keys.end());
+    std::array<bool, 50> is_cached{};
+    store->prefetch_rows(views, is_cached);
+    EXPECT_TRUE(trial > 0 || std::ranges::count(is_cached, true) == 0);
+    std::size_t index = 0;
+    store->read_rows(views, [&](std::string_view key, std::optional<std::string_view> row) {
+      EXPECT_EQ(key, keys[index]);
+      EXPECT_TRUE(row == make_row(numbers[index])) << key;
+      return ++index < keys.size();
+    });
+    ASSERT_EQ(index, keys.size());
+    store->prefetch_rows(views, is_cached);
+    for (index = 0; index < keys.size(); ++index)
+      EXPECT_EQ(is_cached.at(index), make_row(numbers[index]).value_or("").size() < 1000);
+  }
+}
+
 TEST_F(RowStoreTest, DeletedRowsGiveBackTheirDiskSpace) {
   constexpr std::uint64_t row_count = 2000;
   Random random(1);
