@@ -14,7 +14,7 @@ static fields and appends the rest (`kv/operation.h`), and a site parses them in
 | Programs | Sent once, by SHA-256, with a retry for an unknown one | In each operation |
 | Bytes between sites, for a booking of `leader_benchmark` | Not measured | 1,045, of all messages and without TLS |
 
-Wrong guess: the profile's 2,900 peer bytes a booking seemed to be mostly programs. Most are Raft's. Ids could save only a part of the 1,045, and encoding and parsing all messages is about 7% of the leader in that benchmark.
+Wrong guess: the profile's 2,900 peer bytes a booking seemed to be mostly programs. Most are presumably Raft's. Ids could save only a part of the 1,045, and encoding and parsing all messages is about 9% of the leader in that benchmark.
 So ids were not built. They would cost the coordinator a copy of each part, and the protocol a new failure.
 
 A record that carries its own write was not built either: running the programs is about 6% of a real leader's thread, and a counter's update already runs none.

@@ -38,7 +38,7 @@ all others nor a core of its own changed that by more than 3 points.
 
 Target: 90 us a booking on the leader's thread, with 12,000 bookings/s on one 32-core machine. **It is missed by a factor of three.**
 
-`tests/leader_benchmark` runs a leader and a follower in virtual time, with real row stores and encoded messages. The machine had a load average near 100, and one binary took from 78 to 148 us.
+`tests/leader_benchmark` runs a leader and a follower in virtual time, with real row stores and encoded messages. The machine had a load average near 100, and one binary took from 82 to 143 us.
 So the binaries of a comparison ran at the same time on one core. Each figure is the median of 7 samples of one such run. Two runs on separate cores had put the first change at 2% and 7%.
 
 | Change, each on top of the last | Leader, us | Its workers, us | Leader's allocations |

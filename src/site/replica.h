@@ -87,7 +87,7 @@ class ReplicaEnvironment {
   virtual LinkCounters read_link_counters(NodeAddress destination) = 0;
   // Queues `reply` for the gateway of this node that reply.gateway_index() names.
   virtual void send_gateway_reply(proto::GatewayReply reply) = 0;
-  // Runs `work` on a worker thread, then `on_done` on the replica thread.
+  // Runs `work` on a worker thread, then `on_done`, unless it is null, on the replica thread.
   virtual void run_in_background(txn::WorkKind kind, std::function<void()> work,
                                  std::function<void()> on_done) = 0;
   // Reports each topology that is newer than ReplicaOptions::topology. Any of its nodes may be a

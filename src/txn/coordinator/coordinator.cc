@@ -443,7 +443,7 @@ void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_
       find_next_multiple(context_.now + longest_round_trip / divisor, context_.tick_interval);
   home->is_reply_pending = true;
   if (home->part_index >= 0)
-    home_participant_.load_rows(transaction.request.parts(home->part_index).part());
+    home_participant_.load_rows(transaction.request.parts(home->part_index).part(), start_time);
   deferred_home_parts_.emplace(start_time, transaction.id);
 }
 

@@ -34,8 +34,8 @@ class Participant final : private RoundExecutor::Listener {
   // Loads what the decisions of `message` will need; see base/prefetch.h.
   void prefetch_decisions(const proto::SiteMessage& message) const;
   // As RowPrefetcher::add_future_part().
-  void load_rows(std::string_view encoded_part) {
-    rounds_.get_prefetcher().add_future_part(encoded_part);
+  void load_rows(std::string_view encoded_part, TimePoint start_time) {
+    rounds_.get_prefetcher().add_future_part(encoded_part, start_time);
   }
 
   // Call for each message, before its bodies.

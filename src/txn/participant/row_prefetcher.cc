@@ -17,8 +17,6 @@ constexpr std::size_t max_job_part_count = 16;
 // A part with more operations or bytes runs on a worker thread anyway.
 constexpr std::size_t max_prefetched_operation_count = 128;
 constexpr std::size_t max_future_job_bytes = std::size_t{16} << 10;
-// Future parts wait this long to share the wake-up of a thread.
-constexpr Duration future_part_delay = 6ms;
 
 void append_point_keys(const kv::PartView& part, std::vector<std::string_view>& keys) {
   if (part.operations.size() > max_prefetched_operation_count) return;
@@ -46,9 +44,10 @@ RowPrefetcher::RowPrefetcher(LeaderContext& context, const BranchMap& branches,
       store_(store),
       on_prefetched_(std::move(on_prefetched)) {}
 
-void RowPrefetcher::add_future_part(std::string_view encoded_part) {
+void RowPrefetcher::add_future_part(std::string_view encoded_part, TimePoint start_time) {
   if (encoded_part.size() > max_future_job_bytes) return;
-  if (future_parts_.empty()) future_parts_deadline_ = context_.now + future_part_delay;
+  future_parts_deadline_ =
+      std::min(future_parts_deadline_, context_.now + (start_time - context_.now) / 2);
   kv::append_field(future_parts_, encoded_part);
   if (future_parts_.size() >= max_future_job_bytes) load_future_parts();
 }

@@ -23,8 +23,9 @@ class RowPrefetcher {
 
   // `on_prefetched` follows for the running part of `id`, at the earliest in run_pending_work().
   void add_part(TransactionId id) { queued_parts_.push_back({id}); }
-  // Caches the rows of an encoded proto::Part that will start several milliseconds later.
-  void add_future_part(std::string_view encoded_part);
+  // Caches the rows of an encoded proto::Part that will start at `start_time`. It waits for half of
+  // that time to share the wake-up of a thread.
+  void add_future_part(std::string_view encoded_part, TimePoint start_time);
 
   bool has_pending_work() const { return !queued_parts_.empty(); }
   void run_pending_work();
