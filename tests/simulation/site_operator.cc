@@ -26,7 +26,7 @@ SiteOperator::SiteOperator(Context& context, const Scenario& scenario, Cluster& 
       retires_founding_sites_(retires_founding_sites),
       cancel_probability_(draw_choice(context.random, {0.0, 0.0, 0.2})),
       client_(context, cluster, 1, "site operator") {
-  const double loss_probability = draw_choice(context.random, {0.0, 0.5});
+  const double loss_probability = draw_choice(context.random, {0.0, 0.5, 1.0});
   for (SiteId site = scenario.get_site_count() + 1; site <= max_site_count; ++site) {
     if (retires_founding_sites && context.random.draw_chance(loss_probability))
       expendable_sites_.insert(site);
@@ -103,7 +103,30 @@ Task<> SiteOperator::start_change() {
   co_await call_function("interlock_remove_site", std::move(arguments));
 }
 
+Task<> SiteOperator::lose_last_decision(SiteId site) {
+  Random& random = context_.random;
+  Node* leader = cluster_.find_leader(site);
+  if (leader == nullptr) co_return;
+  client_.disconnect();
+  co_await client_.connect_to_node(*leader);
+  std::vector<Statement> batch(1, {last_statements_[random.draw_below(last_statements_.size())]});
+  co_await client_.execute_batch(std::move(batch));
+  client_.disconnect();
+  const Duration duration = 2 * scenario_.max_round_trip + 100ms;
+  for (const SiteId other : cluster_.get_topology().get_sites()) {
+    if (other == site || random.draw_chance(0.5)) continue;
+    cluster_.record_fault(site, other, context_.get_time() + duration);
+    for (const Node* source : cluster_.get_site_nodes(site)) {
+      for (const Node* target : cluster_.get_site_nodes(other))
+        cluster_.get_network().add_fault({source->machine.address, target->machine.address},
+                                         {.loss_probability = 1}, 2 * duration);
+    }
+  }
+  co_await context_.sleep_for(duration);
+}
+
 Task<> SiteOperator::destroy_site(SiteId site) {
+  if (context_.random.draw_chance(0.7)) co_await lose_last_decision(site);
   context_.trace_event("FAULT site {} is destroyed", site);
   cluster_.record_fault(site, site, context_.get_time());
   for (Node* node : cluster_.get_site_nodes(site)) {

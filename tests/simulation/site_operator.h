@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "simulation/sql_client.h"
@@ -20,6 +21,10 @@ class SiteOperator {
 
   // Returns the sites that may be destroyed, even before they exist. They get no checked rows.
   SiteSet get_expendable_sites() const { return expendable_sites_; }
+  // A site's last transaction before its destruction is one of these, if it can commit.
+  void set_last_statements(std::vector<std::string> statements) {
+    last_statements_ = std::move(statements);
+  }
   // Connects `client` to a running node of one of `sites` that is active or draining.
   Task<> connect_client(SqlClient& client, SiteSet sites);
 
@@ -27,6 +32,8 @@ class SiteOperator {
   Task<> change_sites(TimePoint end_time);
   Task<> start_change();
   Task<> destroy_site(SiteId site);
+  // Commits a transaction at `site`, whose decision reaches only some of the other sites.
+  Task<> lose_last_decision(SiteId site);
   Task<> supervise_change(TimePoint end_time);
   // Calls `function` with the current epoch, and then `arguments`. Returns true if it succeeded.
   Task<bool> call_function(std::string_view function, std::string arguments);
@@ -39,6 +46,7 @@ class SiteOperator {
   const double cancel_probability_;
   SiteSet expendable_sites_;
   SqlClient client_;
+  std::vector<std::string> last_statements_;
   bool is_changing_sites_ = true;
 };
 

@@ -204,6 +204,35 @@ def test_history_has_no_anomaly_while_sites_change_and_leaders_fail(start_cluste
                 wait_for_commits(cluster, cluster.sites)
 
 
+def test_every_kind_of_key_and_reference_follows_the_rows(start_cluster):
+    cluster = start_cluster(2)
+    key = "site, ratio, time, bytes, kind, code"
+    columns = "site smallint, ratio float8, time timestamptz, bytes bytea, kind kind, code char(3)"
+    cluster.execute(f"""
+        CREATE SCHEMA "A b"; CREATE TYPE kind AS ENUM ('x');
+        CREATE TABLE "A b"."C d" ({columns}, PRIMARY KEY ({key})) {BY_SITE};
+        INSERT INTO "A b"."C d" SELECT 2, coalesce(nullif(n, 0) / 7.0, 'NaN'), clock_timestamp(),
+            '\\x00275c', 'x', 'a' FROM generate_series(0, 299) n;
+        CREATE TABLE keyless ({columns}, doubled int GENERATED ALWAYS AS (2 * site) STORED,
+            FOREIGN KEY ({key}) REFERENCES "A b"."C d") {BY_SITE};
+        INSERT INTO keyless TABLE "A b"."C d";
+        CREATE TABLE tree (site int, id int, parent_id int, PRIMARY KEY (site, id),
+            FOREIGN KEY (site, parent_id) REFERENCES tree ON UPDATE RESTRICT) {BY_SITE};
+        INSERT INTO tree SELECT 2, n, nullif(n / 2, 0) FROM generate_series(1, 300) n;
+        CREATE TABLE links (tree_site int, tree_id int,
+            FOREIGN KEY (tree_site, tree_id) REFERENCES tree ON UPDATE SET NULL);
+        INSERT INTO links VALUES (2, 5);
+        CREATE FUNCTION refuse_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END';
+        CREATE TRIGGER refusal BEFORE UPDATE ON tree FOR EACH ROW EXECUTE FUNCTION refuse_row();
+        CREATE SEQUENCE cycling MAXVALUE 100 CYCLE""", site=2)
+    cluster.execute("SELECT nextval('cycling')", site=2)
+    cluster.remove_site(2, "--move-to", 1)
+    for table in ('"A b"."C d"', "keyless", "tree"):
+        assert count_rows_by_site(cluster, table) == {1: 300}
+    assert cluster.execute("SELECT DISTINCT doubled FROM keyless") == [(2,)]
+    assert cluster.execute("SELECT *, nextval('cycling') > 1 FROM links") == [(1, 5, True)]
+
+
 def test_key_collision_at_the_target_reverses_the_removal(start_cluster):
     cluster = start_cluster(2)
     create_items(cluster)
