@@ -15,4 +15,14 @@ Under load its activation of a site timed out for 74 s, and a step in doubt stop
 | A key that collides at the target | Renumber; stop; cancel | Cancel, and report the error. The database cannot know which other columns and systems hold that number |
 | A site that is gone | Wait for its restore; remove it | Remove it on request. First every site refuses its messages; only then is the union of the known commits final, and decides its transactions |
 
+## Checks
+
+`check_history local --change-sites --sites 3 --seconds 150 --booking-clients 20 --rows-per-site 20000 --clients-per-node 2` found no anomaly in 7 additions and retirements under all 11 kinds of fault,
+with 12,191 committed transactions and 58,194 bookings. The slowest answer took 2.5 s. Its clients stay at the founding sites; those of the simulation also use the added ones.
+The anomaly that 344e2b7 saw once, and whose details it lost, did not appear. Its barrier is gone, so it cannot be explained from this code.
+
+Two planted defects were not caught in 150 seeds, and were deleted. Omitting the last check for an empty site changes nothing, because each batch waits for the locks of late writers.
+Aborting every transaction of a lost site rarely matters, because the participants ask each other long before the removal. Reading that path showed a race: a decision that a third site
+forwards could arrive after the listing of the commits. Such decisions are now dropped.
+
 Point-in-time restores across a change are refused: the replay would have to create and drop sites.

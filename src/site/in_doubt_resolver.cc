@@ -24,6 +24,14 @@ void InDoubtResolver::set_sites(SiteSet sites, SiteSet removed_sites) {
   if (unanswered_sites_ != 0 && (unanswered_sites_ &= other_sites_) == 0) propose_resolution();
 }
 
+bool InDoubtResolver::is_orphaned(TransactionId id) const {
+  const SiteId site = get_home_site(id);
+  const auto& positions = resources_.state.get_lineage().sites();
+  return removed_sites_.contains(site) ||
+         (std::cmp_less_equal(site.get_value(), positions.size()) &&
+          positions[static_cast<int>(site - 1)].leader_nonce() == lost_site_nonce);
+}
+
 std::vector<TransactionId> InDoubtResolver::list_orphaned_ids(SiteSet fenced_sites) const {
   const SiteSet sites = removed_sites_ | fenced_sites;
   std::vector<TransactionId> ids = resources_.state.list_prepared_ids();

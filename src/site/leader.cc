@@ -248,7 +248,9 @@ void Leader::receive_decision(SiteId source, const proto::Decision& decision) {
   const TransactionId id{decision.transaction_id()};
   if (!context_.is_valid_site(get_home_site(id))) return;
   // It may be a late copy of a lost commit, which this site has since reported not to know.
-  if (source != get_home_site(id) && participant_.precedes_recovery(id)) return;
+  if (source != get_home_site(id) &&
+      (participant_.precedes_recovery(id) || resolver_.is_orphaned(id)))
+    return;
   if (decision.forward_to() == 0) return participant_.receive_decision(decision);
   if (!context_.is_valid_site(decision.forward_to())) return;
   proto::Decision& forwarded = *context_.outbox.get_message(decision.forward_to()).add_decisions();

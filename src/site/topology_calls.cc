@@ -19,7 +19,6 @@ namespace {
 
 using Callback = SiteCallHandler::Callback;
 
-constexpr std::uint64_t lost_site_nonce = 2;         // A leader's is odd.
 constexpr std::uint64_t lost_site_term_gap = 16384;  // For the terms that no site has heard.
 
 template <typename... Values>

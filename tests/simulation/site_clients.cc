@@ -27,9 +27,8 @@ SiteClients::SiteClients(Context& context, const Scenario& scenario, Cluster& cl
       purse_count_(draw_choice<std::uint64_t>(context.random, {6, 30})) {
   for (std::size_t index = 1; index <= site_client_count; ++index)
     clients_.emplace_back(context, cluster, 1, fmt::format("site client {}", index));
-  site_operator.set_last_statements(
-      {"UPDATE purses SET balance = balance + 2 * (id % 2) - 1",
-       "CREATE TABLE IF NOT EXISTS last_table (); TRUNCATE last_table"});
+  site_operator.set_last_statements({"UPDATE purses SET balance = balance + 2 * (id % 2) - 1",
+                                     "COMMENT ON TABLE purses IS 'last'"});
 }
 
 std::vector<std::string> SiteClients::get_setup_statements() const {
