@@ -1,6 +1,6 @@
 # One stream for mirrors and witnesses
 
-**State: segments are not built.** Mirrors get one copy for each WAN link from a [relay of the existing batches](mirror_relay.md), and read their entries in place.
+**State: only [witnesses](standby.md) get segments.** Mirrors get one copy for each WAN link from a [relay of the existing batches](mirror_relay.md), and read their entries in place.
 
 ## Problem
 

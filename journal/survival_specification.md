@@ -1,6 +1,6 @@
 # Surviving the loss of a region: the specification
 
-**State: specified and modelled, not built.** It merges the first design with the rules of its review, and replaces both. `tests/model/survival` is its model, and
+**State: built with the changes that [standby.md](standby.md) lists.** This page merges the first design with the rules of its review, and replaces both. `tests/model/survival` is its model, and
 [survival_model.md](survival_model.md) has what that covers. The model lacks most rules that [the second review](survival_review.md) added. Rates are from a throughput model without CPU cost, at 80 to 120 ms and 2,400 clients.
 
 **Promise.** If one region is lost, or one site's disks are lost or rolled back, no acknowledged transaction is lost or half applied, and no client has seen a write that disappears. Another region serves the rows within 10 s.

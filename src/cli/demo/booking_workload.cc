@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/error.h"
@@ -31,6 +32,11 @@ constexpr std::int64_t wagon_pool_size = 3'000;
 constexpr double skew_exponent = 4;
 // The inserted booking is always a home row, so this makes 40% of all rows remote.
 constexpr double remote_probability = 0.4 * 8 / 7;
+
+// The busiest rows are not adjacent.
+std::int64_t scatter_rank(std::uint64_t rank, std::int64_t row_count) {
+  return static_cast<std::int64_t>(rank * 2'654'435'761 % row_count) + 1;
+}
 
 }  // namespace
 
@@ -63,36 +69,36 @@ BookingTotals read_booking_totals(SqlConnection& connection) {
               bookings[2] == read_row("SELECT sum(credit_limit - credit) FROM customers")[0]};
 }
 
-BookingClient::BookingClient(const std::string& connection_string, const BookingScale& scale,
-                             SiteId home_site, std::uint64_t seed)
-    : connection_(connection_string), scale_(scale), home_site_(home_site), random_(seed) {
-  connection_.prepare("begin", "BEGIN");
-  connection_.prepare("debit_customer",
-                      "UPDATE customers SET credit = credit - $3 WHERE site = $1 AND id = $2");
-  connection_.prepare("take_slot",
-                      "UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2");
-  connection_.prepare("assign_wagon",
-                      "UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = $3 "
-                      "WHERE site = $1 AND id = $2 AND last_booking_id IS DISTINCT FROM 0");
-  connection_.prepare("insert_booking",
-                      "INSERT INTO bookings (site, id, customer_site, customer_id, leg_count, "
-                      "price) VALUES ($1, $2, $3, $4, $5, $6)");
-  connection_.prepare("commit", "COMMIT");
+std::span<const NamedStatement> get_booking_statements() {
+  static constexpr auto statements = std::to_array<NamedStatement>({
+      {"begin", "BEGIN"},
+      {"debit_customer", "UPDATE customers SET credit = credit - $3 WHERE site = $1 AND id = $2"},
+      {"take_slot", "UPDATE slots SET available = available - 1 WHERE site = $1 AND id = $2"},
+      {"assign_wagon",
+       "UPDATE wagons SET trip_count = trip_count + 1, last_booking_id = $3 "
+       "WHERE site = $1 AND id = $2 AND last_booking_id IS DISTINCT FROM 0"},
+      {"insert_booking",
+       "INSERT INTO bookings (site, id, customer_site, customer_id, leg_count, price) "
+       "VALUES ($1, $2, $3, $4, $5, $6)"},
+      {"commit", "COMMIT"},
+  });
+  return statements;
 }
 
-std::vector<PreparedCall> BookingClient::draw_booking() {
+std::vector<PreparedCall> BookingGenerator::draw_booking(std::optional<std::uint64_t> id) {
   const std::uint64_t leg_count = 2 + random_.draw_below(3);
   const std::string price = std::to_string(100 + random_.draw_below(4'901));
-  const std::string booking_id = std::to_string(random_.draw_bits() >> 1);
+  const std::string booking_id = std::to_string(id.value_or(random_.draw_bits() >> 1));
   const std::string customer_site = draw_site();
-  const std::string customer_id = draw_skewed_id(customers.get_row_count(scale_));
-  const std::int64_t wagon_count = std::min(wagon_pool_size, wagons.get_row_count(scale_));
+  const std::string customer_id = std::to_string(draw_skewed_id(customers.get_row_count(scale_)));
+  const std::int64_t wagon_count = get_wagon_count();
 
   std::vector<PreparedCall> calls = {{"begin"},
                                      {"debit_customer", {customer_site, customer_id, price}}};
   for (std::uint64_t leg = 0; leg < leg_count; ++leg) {
-    calls.push_back({"take_slot", {draw_site(), draw_skewed_id(slots.get_row_count(scale_))}});
-    const std::string wagon_id = std::to_string(1 + random_.draw_below(wagon_count));
+    calls.push_back({"take_slot", {draw_site(), std::to_string(draw_slot_id())}});
+    const std::string wagon_id = std::to_string(
+        scatter_rank(random_.draw_below(std::min(wagon_pool_size, wagon_count)), wagon_count));
     calls.push_back({"assign_wagon", {draw_site(), wagon_id, booking_id}});
   }
   calls.push_back({"insert_booking",
@@ -100,6 +106,31 @@ std::vector<PreparedCall> BookingClient::draw_booking() {
                     std::to_string(leg_count), price}});
   calls.push_back({"commit"});
   return calls;
+}
+
+std::string BookingGenerator::draw_site() {
+  if (scale_.site_count == 1 || !random_.draw_chance(remote_probability)) {
+    return std::to_string(home_site_);
+  }
+  return std::to_string(
+      (home_site_ + random_.draw_below(scale_.site_count - 1)) % scale_.site_count + 1);
+}
+
+std::int64_t BookingGenerator::draw_slot_id() { return draw_skewed_id(get_slot_count()); }
+
+std::int64_t BookingGenerator::get_slot_count() const { return slots.get_row_count(scale_); }
+
+std::int64_t BookingGenerator::get_wagon_count() const { return wagons.get_row_count(scale_); }
+
+std::int64_t BookingGenerator::draw_skewed_id(std::int64_t row_count) {
+  const double rank = std::pow(random_.draw_uniform(), skew_exponent) * row_count;
+  return scatter_rank(static_cast<std::uint64_t>(rank), row_count);
+}
+
+BookingClient::BookingClient(const std::string& connection_string, const BookingScale& scale,
+                             SiteId home_site, std::uint64_t seed)
+    : connection_(connection_string), generator_(scale, home_site, seed) {
+  for (const auto& [name, sql] : get_booking_statements()) connection_.prepare(name, sql);
 }
 
 bool BookingClient::try_booking(const std::vector<PreparedCall>& booking) {
@@ -111,19 +142,6 @@ bool BookingClient::try_booking(const std::vector<PreparedCall>& booking) {
     connection_.roll_back();
     return false;
   }
-}
-
-std::string BookingClient::draw_site() {
-  if (scale_.site_count == 1 || !random_.draw_chance(remote_probability)) {
-    return std::to_string(home_site_);
-  }
-  return std::to_string(
-      (home_site_ + random_.draw_below(scale_.site_count - 1)) % scale_.site_count + 1);
-}
-
-std::string BookingClient::draw_skewed_id(std::int64_t row_count) {
-  const double rank = std::pow(random_.draw_uniform(), skew_exponent) * row_count;
-  return std::to_string(1 + static_cast<std::int64_t>(rank));
 }
 
 }  // namespace interlock::cli

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,25 +29,47 @@ void create_booking_tables(SqlConnection& connection);
 std::vector<std::string> make_load_statements(const BookingScale& scale, SiteId site);
 BookingTotals read_booking_totals(SqlConnection& connection);
 
+struct NamedStatement {
+  const char* name;
+  const char* sql;
+};
+
+std::span<const NamedStatement> get_booking_statements();
+
+// Draws the rows of one site's bookings. Not thread-safe.
+class BookingGenerator {
+ public:
+  BookingGenerator(const BookingScale& scale, SiteId home_site, std::uint64_t seed)
+      : scale_(scale), home_site_(home_site), random_(seed) {}
+
+  // Returns calls of get_booking_statements(), from BEGIN to COMMIT. The id is random by default.
+  std::vector<PreparedCall> draw_booking(std::optional<std::uint64_t> id = {});
+  std::string draw_site();
+  std::int64_t draw_slot_id();
+  std::int64_t get_slot_count() const;
+  std::int64_t get_wagon_count() const;
+
+ private:
+  std::int64_t draw_skewed_id(std::int64_t row_count);
+
+  BookingScale scale_;
+  SiteId home_site_;
+  Random random_;
+};
+
 // One connection that books at its home site. Not thread-safe.
 class BookingClient {
  public:
   BookingClient(const std::string& connection_string, const BookingScale& scale, SiteId home_site,
                 std::uint64_t seed);
 
-  // Returns the statements of a new random booking, from BEGIN to COMMIT.
-  std::vector<PreparedCall> draw_booking();
+  std::vector<PreparedCall> draw_booking() { return generator_.draw_booking(); }
   // Returns false after a retryable abort, and throws after any other failure.
   bool try_booking(const std::vector<PreparedCall>& booking);
 
  private:
-  std::string draw_site();
-  std::string draw_skewed_id(std::int64_t row_count);
-
   SqlConnection connection_;
-  BookingScale scale_;
-  SiteId home_site_;
-  Random random_;
+  BookingGenerator generator_;
 };
 
 }  // namespace interlock::cli
