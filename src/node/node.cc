@@ -116,7 +116,9 @@ class Node {
       return start_draining();
     }
     // A takeover would lose the results of a standby's clients.
-    const bool refuses_clients = report.status.is_replaced || report.status.is_standby;
+    // A standby does not know its role while it replaces its data.
+    const bool refuses_clients = report.status.is_replaced || report.status.is_standby ||
+                                 (sql_server_.is_leaving() && !report.status.is_serving);
     if (refuses_clients != sql_server_.is_leaving()) {
       spdlog::info(
           report.status.is_replaced

@@ -1,7 +1,9 @@
 // A leader's part in survival "standby". See docs/standby.md.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "site/leader.h"
 
@@ -119,16 +121,20 @@ std::string Leader::find_standby_problem() const {
   for (const NodeId voter : resources_.raft_log.get_status().voters) {
     if (topology.are_in_different_regions(address, {address.site, voter})) return "it is moving";
   }
+  std::vector<NodeAddress> leaders = {address};
   for (const SiteId site : context_.get_sites()) {
     if (site == context_.site) continue;
     const proto::WitnessedSite& witnessed = resources_.state.get_standby().get_site(site).summary;
     if (witnessed.stream_term() == 0 || witnessed.is_final())
       return fmt::format("site {} does not send its log yet", site);
-    // Each takeover needs every other site.
-    if (!topology.are_in_different_regions(address,
-                                           {site, context_.failure_detector.get_leader(site)}))
-      return fmt::format("it shares region {} with site {}", topology.find_node(address)->region,
-                         site);
+    // Each takeover needs every other site, so two that are lost together stay lost.
+    const NodeAddress leader = {site, context_.failure_detector.get_leader(site)};
+    for (const NodeAddress other : leaders) {
+      if (topology.are_in_different_regions(other, leader)) continue;
+      return fmt::format("sites {} and {} share a region", std::min(other.site, site),
+                         std::max(other.site, site));
+    }
+    leaders.push_back(leader);
   }
   return {};
 }

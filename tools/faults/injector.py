@@ -89,10 +89,17 @@ class Injector:
             finally:
                 self.cluster.run_command("heal")
 
+    def restore_protection(self) -> None:
+        """A standby that has taken over disconnects its clients when its site moves home."""
+        nodes = [node for node in self.cluster.get_nodes() if self.cluster.survival == "standby"
+                 and node["region"] != node["site"]]
+        with self.record_fault("failback", *nodes) if nodes else contextlib.nullcontext():
+            self.cluster.wait_until_protected()
+
     @contextlib.contextmanager
     def fail_region(self, region: int, command: str, repair: str) -> Iterator[None]:
         """Requires survival: the other regions must go on writing to every site."""
-        self.cluster.wait_until_protected()
+        self.restore_protection()
         with self.record_fault(f"{command} region",
                                *self.cluster.get_region_nodes(region)):
             self.cluster.run_command(command, f"--region={region}")

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <mutex>
+#include <set>
 #include <stdexcept>
 #include <thread>
 
@@ -94,6 +95,17 @@ void check_unchanged(std::string_view option, std::optional<unsigned> requested,
   throw std::runtime_error(
       fmt::format("the existing cluster has {} {}, not {}; use another --data-dir", option, current,
                   *requested));
+}
+
+// As after a takeover. The cluster is then unprotected until the operator moves a site.
+bool do_primaries_share_region(const node::ClusterConfig& config) {
+  std::set<kv::RegionId> regions;
+  return config.topology.survival == kv::Survival::standby &&
+         std::ranges::any_of(
+             fetch_health(config, config.list_nodes()), [&](const NodeHealth& node) {
+               return node.is_leader() &&
+                      !regions.insert(config.topology.find_node(node.address)->region).second;
+             });
 }
 
 }  // namespace
@@ -192,7 +204,7 @@ void LocalCluster::start(bool is_restored) const {
     });
     wait_for_links(is_restored);
     // A change that was interrupted may leave a site unprotected until it is resumed.
-    if (config_.topology.survival != kv::Survival::none &&
+    if (config_.topology.survival != kv::Survival::none && !do_primaries_share_region(config_) &&
         config_.topology.find_changing_site() == 0) {
       wait_for_nodes(config_.list_nodes(),
                      [](const NodeHealth& node) { return !node.is_leader() || node.is_protected; });

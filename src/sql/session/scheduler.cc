@@ -208,8 +208,14 @@ Task<> Scheduler::commit(bool withholds_last_result) {
     if (is_commit_observable()) session_.get_client().prepare_commit();
     co_await run_merged_round(true);
   }
-  deliver_results(false);
-  if (!statements_.empty()) co_await finish_statements();
+  try {
+    deliver_results(false);
+    if (!statements_.empty()) co_await finish_statements();
+  } catch (const Error&) {
+    // The delivery of an earlier result can fail too, and its error would claim an abort.
+    if (unknown_outcome_) throw Error(*unknown_outcome_);
+    throw;
+  }
   abort();
 }
 
@@ -419,8 +425,9 @@ Task<Result<proto::RoundResult>> Scheduler::send_attempt_round(kv::Round round) 
   Result<proto::RoundResult> result = co_await finished;
   interrupt_wait_ = nullptr;
   record_result(traits, result.has_value() ? &*result : nullptr);
-  is_outcome_unknown_ = traits.is_commit && !result.has_value() &&
-                        result.error().code == error_code::statement_completion_unknown;
+  if (traits.is_commit && !result.has_value() &&
+      result.error().code == error_code::statement_completion_unknown)
+    unknown_outcome_ = result.error();
   co_return result;
 }
 
@@ -552,7 +559,7 @@ void Scheduler::abort() {
   is_id_revealed_ = false;
   has_attempt_ended_ = false;
   has_committed_ = false;
-  is_outcome_unknown_ = false;
+  unknown_outcome_.reset();
   rollback_tracker_.reset_sites();
   statement_numbers_.reset_sites();
 }

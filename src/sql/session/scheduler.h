@@ -121,7 +121,7 @@ class Scheduler {
   void restart();
 
   // True if the commit round has reported that. A routine can raise the same SQLSTATE.
-  bool is_outcome_unknown() const { return is_outcome_unknown_; }
+  bool is_outcome_unknown() const { return unknown_outcome_.has_value(); }
   bool has_attempt_ended() const { return has_attempt_ended_; }
   bool has_savepoints() const { return rollback_tracker_.has_savepoints(); }
   std::uint64_t get_last_savepoint() const { return rollback_tracker_.get_last_savepoint(); }
@@ -261,7 +261,7 @@ class Scheduler {
   TimePoint statement_deadline_ = TimePoint::max();  // By statement_timeout.
   // That of the attempt which this one repeats. It applies while `can_restart_`.
   TimePoint inherited_statement_deadline_ = TimePoint::max();
-  bool is_outcome_unknown_ = false;
+  std::optional<Error> unknown_outcome_;  // The error of a commit that may have succeeded.
   bool has_committed_ = false;
   bool has_attempt_ended_ = false;  // A round has reported that the sites released its locks.
   // Why the transaction cannot continue: it lost an attempt whose results the client has received.

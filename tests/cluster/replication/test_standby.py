@@ -1,4 +1,7 @@
 """With a standby and the other sites as witnesses, a cluster survives the loss of any region."""
+import itertools
+import time
+
 import pytest
 
 from fault_support import check_history, connect_to_node, execute_with_retries, wait_for_commits
@@ -8,6 +11,7 @@ from log_readers import (create_backup, follow_changes, restore_cluster, run_arc
                          wait_for_archive)
 from regions import (destroy_region, list_regions, read_survival, wait_for_protection,
                      wait_for_takeover)
+from support import SUCCESS, start_call, try_statement
 
 CREATE_ITEMS = ("CREATE TABLE items (site integer, id integer, PRIMARY KEY (site, id)) "
                 "WITH (site_column = 'site')")
@@ -31,7 +35,7 @@ def test_history_has_no_anomaly_while_regions_fail(start_cluster, faults):
                         connection.fetch_rows(f"CREATE TABLE IF NOT EXISTS {name} (id integer)")
                 wait_for_commits(cluster, cluster.sites)
             wait_for_commits(cluster, cluster.sites)
-            cluster.wait_until_protected()
+            injector.restore_protection()
 
 
 def test_feed_and_archive_continue_while_a_region_is_destroyed(start_cluster, tmp_path):
@@ -71,7 +75,9 @@ def test_standby_is_turned_on_and_off_and_survives_a_restart(start_cluster):
     cluster.wait_until_protected()
 
     cluster.run_command("move-site", "--site=1", "--region=2")
-    wait_until(lambda: read_survival(cluster, "problem")[0] == ["it shares region 2 with site 2"])
+    wait_until(lambda: read_survival(cluster, "problem") == [["sites 1 and 2 share a region"]] * 3)
+    cluster.stop()
+    cluster.start()
     insert_items(cluster, 3)
     cluster.run_command("move-site", "--site=1", "--region=1")
     wait_for_protection(cluster, [1, 2, 3])
@@ -84,3 +90,28 @@ def test_standby_is_turned_on_and_off_and_survives_a_restart(start_cluster):
     # Without survival, a site that reaches no other goes on.
     cluster.run_command("partition", "--region=1")
     execute_with_retries(cluster, "INSERT INTO items VALUES (1, 4) ON CONFLICT DO NOTHING")
+
+
+@pytest.mark.parametrize("first_statement", ["SELECT pg_current_xact_id();", ""])
+def test_batch_that_gets_40001_has_not_committed(start_cluster, first_statement):
+    cluster = start_cluster(3, 1, rtt_ms="100:100", survival="standby")
+    execute_with_retries(cluster, CREATE_ITEMS)
+    numbers = itertools.count()
+
+    def insert_until_error(connection):
+        for number in numbers:
+            sqlstate = try_statement(connection, f"BEGIN; {first_statement} "
+                                                 f"INSERT INTO items VALUES (1, {number}); COMMIT")
+            if sqlstate != SUCCESS:
+                return number, sqlstate
+
+    calls = []
+    for connection in [cluster.connect() for _ in range(20)]:
+        calls.append(start_call(insert_until_error, connection))
+        time.sleep(0.013)  # The commits are spread over a round trip.
+    cluster.run_command("partition", "--region=1")
+    sqlstates = dict(call.result() for call in calls)
+    wait_for_takeover(cluster, 1, 1)
+    rows = execute_with_retries(cluster, "SELECT id FROM items", site=2)
+    stored_sqlstates = {sqlstates[int(row[0])] for row in rows if int(row[0]) in sqlstates}
+    assert stored_sqlstates and stored_sqlstates <= {"40003", "08006"}

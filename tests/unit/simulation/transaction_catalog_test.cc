@@ -34,6 +34,10 @@ class TransactionCatalogTest : public testing::TestWithParam<bool> {
     } while (user.get_node() == cluster.get_cluster().find_leader(1));
     run_as_user("SELECT sold FROM seats WHERE site = 1 AND id = 1");
     run_as_user("SELECT sold FROM seats WHERE site = 1 AND id = 1");
+    // A follower's mirrors are on standby until its clients use them.
+    run_as_user("BEGIN;" + make_sale(2, 1));
+    run_as_user("ROLLBACK");
+    cluster.get_context().loop.run_for(1s);
     cluster.get_cluster().get_network().set_send_observer(
         [this](Network::Link link, const proto::PeerMessage& message) {
           const proto::GatewayRequest& request = message.gateway_request();
