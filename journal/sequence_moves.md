@@ -71,11 +71,20 @@ An independent tester (a model) then found three more repeats, each with a call 
 - A constant that happened to be one below the session's last value returned that value, as `setval(s, nextval(s) - 1)` does. Now only a relative call returns it. Otherwise the count decides.
 - The usual recipe for a range is four autocommit statements: `pg_advisory_lock()`, `nextval()`, `setval()` and the unlock. A value that was received under an exclusive advisory lock is now relative while that lock is held.
 
-Without a lock, `nextval()` and then `setval(s, 1010)` is the same text for a range and for a plain move, and such a range is unsafe beside other callers on PostgreSQL too.
-Refusing every such call that passes another site's values would refuse `setval(s, max(id))` on any pooled connection that once called `nextval()`. Ordering all values would cost each `nextval()` a WAN round trip.
+## A range of two transactions
+
+Without a lock, `nextval()` and then `setval(s, 1010)` is the same text for a range and for a plain move. PostgreSQL protects such a range from no concurrent caller
+(`test_postgresql_gives_range_of_two_transactions_no_protection`). But it never contains earlier values, and ours did.
+
+| Option | Why |
+|---|---|
+| Order all values | Rejected: each `nextval()` would cost a WAN round trip |
+| Refuse each `setval()` that passes another site's values | Rejected: it refuses `setval(s, max(id))` on any pooled connection that once called `nextval()` |
+| Refuse only a small distance | Rejected: a larger range would still be wrong |
+| **Refuse it once if neither statement uses a table** | Chosen. Only then did the value go to the client, and the argument come from there. A plain move of that form pays one error |
 
 ## Left open
 
-- A range whose two calls are in different transactions, without an advisory lock, moves no other site back, but can contain its values.
+- Two calls on different connections cannot be recognized as a range, nor can `RESTART WITH`. They move no other site back.
 - `setval(s, max(id))` beside inserts races as on PostgreSQL, but for round trips instead of microseconds.
 - Blocks shrink only from cluster version 5, and a node of 0.3.1 keeps its old `setval()`.

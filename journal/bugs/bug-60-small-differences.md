@@ -46,8 +46,16 @@ during an upgrade, text that such a site computes has the old style.
 |---|---|
 | `test_k18_increment_*` | Unspecified: PostgreSQL checks uniqueness row by row in physical order, and fails the same UPDATE if the rows were inserted in ascending order |
 | `test_k12_call_beside_*` | Unspecified: only a gap in a sequence differs, and sequences promise no gapless values |
-| `test_k12_skipped_write_*` | Open. An independent reviewer (a model) confirmed the two above, but not this one: an error must abandon the rest of the query. Only a gap in the sequence differs, and `currval()` ignores the call. Waiting would cost a round for each `INSERT` with a serial column, so no such batch would take one round trip |
 | `test_k17_array_of_vectors`, `test_k19_untyped_*` | `int2vector[]` is refused, which is open. The manual lists as a difference that an undetermined parameter is `text`. [`xid` and `void` are types now](../binder_versions.md) |
-| `test_row_limit_skips_later_rows[two_sets]` | Open, not tried. Several set-returning calls of one select list are numbered and joined, so each runs to its end before the first row. A single one [is incremental](set_returning_call_ran_to_its_end.md) |
+
+## A write after a batch's error takes sequence values
+
+Only a gap remains: no row is stored, and `currval()` ignores the call. PostgreSQL's manual promises no gapless values, and PostgreSQL too takes values for rows after the one that fails
+(`test_postgresql_takes_values_for_rows_after_an_error`), though not for a later statement. So the manual lists it as a difference. An independent reviewer (a model) had not accepted that: an error should abandon the rest of the query.
+
+| Option | Why not |
+|---|---|
+| Wait for the earlier statements | Each `INSERT` with a serial column would cost a round, so no such batch would take one round trip |
+| Return the values to the counter | It fails whenever another session has taken one since, and a repeated message would make the counter repeat values |
 
 **Tests.** `tests/cluster/sql/test_statement_semantics.py`, `test_edge_cases.py`, `test_evaluation_order.py`, `tests/cluster/sql/statements/scalar_edge.sql`.

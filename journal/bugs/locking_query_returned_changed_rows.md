@@ -17,8 +17,10 @@ The check is above the sort and the outputs, as PostgreSQL's is. My first expect
 **Two faults of the first fix,** found by an independent tester (a model). Every test had a sort or a join. Without one, and with the key among the outputs, the site's encoded rows went straight to the
 result, past the check; so `SELECT * FROM jobs FOR UPDATE` was not fixed. And a writing `WITH` query that nothing reads omitted rows, although PostgreSQL runs it after the main query.
 
-**Still different.** An update that leaves all values as they were does not omit the row, whose returned values are then current. A cursor reads and locks its rows at once, so its `LIMIT` is applied before the check, and counts an omitted row.
-Applying it afterwards would lock the whole range. That case is an expected failure.
+**Still different.** An update that leaves all values as they were does not omit the row, whose returned values are then current.
+
+**`LIMIT`.** A cursor reads and locks its rows at once, so its limit was applied before the check, and counted an omitted row. Reading without the bound would lock the whole range, and claim every row under
+`SKIP LOCKED`. So the check is now below the limit, and the cursor reads again with a higher bound only if it has omitted a row. A limit that was pushed below an outer join has a constant count, so there an omitted row gets 0A000.
 
 **Tests.** `tests/cluster/sql/test_locking_queries.py`, with PostgreSQL as the control.
 

@@ -11,6 +11,11 @@ wrote them all, and the error of a later row was raised.
 - A number for every such call was rejected: each run would have another one, so the results of read-ahead could not be reused, and `SELECT list(id) FROM t` would take a round for each row.
   A function without side effects is still materialized where a write can follow, and its error waits behind its rows. That cannot be told from suspending it.
 
-**Open.** Several set-returning calls in one select list advance together in PostgreSQL. Here each runs to its end in turn. At cluster version 4 a `VOLATILE` function in a cursor is still materialized.
+Several sets of one select list were numbered and joined, so each ran to its end in turn. If one is a routine, they now advance together on coroutines (`logical::Zip`).
+Built-in sets keep the join, which can run at a site.
+
+A PL/pgSQL loop or cursor had the same fault if its query wrote through a function. It is now suspended too, and prefetches as PostgreSQL does.
+
+**Open.** At cluster version 4 a `VOLATILE` function in a cursor is still materialized.
 
 **Tests.** `set_returning_call_*` in `tests/cluster/sql/test_cursor_evaluation.py`, with PostgreSQL as the control, and `test_row_limit_skips_later_rows`.

@@ -129,6 +129,8 @@ Task<> SequenceClients::run_exclusive_call(SqlClient& client, Model& model) {
   model.last_set_ordinal = std::min(model.last_set_ordinal, *ordinal);
   const std::optional<std::int64_t> result = co_await execute_query(client, model, query);
   if (!result) co_return;
+  for (std::int64_t reserved = *ordinal - 8; kind == 0 && reserved <= *ordinal; ++reserved)
+    record_owner(model, reserved, client.get_name() + ": " + query);
   model.last_set_ordinal = *ordinal;
   model.is_exclusive = false;
   ++context_.statistics["sequences set"];
@@ -163,7 +165,7 @@ Task<std::optional<std::int64_t>> SequenceClients::execute_query(SqlClient& clie
     throw Violation("exhausted sequence: \"{}\" received \"{}\" after {} values", query,
                     response.error_message, model.owners.size());
   }
-  // A value from a spare range is older than its nextval(), so a later setval() can be refused.
+  // The values between those of a nextval() and a later setval() may be another site's.
   const bool is_refused =
       model.is_exclusive && response.error_code == error_code::object_not_in_prerequisite_state;
   if (!is_retryable_abort(response) && !is_unknown_outcome(response) && !is_refused) {

@@ -12,7 +12,6 @@
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/expression/expression_builder.h"
-#include "sql/logical/tree_summary.h"
 #include "sql/parse/deparser.h"
 
 namespace interlock::sql {
@@ -435,8 +434,6 @@ class ProcedureBinder {
     if (statement.word == "open") {
       BoundQuery query = bind_cursor_query(statement, steps);
       compute_outputs(context_, query);
-      refuse_if(summarize_tree(context_.get_plan(), query.node).has_side_effects,
-                "a PL/pgSQL cursor whose query has side effects");
       const std::vector<Variable> fields = builder_.define_fields(cursor, query);
       step = builder_.add_query(std::move(query), fields);
       step.kind = StepKind::open_cursor;

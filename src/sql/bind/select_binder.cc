@@ -236,7 +236,16 @@ class SelectBinder {
     ColumnSet level_columns;
     const auto join_level = [&] {
       if (level.empty()) return;
-      LogicalNode rows = zip_rows(context_, std::exchange(level, {}));
+      // Only a routine can show when its rows are computed. Other sets can be joined at a site.
+      bool has_routine = false;
+      for (const LogicalNode& call : level) {
+        visit_tree(call, [&](const LogicalNode& node) {
+          has_routine |= node.get_if<logical::Call>() != nullptr;
+        });
+      }
+      LogicalNode rows = has_routine && level.size() > 1
+                             ? LogicalNode{logical::Zip{}, std::exchange(level, {})}
+                             : zip_rows(context_, std::exchange(level, {}));
       if (!is_single_row(query_.node)) {
         // The gate makes the join lateral, so it keeps the order of the input, and a volatile call
         // runs for each row.

@@ -81,7 +81,7 @@ SequenceMovePlanner::SequenceMovePlanner(Sequence sequence,
 
 CounterPlan SequenceMovePlanner::plan_setval(const SequenceMove& move) const {
   const Point next = to_point(move.value) + (move.is_called ? step_ : 0);
-  if (move.is_relative && has_conflict(to_point(move.received_value.value()), next))
+  if (has_conflict(move, next))
     return refuse_reservation(to_point(move.received_value.value()), next);
   CounterPlan plan;
   if (moves_all_sites_back(move, next) ||
@@ -180,16 +180,26 @@ bool SequenceMovePlanner::has_other_site_passed(Point point) const {
   return false;
 }
 
-// True if a value after `received` and before `next` may be another caller's.
-bool SequenceMovePlanner::has_conflict(Point received, Point next) const {
+// True if the counter at `index` has passed a value after `received` and before `next`.
+bool SequenceMovePlanner::has_value_between(std::size_t index, Point received, Point next) const {
+  return std::min(counters_[index].position(), find_position(index, next)) >
+         find_position(index, received + 1);
+}
+
+// True if the caller may use a value before `next` that is another caller's.
+bool SequenceMovePlanner::has_conflict(const SequenceMove& move, Point next) const {
+  if (!move.is_relative && !move.may_end_range) return false;
+  const Point received = to_point(move.received_value.value());
   if (next < received) return false;
-  if (is_suspended_) return true;
+  if (is_suspended_) return move.is_relative;
   if (next <= received + step_) return false;
-  if (sequence_.is_cycling) return to_point(last_.value()) != received;
-  if (get_next_point(origin_) > received + step_) return true;
+  // Without a lock, the caller's own site gives later values to others, as a single counter does.
+  if (move.is_relative) {
+    if (sequence_.is_cycling) return to_point(last_.value()) != received;
+    if (get_next_point(origin_) > received + step_) return true;
+  }
   for (std::size_t index = 0; index < counters_.size(); ++index) {
-    if (std::min(counters_[index].position(), find_position(index, next)) >
-        find_position(index, received + 1))
+    if ((move.is_relative || index != home_index_) && has_value_between(index, received, next))
       return true;
   }
   return false;

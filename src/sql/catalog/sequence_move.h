@@ -21,6 +21,8 @@ struct SequenceMove {
   // The caller has received it in this transaction, or under an advisory lock that it still holds.
   // So it may use the values from there to `value`.
   bool is_relative = false;
+  // It is not relative, but the client may have computed `value` from `received_value`.
+  bool may_end_range = false;
   std::uint64_t move_count = 0;  // That of the origin, when the session took its last value.
 };
 
@@ -68,7 +70,8 @@ class SequenceMovePlanner {
   // Returns the last value that the caller's site has passed since the origin, if any.
   std::optional<Point> find_last_home_point() const;
   bool has_other_site_passed(Point point) const;
-  bool has_conflict(Point received, Point next) const;
+  bool has_value_between(std::size_t index, Point received, Point next) const;
+  bool has_conflict(const SequenceMove& move, Point next) const;
   bool moves_home_site_back(const SequenceMove& move, Point next) const;
   bool moves_all_sites_back(const SequenceMove& move, Point next) const;
 

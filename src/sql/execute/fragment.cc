@@ -49,7 +49,7 @@ auto list_fields(T& value) {
     return std::tie(use, inputs, operand_count, query, result, is_call);
   } else {
     static_assert(
-        OneOf<T, ExternalScan, Insert, Modify, logical::Call, AfterTriggers, UnwrittenRows>);
+        OneOf<T, ExternalScan, Insert, Modify, logical::Call, AfterTriggers, UnwrittenRows, Zip>);
     throw_malformed_encoding();
     return std::tie();
   }

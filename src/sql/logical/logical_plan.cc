@@ -1,6 +1,7 @@
 #include "sql/logical/logical_plan.h"
 
 #include <algorithm>
+#include <span>
 
 #include "base/overloaded.h"
 #include "base/stack_guard.h"
@@ -163,8 +164,10 @@ ColumnIds get_output_columns(const LogicalNode& node) {
                             node.get_if<logical::Recursion>() != nullptr;
   if (!hides_inputs && !node.inputs.empty()) columns = get_output_columns(node.inputs[0]);
   const auto* join = node.get_if<logical::Join>();
-  if (join != nullptr && join->kind < logical::JoinKind::semi) {
-    std::ranges::for_each(get_output_columns(node.inputs[1]), add_column);
+  if ((join != nullptr && join->kind < logical::JoinKind::semi) ||
+      node.get_if<logical::Zip>() != nullptr) {
+    for (const LogicalNode& input : std::span(node.inputs).subspan(1))
+      std::ranges::for_each(get_output_columns(input), add_column);
   }
   visit_defined_columns(node, add_column);
   return columns;

@@ -160,6 +160,10 @@ struct Append {
   std::vector<ColumnIds> input_columns;  // For each input, the source of each of `columns`.
 };
 
+// Any number of inputs, which advance together by one row. It has the columns of all, with NULL for
+// those that have ended. Only for a gateway.
+struct Zip {};
+
 enum class WindowFunctionKind : std::uint8_t {
   aggregate,
   row_number,
@@ -284,7 +288,7 @@ struct RoutineStatement {
   bool is_write = false;       // It writes or locks rows, other than through a routine.
   std::shared_ptr<ScopeAssumptions> assumptions;
   std::optional<std::uint32_t> index;  // Set if it is the Scan::statement_index of a scan.
-  // The query of a cursor whose calls show when its rows are computed.
+  // The query of a cursor or a FOR loop, if it shows when its rows are computed.
   bool is_lazy_cursor = false;
 };
 
@@ -324,7 +328,7 @@ struct LogicalNode {
                logical::Group, logical::Sort, logical::Limit, logical::Unique, logical::Append,
                logical::Window, logical::With, logical::Recursion, logical::TableReference,
                logical::Insert, logical::Modify, logical::Call, logical::AfterTriggers,
-               logical::UnwrittenRows>
+               logical::UnwrittenRows, logical::Zip>
       operation;
   std::vector<LogicalNode> inputs;
 };

@@ -299,7 +299,7 @@ void Execution::send_page() {
 }
 
 std::uint64_t Execution::get_awaited_row_count() const {
-  if (is_fetching_one_row) return 1;
+  if (routine_fetch_count != 0) return routine_fetch_count;
   if (!has_cursor) return no_row_limit;
   const std::uint64_t row_count = result.rows.size();
   return std::max(cursor_state.requested_row_count, row_count + 1) - row_count;

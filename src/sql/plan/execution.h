@@ -164,7 +164,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool reads_clock = false;
   int clock_observer_count = 0;  // While it is not 0, wait_for_sent_locks() follows each round.
   CursorState cursor_state;
-  bool is_fetching_one_row = false;  // The cursor of a routine runs (routine_cursor.h).
+  // Not 0 while the cursor of a routine runs (routine_cursor.h): the rows that its fetch lacks.
+  std::uint64_t routine_fetch_count = 0;
   std::span<const std::uint32_t> routine_subqueries;  // A write beside the cursor outdates these.
   NumberedStatements numbered_statements;
   std::unique_ptr<WriteFootprint> write_footprint;  // Only for a plan with a LockedRowCheck.

@@ -2,6 +2,8 @@
 
 #include "sql/execute/row_codec.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/operators/row_operators.h"
+#include "sql/operators/spool.h"
 #include "sql/plan/site_write.h"
 
 namespace interlock::sql {
@@ -19,6 +21,96 @@ class UnchangedRowFilter final : public UnaryOperator {
   }
 
   std::function<bool(Frame&)> is_unchanged_;
+};
+
+// Returns the rows within the bound that no run since forget_rows() has returned.
+class UnseenRows final : public UnaryOperator {
+ public:
+  UnseenRows(OperatorPointer input, ColumnIds columns, ColumnId bound_column)
+      : UnaryOperator(std::move(input), Continuation::cannot_fail),
+        columns_(std::move(columns)),
+        bound_column_(bound_column) {}
+
+  void forget_rows(Frame& frame) const {
+    get_state(frame).rows.clear();
+    get_state(frame).seen_counts.clear();
+  }
+  bool has_reached_bound(Frame& frame) const { return get_state(frame).has_reached_bound; }
+
+ private:
+  struct State {
+    explicit State(Frame& frame) : rows(frame) {}
+
+    Spool rows;                                                   // Of the last run.
+    absl::flat_hash_map<std::string, std::uint64_t> seen_counts;  // Of the earlier runs' records.
+    bool has_reached_bound = false;
+  };
+
+  State& get_state(Frame& frame) const { return frame.get_state<State>(this, frame); }
+
+  Continuation start_inputs(Frame& frame) const override {
+    State& state = get_state(frame);
+    Spool::Reader reader(state.rows);
+    for (std::string_view record; reader.read_record(record);)
+      ++state.seen_counts[std::string(record)];
+    state.rows.clear();
+    auto skipped_counts = state.seen_counts;
+    std::uint64_t remaining_count = get_row_bound(frame, bound_column_);
+    std::string record;
+    input_->start_and_run(frame, [&] {
+      record.clear();
+      frame.save_columns(columns_, record);
+      if (const auto seen = skipped_counts.find(record);
+          seen != skipped_counts.end() && seen->second > 0) {
+        --seen->second;
+      } else {
+        state.rows.add_record(record);
+      }
+      return --remaining_count > 0;
+    });
+    state.has_reached_bound = remaining_count == 0;
+    return Continuation::cannot_fail;
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    return get_state(frame).rows.replay_rows(columns_, consumer);
+  }
+
+  ColumnIds columns_;
+  ColumnId bound_column_;
+};
+
+class LimitedLockedRows final : public UnaryOperator {
+ public:
+  // `source` is a descendant of `input`.
+  LimitedLockedRows(OperatorPointer input, const UnseenRows& source, ColumnId bound_column)
+      : UnaryOperator(std::move(input), Continuation::more_rounds),
+        source_(source),
+        bound_column_(bound_column) {}
+
+ private:
+  Continuation start_inputs(Frame& frame) const override {
+    source_.forget_rows(frame);
+    return input_->start(frame);
+  }
+
+  bool produce_rows(Frame& frame, RowConsumer consumer) const override {
+    const std::uint64_t limit = get_row_bound(frame, bound_column_);
+    std::uint64_t missing_count = limit;
+    const auto count_row = [&] {
+      --missing_count;
+      return consumer();
+    };
+    for (std::uint64_t extra_count = 0; input_->run(frame, count_row); input_->start(frame)) {
+      if (!source_.has_reached_bound(frame)) return true;
+      extra_count += std::max(missing_count, extra_count);  // So the total work is linear.
+      frame.values[bound_column_] = Value(limit + extra_count);
+    }
+    return false;
+  }
+
+  const UnseenRows& source_;
+  ColumnId bound_column_;
 };
 
 }  // namespace
@@ -41,7 +133,8 @@ std::vector<const logical::Scan*> list_locked_scans(const LogicalNode& node, boo
 }
 
 const LogicalNode* find_locked_rows(const LogicalNode& query) {
-  if (query.get_if<logical::Project>() != nullptr || query.get_if<logical::With>() != nullptr)
+  if (query.get_if<logical::Project>() != nullptr || query.get_if<logical::With>() != nullptr ||
+      query.get_if<logical::Limit>() != nullptr)
     return find_locked_rows(query.inputs.back());
   return list_locked_scans(query, /*enters_limits=*/true).empty() ? nullptr : &query;
 }
@@ -110,6 +203,14 @@ bool LockedRowCheck::are_rows_unchanged(Execution& execution, const Reads& reads
 OperatorPointer add_unchanged_row_filter(OperatorPointer input,
                                          std::function<bool(Frame&)> is_unchanged) {
   return std::make_unique<UnchangedRowFilter>(std::move(input), std::move(is_unchanged));
+}
+
+OperatorPointer make_limited_locked_rows(
+    OperatorPointer input, ColumnIds columns, ColumnId bound_column,
+    absl::FunctionRef<OperatorPointer(OperatorPointer)> add_check) {
+  auto rows = std::make_unique<UnseenRows>(std::move(input), std::move(columns), bound_column);
+  const UnseenRows& source = *rows;
+  return std::make_unique<LimitedLockedRows>(add_check(std::move(rows)), source, bound_column);
 }
 
 }  // namespace interlock::sql

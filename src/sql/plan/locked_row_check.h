@@ -15,7 +15,8 @@ namespace interlock::sql {
 // Returns the scans with a locking clause whose columns `node` passes on, one row at a time.
 std::vector<const logical::Scan*> list_locked_scans(const LogicalNode& node, bool enters_limits);
 
-// Returns the node below the outputs of `query`, if that has locked scans. Otherwise null.
+// Returns the node below the outputs and limits of `query`, if that has locked scans. Otherwise
+// null.
 const LogicalNode* find_locked_rows(const LogicalNode& query);
 
 // Tells whether the rows of some scans that are in the frame have changed. It compares each row's
@@ -50,5 +51,13 @@ class LockedRowCheck {
 // Omits the rows of `input` for which `is_unchanged` returns false.
 OperatorPointer add_unchanged_row_filter(OperatorPointer input,
                                          std::function<bool(Frame&)> is_unchanged);
+
+// Reads the rows of `input` when it starts, at most as many as `bound_column` allows, and passes
+// their `columns` through the operators of `add_check`. If these omit rows, it raises the bound and
+// reads again for the missing ones. So a limit counts no omitted row, and locks few extra ones.
+// `input` must have the same rows in each run.
+OperatorPointer make_limited_locked_rows(
+    OperatorPointer input, ColumnIds columns, ColumnId bound_column,
+    absl::FunctionRef<OperatorPointer(OperatorPointer)> add_check);
 
 }  // namespace interlock::sql

@@ -14,6 +14,7 @@
 #include "sql/plan/numbered_statements.h"
 #include "sql/plan/read_ahead.h"
 #include "sql/plan/remote_claim.h"
+#include "sql/plan/zip.h"
 #include "sql/rewrite/effects.h"
 #include "sql/rewrite/estimation.h"
 #include "sql/rewrite/invariant_sources.h"
@@ -31,9 +32,11 @@ bool has_interleaved_write(const LogicalPlan& plan) {
   };
   bool is_found = std::ranges::any_of(plan.subqueries, has_write, &Subquery::query);
   visit_tree(plan.root, [&](const LogicalNode& node) {
-    is_found = is_found || get_write_mode(node) != logical::WriteMode::batch ||
-               node.get_if<logical::AfterTriggers>() != nullptr ||
-               (node.get_if<logical::Join>() != nullptr && has_write(node));
+    is_found =
+        is_found || get_write_mode(node) != logical::WriteMode::batch ||
+        node.get_if<logical::AfterTriggers>() != nullptr ||
+        ((node.get_if<logical::Join>() != nullptr || node.get_if<logical::Zip>() != nullptr) &&
+         has_write(node));
   });
   return is_found;
 }
@@ -174,22 +177,35 @@ OperatorPointer GatewayCompiler::place_locked_row_check(const LogicalNode& node,
   const ScopedValue outer_scans(checked_scans_, checked_scans_);
   for (const logical::Scan* scan : scans) checked_scans_.insert(scan->first_column);
   const std::shared_ptr<const LockedRowCheck> check =
-      make_locked_row_check(scans, is_cursor ? 0 : *scans.front()->statement_index);
+      make_locked_row_check(scans, is_cursor ? cursor_index_ : *scans.front()->statement_index);
   demand.columns.insert(check->get_key_columns().begin(), check->get_key_columns().end());
+  const bool reads_ahead = !must_wait_for_fetch(node) && !has_side_effects(node);
+  const bool replaces_rows =
+      is_cursor && demand.row_bound && reads_ahead && !has_volatile_expression(node);
   // SKIP LOCKED may omit any row, and must not claim more than the limit.
-  if (!has_skipping_scan(get_plan(), node)) demand.row_bound.reset();
+  if (!replaces_rows && !has_skipping_scan(get_plan(), node)) demand.row_bound.reset();
+  const bool would_count_omitted_row =
+      is_cursor && ((demand.row_bound && !replaces_rows) ||
+                    list_locked_scans(node, false) != list_locked_scans(node, true));
 
-  OperatorPointer rows = place_query(node, demand);
-  const auto is_unchanged = [check](Frame& frame) {
+  const auto is_unchanged = [check, would_count_omitted_row](Frame& frame) {
     Execution& execution = Execution::from(frame);
-    return LockedRowCheck::are_rows_unchanged(execution, check->submit_reads(execution));
+    if (LockedRowCheck::are_rows_unchanged(execution, check->submit_reads(execution))) return true;
+    refuse_if(would_count_omitted_row,
+              "fetching a changed row from a locking cursor with LIMIT in this form");
+    return false;
   };
-  if (!must_wait_for_fetch(node) && !has_side_effects(node)) {
-    if (is_cursor)
-      rows = add_materialization(std::move(rows), {select_output_columns(node, demand.columns)});
-    rows = add_read_ahead(std::move(rows), node, demand, is_unchanged);
-  }
-  return add_unchanged_row_filter(std::move(rows), is_unchanged);
+  const auto add_check = [&](OperatorPointer rows) {
+    if (reads_ahead) rows = add_read_ahead(std::move(rows), node, demand, is_unchanged);
+    return add_unchanged_row_filter(std::move(rows), is_unchanged);
+  };
+  OperatorPointer rows = place_query(node, demand);
+  ColumnIds columns = select_output_columns(node, demand.columns);
+  if (replaces_rows)
+    return make_limited_locked_rows(std::move(rows), std::move(columns), *demand.row_bound,
+                                    add_check);
+  if (is_cursor && reads_ahead) rows = add_materialization(std::move(rows), {std::move(columns)});
+  return add_check(std::move(rows));
 }
 
 std::shared_ptr<const LockedRowCheck> GatewayCompiler::make_locked_row_check(
@@ -239,6 +255,15 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
   if (node.get_if<logical::AfterTriggers>() != nullptr) return compile_after_triggers(node, demand);
   if (const auto* rows = node.get_if<logical::UnwrittenRows>())
     return add_written_row_filter(compile(node.inputs[0], make_input_demand(node, demand)), *rows);
+  if (node.get_if<logical::Zip>() != nullptr) {
+    std::vector<ZipInput> inputs;
+    inputs.reserve(node.inputs.size());
+    for (const LogicalNode& input : node.inputs) {
+      inputs.push_back({compile(input, {demand.columns, demand.row_bound, demand.may_stop_early}),
+                        select_output_columns(input, demand.columns)});
+    }
+    return make_zip(std::move(inputs));
+  }
   if (const auto* scan = node.get_if<logical::ExternalScan>())
     return make_external_scan(*scan, demand.columns);
   return compile_node(node, demand);

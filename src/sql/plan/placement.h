@@ -103,6 +103,7 @@ class GatewayCompiler final : public PlanCompiler {
   bool is_for_cursor_;
   ClockConditions clock_conditions_;
   const LogicalNode* locked_cursor_rows_ = nullptr;  // See find_locked_rows().
+  std::uint32_t cursor_index_ = 0;                   // The statement_index of that cursor.
   bool has_scan_that_omits_rows_ = false;
   bool has_locked_row_check_ = false;
   std::uint32_t next_statement_index_ = get_plan().statement_index_count;

@@ -21,10 +21,11 @@ struct ProcedureStatement {
   bool is_counted_at_site = false;
   bool has_limit_of_one = false;  // The exception: it has no second row.
   bool may_lock_rows = false;     // It reads or changes existing rows.
-  // For a cursor or a loop with a locking clause, in a routine that writes.
+  // For a cursor or a loop with a locking clause, in a routine that writes, unless `is_lazy`.
   std::shared_ptr<const LockedRowCheck> locked_rows;
   bool prefetches_rows = false;  // It is the query of a FOR loop, without a cursor.
-  // It is the query of a cursor, and each fetch computes one row. The rest applies only then.
+  // It is the query of a cursor or a loop, and each fetch computes its rows. The rest applies only
+  // then.
   bool is_lazy = false;
   std::optional<std::uint32_t> index;             // As in logical::RoutineStatement.
   std::vector<std::uint32_t> routine_subqueries;  // A write between two fetches outdates these.

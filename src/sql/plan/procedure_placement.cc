@@ -68,11 +68,16 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
     const bool is_lazy = source.is_lazy_cursor && version_ >= ClusterVersion::v5;
     if (is_lazy) statements_[&input].reset();  // OPEN takes the number, before the start.
     const ScopedValue for_cursor(is_for_cursor_, is_for_cursor_ || is_lazy);
+    refuse_if(step.kind == procedure::StepKind::open_cursor && summary.has_side_effects && !is_lazy,
+              "this PL/pgSQL cursor, whose query has side effects,");
+    const LogicalNode* rows = is_loop && !step.sets_status ? find_locked_rows(input) : nullptr;
+    if (rows != nullptr && !summarize(node).has_write) rows = nullptr;
+    const ScopedValue cursor_rows(locked_cursor_rows_, is_lazy ? rows : nullptr);
+    const ScopedValue cursor_index(cursor_index_, source.index.value_or(0));
     std::shared_ptr<const LockedRowCheck> locked_rows;
-    if (const LogicalNode* rows = is_loop && !step.sets_status ? find_locked_rows(input) : nullptr;
-        rows != nullptr && summarize(node).has_write) {
+    if (rows != nullptr && !is_lazy) {
       locked_rows = make_locked_row_check(list_locked_scans(*rows, /*enters_limits=*/true),
-                                          is_lazy ? *source.index : next_statement_index_++);
+                                          next_statement_index_++);
       demand.columns.insert(locked_rows->get_key_columns().begin(),
                             locked_rows->get_key_columns().end());
     }

@@ -31,22 +31,17 @@ void RoutineCursor::defer_rows() {
 
 bool RoutineCursor::fetch_row(std::string_view& record) {
   if (reader_ && !statement_.locked_rows) return reader_->read_record(record);
-  if (reader_) {
-    if (unchanged_records_.empty()) fetch_unchanged_rows();
-    if (unchanged_records_.empty()) return false;
-    record = record_ = std::move(unchanged_records_.back());
-    unchanged_records_.pop_back();
-    return true;
+  if (fetched_records_.empty()) {
+    // As in PostgreSQL, a loop over a query fetches 10 rows, and then 50 at a time.
+    std::size_t row_count = 1;
+    if (statement_.prefetches_rows) row_count = std::exchange(has_fetched_, true) ? 50 : 10;
+    reader_ ? fetch_unchanged_rows(row_count) : compute_rows(row_count);
+    std::ranges::reverse(fetched_records_);
   }
-  if (has_ended_) return false;
-  if (std::exchange(write_count_, execution_.get_write_count()) != execution_.get_write_count())
-    execution_.clear_subquery_results(statement_.routine_subqueries);
-  swap_parameters();
-  const absl::Cleanup restore_variables = [this] { swap_parameters(); };
-  const ScopedValue fetching(execution_.is_fetching_one_row, true);
-  if (execution_.resume_coroutine(&statement_, [this] { run_lazily(); })) close();
-  record = record_;
-  return !has_ended_;
+  if (fetched_records_.empty()) return false;
+  record = record_ = std::move(fetched_records_.back());
+  fetched_records_.pop_back();
+  return true;
 }
 
 void RoutineCursor::close() {
@@ -58,38 +53,42 @@ void RoutineCursor::close() {
   if (statement_.index) execution_.numbered_statements.end_statement(*statement_.index);
 }
 
-// As in PostgreSQL, a loop over a query fetches 10 rows, and then 50 at a time.
-void RoutineCursor::fetch_unchanged_rows() {
+void RoutineCursor::fetch_unchanged_rows(std::size_t row_count) {
   const LockedRowCheck& check = *statement_.locked_rows;
-  std::size_t row_count = 1;
-  if (statement_.prefetches_rows) row_count = std::exchange(has_fetched_, true) ? 50 : 10;
   std::vector<std::pair<std::string, LockedRowCheck::Reads>> candidates;
   do {
     candidates.clear();
-    for (std::string_view record; unchanged_records_.size() + candidates.size() < row_count &&
-                                  reader_->read_record(record);) {
+    for (std::string_view record;
+         fetched_records_.size() + candidates.size() < row_count && reader_->read_record(record);) {
       record = execution_.load_columns(check.get_key_columns(), record);
       candidates.emplace_back(record, check.submit_reads(execution_));
     }
     for (auto& [record, reads] : candidates) {
       if (LockedRowCheck::are_rows_unchanged(execution_, reads))
-        unchanged_records_.push_back(std::move(record));
+        fetched_records_.push_back(std::move(record));
     }
   } while (!candidates.empty());
-  std::ranges::reverse(unchanged_records_);
+}
+
+void RoutineCursor::compute_rows(std::size_t row_count) {
+  if (has_ended_) return;
+  if (std::exchange(write_count_, execution_.get_write_count()) != execution_.get_write_count())
+    execution_.clear_subquery_results(statement_.routine_subqueries);
+  swap_parameters();
+  const absl::Cleanup restore_variables = [this] { swap_parameters(); };
+  const ScopedValue<std::uint64_t> fetching(execution_.routine_fetch_count, row_count);
+  if (execution_.resume_coroutine(&statement_, [this] { run_lazily(); })) close();
 }
 
 void RoutineCursor::run_lazily() {
   statement_.root->start_and_run(execution_, [this] {
-    if (statement_.locked_rows && !LockedRowCheck::are_rows_unchanged(
-                                      execution_, statement_.locked_rows->submit_reads(execution_)))
-      return true;
-    record_.clear();
-    execution_.save_columns(columns_, record_);
+    execution_.save_columns(columns_, fetched_records_.emplace_back());
+    if (--execution_.routine_fetch_count > 0) return true;
     execution_.wait_for_queue();  // An exception handler of the routine would discard the queue.
     execution_.yield_coroutine();
     return true;
   });
+  execution_.wait_for_queue();
 }
 
 void RoutineCursor::swap_parameters() {

@@ -21,7 +21,7 @@ class RoutineCursor {
   // Either function opens the cursor. This one runs the statement, which must have been started.
   void read_all_rows();
   // Requires ProcedureStatement::is_lazy. It fixes the statement's variables and the writes that
-  // its scans see. Each fetch_row() then computes one row on a coroutine.
+  // its scans see. fetch_row() then computes the rows on a coroutine.
   void defer_rows();
 
   // Returns false after the last row. `record` has the columns, and is valid until the next call.
@@ -30,7 +30,9 @@ class RoutineCursor {
   void close();
 
  private:
-  void fetch_unchanged_rows();
+  // These add up to `row_count` rows to `fetched_records_`.
+  void fetch_unchanged_rows(std::size_t row_count);
+  void compute_rows(std::size_t row_count);
   void run_lazily();
   void swap_parameters();
 
@@ -38,9 +40,8 @@ class RoutineCursor {
   const ProcedureStatement& statement_;
   const ColumnIds& columns_;
   Spool rows_;
-  std::optional<Spool::Reader> reader_;  // Absent if the rows are deferred.
-  // With ProcedureStatement::locked_rows: the records that have passed that check, the next last.
-  std::vector<std::string> unchanged_records_;
+  std::optional<Spool::Reader> reader_;       // Absent if the rows are deferred.
+  std::vector<std::string> fetched_records_;  // The next is last.
   bool has_fetched_ = false;
   Row parameters_;
   std::string record_;

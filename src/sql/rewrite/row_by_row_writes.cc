@@ -223,7 +223,7 @@ class ModeSelector {
   // True if `node` itself makes a call that depends on the write after it has produced a row.
   bool has_dependent_call(LogicalNode& node) {
     const auto* values = node.get_if<logical::Values>();
-    if (node.get_if<logical::Append>() != nullptr ||
+    if (node.get_if<logical::Append>() != nullptr || node.get_if<logical::Zip>() != nullptr ||
         (values != nullptr && values->rows.size() > 1) ||
         (&node == &write_ && node.inputs.empty())) {
       return contains_dependent_call(node);

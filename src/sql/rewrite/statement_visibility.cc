@@ -122,7 +122,7 @@ class ScanMarker {
   // Returns true if a scan might follow a write of `writer`, which is or contains `statement`.
   bool mark_scans(LogicalNode& statement, LogicalNode& writer, bool is_cursor = false) {
     const WriteCounts writes = find_effects(plan_, writer).write_counts;
-    may_have_cursor_ = writes.empty() && (is_cursor || &writer == &plan_.root);
+    may_have_cursor_ = is_cursor || (writes.empty() && &writer == &plan_.root);
     if (writes.empty() && !may_have_cursor_) return false;
     if (!writes.empty()) main_query_writes_ = find_main_query_effects(plan_, writer).write_counts;
     visit_statement_nodes(statement, [&](const LogicalNode& node) {
@@ -211,15 +211,37 @@ class ScanMarker {
   absl::flat_hash_map<std::uint32_t, std::vector<WriteCounts>> subquery_visits_;
 };
 
+// True if the routine `call` could tell that the query of its step `step` is computed whole.
+bool shows_row_timing(LogicalPlan& plan, LogicalNode& call, const procedure::Step& step) {
+  LogicalNode& query = call.inputs[step.index];
+  bool is_write = false;  // As in PostgreSQL, it then runs to its end.
+  bool has_limit = false;
+  bool has_locked_scan = false;
+  visit_statement_nodes(query, [&](const LogicalNode& node) {
+    const auto* scan = node.get_if<logical::Scan>();
+    is_write |= find_written_table(node) != nullptr;
+    has_limit |= node.get_if<logical::Limit>() != nullptr;
+    has_locked_scan |= scan != nullptr && (scan->is_for_update || scan->is_for_share);
+  });
+  if (is_write) return false;
+  const TreeSummary summary = summarize_tree(plan, query);
+  if (summary.has_side_effects) return true;
+  if (summary.has_routine_read &&
+      (step.kind == procedure::StepKind::open_cursor || step.is_cursor_loop))
+    return true;
+  return (summary.has_routine_read || (has_limit && has_locked_scan)) &&
+         reads_written_table(find_effects(plan, query), find_effects(plan, call).write_counts);
+}
+
 // Sets RoutineStatement::is_lazy_cursor for the Call `node`.
-void mark_lazy_cursors(const LogicalPlan& plan, LogicalNode& node) {
+void mark_lazy_cursors(LogicalPlan& plan, LogicalNode& node) {
   auto& call = *node.get_if<logical::Call>();
   if (!call.procedure) return;
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
-    if (step.kind != procedure::StepKind::open_cursor && !step.is_cursor_loop) return;
-    const TreeSummary summary = summarize_tree(plan, node.inputs[step.index]);
-    call.statements[step.index].is_lazy_cursor =
-        !summary.has_write && (summary.has_routine_read || summary.has_side_effects);
+    // RETURN QUERY is a loop that sets the status.
+    if (step.kind == procedure::StepKind::open_cursor ||
+        (step.kind == procedure::StepKind::query_loop && !step.sets_status))
+      call.statements[step.index].is_lazy_cursor = shows_row_timing(plan, node, step);
   });
 }
 

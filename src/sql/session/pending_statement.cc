@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/operators/frame.h"
 #include "sql/session/catalog_tables.h"
 #include "sql/session/result_padding.h"
 #include "sql/session/session.h"
@@ -22,6 +23,11 @@ namespace {
 
 Task<Value> call_after_catalog_read(Session& session, RoundRunner& runner, Task<Value> call) {
   co_await session.get_transaction_catalog().read_listed(runner);
+  co_return co_await call;
+}
+
+Task<Value> run_standalone_call(SequenceHistory& history, Task<Value> call) {
+  const ScopedValue standalone(history.is_call_standalone, true);
   co_return co_await call;
 }
 
@@ -427,6 +433,8 @@ Task<Value> PendingStatement::call_session_function(const SessionFunction& funct
   Task<Value> call = definition.call(session_, std::move(arguments));
   if (definition.scope) call = session_.run_in_scope(*definition.scope, std::move(call));
   if (definition.is_immediate) return call;
+  if (get_description().effect == StatementEffect::read && get_description().read_table_ids.empty())
+    call = run_standalone_call(session_.get_sequence_history(), std::move(call));
   // A single query may have read its rows at a timestamp before the session's catalog.
   if (is_lookup && session_.is_single_query() && can_request_round_)
     return call_after_catalog_read(session_, *this, request_task(std::move(call)));

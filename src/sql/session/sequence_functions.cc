@@ -143,6 +143,7 @@ SequenceHistory::Usage& get_usage(Session& session, const Sequence& sequence) {
 Value deliver_value(Session& session, const Sequence& sequence, std::int64_t value) {
   SequenceHistory::Usage& usage = get_usage(session, sequence);
   usage.receiving_transaction = session.get_transaction().get_number();
+  usage.may_start_range = session.get_sequence_history().is_call_standalone;
   usage.lock_acquisition_count =
       session.get_transaction().get_advisory_locks().get_acquisition_count();
   return Value(value);
@@ -163,6 +164,7 @@ Task<std::vector<std::int64_t>> take_values(Session& session, const Sequence& se
   SequenceHistory::Usage& usage = get_usage(session, sequence);
   usage.drawing_transaction = session.get_transaction().get_number();
   usage.move_count = states[0].origin().move_count();
+  usage.may_start_range = false;
   if (auto& range = usage.spare_range; range && !range->is_drawn && count == 1 &&
                                        states[0].has_origin() &&
                                        range->move_count == usage.move_count) {
@@ -273,6 +275,7 @@ Error make_conflict_error(std::string_view code, const Sequence& sequence,
                                 "session's {} and {} to other sessions",
                                 sequence.name, move.received_value.value(), move.value));
   error.hint = "Call nextval() and setval() again, in one transaction.";
+  if (!move.is_relative) error.hint += " If you will not use those values, repeat only setval().";
   return error;
 }
 
@@ -301,6 +304,7 @@ Task<> apply_move(Session& session, const Sequence& sequence, SequenceMove move)
       session, sequence, [move](const auto& planner) { return planner.plan_setval(move); });
   const CounterPlan plan = co_await moving;
   if (!plan.has_conflict) co_return;
+  get_usage(session, sequence).may_start_range = false;
   if (plan.spare_range) {
     get_usage(session, sequence).spare_range = {plan.spare_range->first, plan.spare_range->last,
                                                 plan.origin.move_count()};
@@ -337,6 +341,8 @@ Task<Value> set_value(Session& session, const Sequence& sequence, const Row& arg
                       session.get_transaction().get_advisory_locks().holds_exclusive_lock_among(
                           usage.lock_acquisition_count) ||
                       (usage.spare_range && usage.spare_range->is_drawn));
+  move.may_end_range = move.received_value && usage.may_start_range &&
+                       session.get_sequence_history().is_call_standalone;
   co_await apply_move(session, sequence, move);
   finish_move(session, sequence);
   session.get_changes().mark_irreversible();

@@ -30,6 +30,7 @@ class SequenceHistory {
     // before it can be the steps of one reservation.
     std::uint64_t lock_acquisition_count = 0;
     std::uint64_t move_count = 0;  // That of the origin, when that value was drawn.
+    bool may_start_range = false;  // A standalone call has received that value.
     // Values that a refused reservation has taken from all sites, for the next attempt.
     struct SpareRange {
       std::int64_t first = 0;
@@ -40,6 +41,10 @@ class SequenceHistory {
     std::optional<SpareRange> spare_range;
   };
   Usage& get_usage(std::uint64_t sequence_id) { return usages_[sequence_id]; }
+
+  // True during a call by a statement that uses no table. Its result can only go to the client, and
+  // its arguments only come from there.
+  bool is_call_standalone = false;
 
   // Step numbers do not decrease until commit_steps().
   void begin_step(std::size_t step_number) { step_number_ = step_number; }

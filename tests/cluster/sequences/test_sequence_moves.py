@@ -127,7 +127,11 @@ def test_forward_move_repeats_no_value_of_other_site(cluster, connections, table
     values = insert_rows(mover, table_name, 1) + insert_rows(inserter, table_name, 50)
     result = None
     for statement in statements:
-        cursor = mover.execute(statement.format(table_name, result))
+        sql = statement.format(table_name, result)
+        # This could be the end of a range, which has values of the other site.
+        if (kind, statements[1:]) == ("strided", ["SELECT setval('{0}', {1} + 9)"]) and result:
+            assert try_statement(mover, sql) == "55000"
+        cursor = mover.execute(sql)
         result = cursor.fetchone()[0] if cursor.description else result
     for connection in connections:
         values += insert_rows(connection, table_name, 50)
@@ -174,8 +178,6 @@ def test_every_site_has_values_near_the_end_of_a_serial(cluster, connections, ta
         assert try_statement(connection, f"INSERT INTO {table_name} DEFAULT VALUES") == SUCCESS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="setval() cannot tell such a range from a constant, which it must accept")
 def test_range_of_two_transactions_has_no_value_of_other_site(cluster, connections, table_name):
     create_sequence(cluster, table_name, "strided")
     reserver, inserter = connections[:2]
@@ -183,6 +185,31 @@ def test_range_of_two_transactions_has_no_value_of_other_site(cluster, connectio
     first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
     if try_statement(reserver, f"SELECT setval('{table_name}', {first + 9})") == SUCCESS:
         assert_distinct([*values, *range(first, first + 10)])
+
+
+@pytest.mark.parametrize("is_range", [True, False])
+def test_refused_move_succeeds_when_repeated(cluster, connections, table_name, is_range):
+    create_sequence(cluster, table_name, "strided")
+    reserver, inserter = connections[:2]
+    values = insert_rows(inserter, table_name, 50)
+    first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
+    reserver.execute("SELECT 1")
+    assert try_statement(reserver, f"SELECT setval('{table_name}', {first + 999})") == "55000"
+    if is_range:
+        first = fetch_value(reserver, f"SELECT nextval('{table_name}')")
+        values += range(first, first + 1000)
+    reserver.execute(f"SELECT setval('{table_name}', {first + 999})")
+    later_values = insert_rows(inserter, table_name, 50)
+    assert_distinct(values + later_values)
+    assert min(later_values) > first + 999
+
+
+def test_postgresql_gives_range_of_two_transactions_no_protection(postgresql):
+    with postgresql.connect() as reserver, postgresql.connect() as other:
+        reserver.execute("CREATE SEQUENCE ranges")
+        first = fetch_value(reserver, "SELECT nextval('ranges')")
+        other_value = fetch_value(other, "SELECT nextval('ranges')")
+        assert first < other_value < fetch_value(reserver, f"SELECT setval('ranges', {first + 9})")
 
 
 def test_range_under_advisory_lock_has_no_value_of_other_site(cluster, connections, table_name):

@@ -33,6 +33,10 @@ CREATE FUNCTION list_jobs() RETURNS SETOF integer LANGUAGE plpgsql AS $$
   DECLARE job record; {declarations} BEGIN {body} END $$"""
 
 
+def limit_cursor(clauses):
+    return f"DECLARE claims CURSOR FOR SELECT id FROM jobs {clauses}\n"
+
+
 # Each has a script, a last query, and the values of that query's only column.
 CASES = {
     "statement_update": ("", CHANGED + LOCKED + "FOR UPDATE", [1, 3, 4]),
@@ -78,6 +82,28 @@ DECLARE claims CURSOR FOR SELECT id FROM jobs JOIN owners USING (site, id) ORDER
   FOR UPDATE OF owners
 DELETE FROM jobs WHERE id = 2
 UPDATE owners SET n = 1 WHERE id = 3""", FETCH, [1, 2, 4]),
+    "cursor_limit_and_offset": (limit_cursor("ORDER BY id OFFSET 1 LIMIT 1 FOR UPDATE")
+                                + "DELETE FROM jobs WHERE id IN (1, 3)", FETCH, [4]),
+    "cursor_limit_beyond_rows": (limit_cursor("ORDER BY id LIMIT 2 FOR UPDATE") + """
+INSERT INTO jobs VALUES (1, 0), (1, 9)
+UPDATE jobs SET n = 1 WHERE id < 4""", FETCH, [4]),
+    "cursor_limit_skip_locked": (limit_cursor("ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED") + """
+INSERT INTO jobs VALUES (1, 0)
+UPDATE jobs SET n = 1 WHERE id IN (1, 3)""", FETCH, [2, 4]),
+    "cursor_limit_equal_rows": (
+        limit_cursor(", generate_series(1, 2) ORDER BY id LIMIT 3 FOR UPDATE OF jobs")
+        + "DELETE FROM jobs WHERE id = 1", FETCH, [2, 2, 3]),
+    "cursor_limit_volatile": (limit_cursor("ORDER BY id, random() LIMIT 2 FOR UPDATE")
+                              + "DELETE FROM jobs WHERE id = 1", FETCH, [2, 3]),
+    "routine_cursor_limit": (define_function(
+        "claims CURSOR FOR SELECT id FROM jobs ORDER BY id LIMIT 2 FOR UPDATE;",
+        "FOR i IN 1..2 LOOP FOR job IN claims LOOP RETURN NEXT delete_next(job.id); END LOOP; "
+        "END LOOP;"), "SELECT list_jobs()", [1, 3, 1, 3]),
+    "routine_query_loop_limit": (
+        "INSERT INTO jobs SELECT 1, id FROM generate_series(5, 70) id" + define_function(
+            "", """FOR job IN SELECT id FROM jobs ORDER BY id LIMIT 12 FOR UPDATE SKIP LOCKED LOOP
+            RETURN NEXT delete_next(job.id); END LOOP;"""),
+        "SELECT list_jobs()", [*range(1, 11), 12, 13]),
     "routine_fetch": (define_function(
         "claims CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE;",
         """OPEN claims; DELETE FROM jobs WHERE id = 1;
@@ -135,10 +161,18 @@ def cluster(start_cluster):
     return started
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/locking_query_returned_changed_rows.md")
 def test_limit_of_cursor_does_not_count_omitted_rows(cluster):
     assert count_limited_rows(cluster.connect()) == 2
+
+
+@pytest.mark.parametrize("expected", ["ERROR 0A000", pytest.param("2 / 3", marks=pytest.mark.xfail(
+    strict=True, reason="journal/bugs/locking_query_returned_changed_rows.md"))])
+def test_limit_below_outer_join_does_not_count_omitted_row(cluster, expected):
+    clauses = "LEFT JOIN owners USING (site, id) ORDER BY id LIMIT 2 FOR UPDATE OF jobs"
+    assert_script_results(cluster.connect(), f"""BEGIN
+{limit_cursor(clauses)}DELETE FROM jobs WHERE id = 1
+{FETCH}
+-- expected: {expected}""")
 
 
 def test_portal_with_row_limit_omits_deleted_row(cluster):

@@ -16,6 +16,8 @@ INSERT INTO jobs VALUES (1, 0), (2, 0), (3, 0)
 CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE plpgsql
   AS 'BEGIN RETURN (SELECT count(*) FROM jobs); END'
 CREATE FUNCTION get_n(k integer) RETURNS integer LANGUAGE sql AS 'SELECT n FROM jobs WHERE id = k'
+CREATE FUNCTION add_note(k integer) RETURNS integer LANGUAGE sql
+  AS 'INSERT INTO notes VALUES (k) RETURNING id'
 """
 
 # Each has the declarations and the body of a function that appends to `result`, and that result.
@@ -58,6 +60,24 @@ ROUTINES = {
         EXCEPTION WHEN raise_exception THEN FETCH c INTO b;
         END;
         result := ARRAY[a, b];""", [4, 3]),
+    "loop_exit_writes_no_further_row": (
+        "c CURSOR FOR SELECT add_note(id) FROM jobs ORDER BY id;", """
+        FOR r IN c LOOP EXIT; END LOOP; result := ARRAY(SELECT id FROM notes);""", [1]),
+    "opened_cursor_writes": ("c CURSOR FOR SELECT add_note(id) FROM jobs ORDER BY id;", """
+        OPEN c; DELETE FROM jobs; a := (SELECT count(*) FROM notes); FETCH c INTO b;
+        BEGIN FETCH c INTO b; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
+        FETCH c INTO b; result := a || ARRAY(SELECT id::bigint FROM notes ORDER BY id);""",
+                             [0, 1, 3]),
+    "query_loop_prefetches": ("r record;", """
+        FOR r IN SELECT add_note(k) AS id FROM generate_series(1, 100) k LOOP
+          IF r.id IN (1, 11) THEN result := result || (SELECT count(*) FROM notes); END IF;
+          EXIT WHEN r.id = 11;
+        END LOOP;""", [10, 60]),
+    "query_loop_call_sees_body": ("r record;", """
+        FOR r IN SELECT k, count_jobs() AS total FROM generate_series(1, 12) k LOOP
+          IF r.k > 9 THEN result := result || r.total; END IF;
+          INSERT INTO jobs VALUES (3 + r.k, 0);
+        END LOOP;""", [3, 13, 13]),
     "two_cursors": ("c CURSOR FOR SELECT n + count_jobs() FROM jobs ORDER BY id; "
                     "d CURSOR FOR SELECT n + count_jobs() FROM jobs ORDER BY id;", """
         OPEN c; UPDATE jobs SET n = 10; OPEN d; DELETE FROM jobs WHERE id = 1;
@@ -107,8 +127,6 @@ def test_fetch_is_refused_after_rename_of_own_table_and_write(start_cluster, ren
 
 
 EXITED_LOOP_SCRIPT = SCHEMA + """
-CREATE FUNCTION add_note(k integer) RETURNS integer LANGUAGE sql
-  AS 'INSERT INTO notes VALUES (k) RETURNING id'
 DO $$ DECLARE c CURSOR FOR SELECT add_note(id) FROM jobs ORDER BY id;
   BEGIN FOR job IN c LOOP EXIT; END LOOP; END $$
 SELECT count(*) FROM notes
@@ -122,6 +140,5 @@ def test_postgresql_writes_only_for_fetched_rows(postgresql):
         assert_script_results(connection, EXITED_LOOP_SCRIPT)
 
 
-@pytest.mark.xfail(strict=True, reason="the query of a cursor that writes is computed whole")
 def test_loop_over_cursor_writes_only_for_fetched_rows(start_cluster):
     assert_script_results(start_cluster().connect(), EXITED_LOOP_SCRIPT)
