@@ -12,7 +12,7 @@ class ByteQueue {
  public:
   std::size_t get_size() const { return head_.size() - head_offset_ + tail_.size(); }
 
-  // Returns the buffer to append to.
+  // Returns the buffer to append to, which is always the same object.
   std::string& get_tail() { return tail_; }
 
   // Returns some of the oldest bytes; none only if the queue is empty.

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "net/tls.h"
 
 namespace interlock::net {
 
@@ -19,6 +20,10 @@ std::string take_openssl_error() {
 void check_openssl(bool has_succeeded, std::string_view operation) {
   if (has_succeeded) return;
   throw_error(error_code::io_error, "cannot {}: {}", operation, take_openssl_error());
+}
+
+void throw_tls_error(std::string_view reason) {
+  throw_error(error_code::connection_failure, "{}{}", tls_failure_prefix, reason);
 }
 
 }  // namespace interlock::net

@@ -20,4 +20,7 @@ std::string take_openssl_error();
 // Throws Error with `operation` and OpenSSL's reason, unless `has_succeeded`.
 void check_openssl(bool has_succeeded, std::string_view operation);
 
+// Throws the Error of a failed TLS connection.
+[[noreturn]] void throw_tls_error(std::string_view reason);
+
 }  // namespace interlock::net

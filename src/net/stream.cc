@@ -113,7 +113,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
   }
 
   void start_tls(const TlsContext& context, TlsRole role, std::string_view received_bytes) {
-    tls_.emplace(context, role);
+    tls_.emplace(context, role, unwritten_.get_tail());
     early_ciphertext_ = received_bytes;
     if (!received_bytes.empty()) {
       loop_.post([self = shared_from_this()] { self->deliver_early_ciphertext(); });
@@ -250,12 +250,10 @@ class Stream::State : public std::enable_shared_from_this<State> {
     try {
       is_open = tls_->decrypt(ciphertext, plaintext);
     } catch (const Error& error) {
-      tls_->take_output(unwritten_.get_tail());
       std::ignore = write_to_socket();  // The alert tells the other side the cause.
       return fail(error.message);
     }
-    // The session may have answered, in the handshake or in a key update.
-    tls_->take_output(unwritten_.get_tail());
+    // The session may have answered in the handshake.
     if (get_unsent_byte_count() > 0) schedule_flush();
     if (!was_established && tls_->is_established()) handler_->handle_tls_established();
     if (!plaintext.empty() && is_delivering_events()) handler_->receive_bytes(plaintext);
@@ -294,7 +292,6 @@ class Stream::State : public std::enable_shared_from_this<State> {
       unencrypted_.consume_bytes(chunk.size());
     }
     if (is_closing_ && unencrypted_.get_size() == 0) tls_->send_close_notification();
-    tls_->take_output(unwritten_.get_tail());
   }
 
   // Returns an error number, or 0.
@@ -331,10 +328,10 @@ class Stream::State : public std::enable_shared_from_this<State> {
   Urgency read_urgency_ = Urgency::immediate;
   std::optional<EventLoop::Timer> close_timer_;
   Duration write_timeout_{};  // Applies while is_closing_.
-  std::optional<TlsSession> tls_;
   std::string early_ciphertext_;
   ByteQueue unencrypted_;
   ByteQueue unwritten_;
+  std::optional<TlsSession> tls_;
   bool is_connected_ = false;
   bool is_waiting_for_space_ = false;
   bool is_reading_paused_ = false;

@@ -1,12 +1,15 @@
 #include "net/tls.h"
 
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <ctime>
 #include <mutex>
+#include <utility>
 
 #include "base/check.h"
 #include "base/error.h"
@@ -22,10 +25,6 @@ std::string get_common_name(const X509* certificate) {
   const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
                                              name.data(), name.size());
   return size < 0 ? std::string() : std::string(name.data(), size);
-}
-
-[[noreturn]] void throw_session_error() {
-  throw_error(error_code::connection_failure, "{}{}", tls_failure_prefix, take_openssl_error());
 }
 
 // Reports at start-up what peers would otherwise report as failed handshakes. Returns the
@@ -56,6 +55,140 @@ WallTime verify_own_certificate(SSL_CTX* context, const std::filesystem::path& p
 }
 
 }  // namespace
+
+class TlsSession::LibrarySession {
+ public:
+  LibrarySession(SSL_CTX* context, TlsRole role, std::string& output)
+      : session_(SSL_new(context)), output_(output) {
+    SSL* session = session_.get();
+    CHECK(session != nullptr);
+    SSL_set_app_data(session, this);
+    SSL_set_bio(session, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    if (role == TlsRole::server) {
+      // libpq reads at least 8 KiB at once, and then waits for its socket. The rest of a larger
+      // record would stay in its TLS library, and an asynchronous client would wait forever.
+      max_fragment_size_ = 8192;
+      SSL_set_max_send_fragment(session, max_fragment_size_);
+    } else {
+      SSL_set_min_proto_version(session, TLS1_3_VERSION);
+      SSL_set_verify(session, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+    }
+    if (role == TlsRole::peer_dialer) {
+      SSL_set_connect_state(session);
+      advance_handshake();
+    } else {
+      SSL_set_accept_state(session);
+    }
+  }
+
+  ~LibrarySession() {
+    for (std::string* secret : {&client_secret_, &server_secret_})
+      OPENSSL_cleanse(secret->data(), secret->size());
+  }
+
+  // OpenSSL's key log is its only interface to the traffic secrets. `line` has a label, the
+  // client's random value and the secret.
+  static void record_secret(const SSL* session, const char* line) {
+    auto& self = *static_cast<LibrarySession*>(SSL_get_app_data(session));
+    const std::string_view text = line;
+    const bool is_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!is_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    (is_client ? self.client_secret_ : self.server_secret_) =
+        absl::HexStringToBytes(std::strrchr(line, ' ') + 1);
+  }
+
+  void add_input(std::string_view ciphertext) {
+    BIO_write(SSL_get_rbio(session_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
+  }
+  std::string take_input() {
+    std::string ciphertext;
+    take_bytes(SSL_get_rbio(session_.get()), ciphertext);
+    return ciphertext;
+  }
+
+  // Returns true once it is complete. It reads no record beyond its last.
+  bool advance_handshake() {
+    const int result = SSL_do_handshake(session_.get());
+    if (finish_call(result) == SSL_ERROR_ZERO_RETURN)
+      throw_tls_error("the other side closed the session during the handshake");
+    return result == 1;
+  }
+
+  // Sets `records` if the completed handshake has selected TLS 1.3.
+  void export_keys(std::optional<TlsRecordLayer>& records) const {
+    const SSL* session = session_.get();
+    if (SSL_version(session) != TLS1_3_VERSION) return;
+    std::size_t max_fragment_size = max_fragment_size_;
+    // A client may ask for smaller records: see RFC 6066.
+    if (const int code = SSL_SESSION_get_max_fragment_length(SSL_get_session(session));
+        code >= TLSEXT_max_fragment_length_512 && code <= TLSEXT_max_fragment_length_4096) {
+      max_fragment_size = std::size_t{256} << code;
+    }
+    const SSL_CIPHER* suite = SSL_get_current_cipher(session);
+    const bool is_server = SSL_is_server(session) == 1;
+    records.emplace(
+        TlsRecordLayer::Parameters{.cipher = EVP_get_cipherbynid(SSL_CIPHER_get_cipher_nid(suite)),
+                                   .digest = SSL_CIPHER_get_handshake_digest(suite),
+                                   .read_secret = is_server ? client_secret_ : server_secret_,
+                                   .write_secret = is_server ? server_secret_ : client_secret_,
+                                   .max_fragment_size = max_fragment_size},
+        output_);
+  }
+
+  std::string get_peer_identity() const {
+    return get_common_name(SSL_get0_peer_certificate(session_.get()));
+  }
+
+  bool decrypt_input(std::string& plaintext) {
+    // The buffer holds any record, so no plaintext stays inside the session.
+    std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+    while (BIO_ctrl_pending(SSL_get_rbio(session_.get())) > 0) {
+      const int size = SSL_read(session_.get(), record.data(), record.size());
+      const int status = finish_call(size);
+      if (status != SSL_ERROR_NONE) return status != SSL_ERROR_ZERO_RETURN;
+      plaintext.append(record.data(), size);
+    }
+    return true;
+  }
+
+  void encrypt(std::string_view plaintext) {
+    const int size =
+        SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
+    if (finish_call(size) != SSL_ERROR_NONE) throw_tls_error("the session is closed");
+  }
+
+  void send_close_notification() {
+    SSL_shutdown(session_.get());
+    ERR_clear_error();
+    take_bytes(SSL_get_wbio(session_.get()), output_);
+  }
+
+ private:
+  static void take_bytes(BIO* source, std::string& destination) {
+    const std::size_t size = BIO_ctrl_pending(source);
+    if (size == 0) return;
+    destination.resize(destination.size() + size);
+    BIO_read(source, destination.data() + destination.size() - size, static_cast<int>(size));
+  }
+
+  // Passes on the output of the call that returned `result`, which may be an alert. Returns its
+  // status, or throws if the session has failed.
+  int finish_call(int result) {
+    const int status = SSL_get_error(session_.get(), result);
+    take_bytes(SSL_get_wbio(session_.get()), output_);
+    if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ &&
+        status != SSL_ERROR_ZERO_RETURN) {
+      throw_tls_error(take_openssl_error());
+    }
+    return status;
+  }
+
+  const OpenSslPointer<SSL, SSL_free> session_;
+  std::string& output_;
+  std::size_t max_fragment_size_ = SSL3_RT_MAX_PLAIN_LENGTH;
+  std::string client_secret_;
+  std::string server_secret_;
+};
 
 struct TlsContext::State {
   const CertificatePaths paths;
@@ -105,7 +238,9 @@ void TlsContext::reload_files() {
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // A ticket would use the traffic keys before the TlsRecordLayer does.
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_keylog_callback(context, TlsSession::LibrarySession::record_secret);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
 
   const std::lock_guard lock(state_->mutex);
@@ -113,70 +248,31 @@ void TlsContext::reload_files() {
   state_->expiry_time = expiry_time;
 }
 
-TlsSession::TlsSession(const TlsContext& context, TlsRole role)
-    : session_(SSL_new(context.get_context().get()), SSL_free) {
-  SSL* session = session_.get();
-  CHECK(session != nullptr);
-  SSL_set_bio(session, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  if (role == TlsRole::server) {
-    // libpq reads at least 8 KiB at once, and then waits for its socket. The rest of a larger
-    // record would stay in its TLS library, and an asynchronous client would wait forever.
-    SSL_set_max_send_fragment(session, 8192);
-  } else {
-    SSL_set_min_proto_version(session, TLS1_3_VERSION);
-    SSL_set_verify(session, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  }
-  if (role == TlsRole::peer_dialer) {
-    SSL_set_connect_state(session);
-    SSL_do_handshake(session);
-  } else {
-    SSL_set_accept_state(session);
-  }
-}
+TlsSession::TlsSession(const TlsContext& context, TlsRole role, std::string& output)
+    : library_session_(
+          std::make_unique<LibrarySession>(context.get_context().get(), role, output)) {}
+
+TlsSession::~TlsSession() = default;
 
 bool TlsSession::decrypt(std::string_view ciphertext, std::string& plaintext) {
-  SSL* session = session_.get();
-  BIO* input = SSL_get_rbio(session);
-  BIO_write(input, ciphertext.data(), static_cast<int>(ciphertext.size()));
-  // The buffer holds any record, so no plaintext stays inside the session.
-  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  while (BIO_ctrl_pending(input) > 0) {
-    const int size = SSL_read(session, record.data(), record.size());
-    if (size > 0) {
-      plaintext.append(record.data(), size);
-      continue;
-    }
-    const int error = SSL_get_error(session, size);
-    if (error == SSL_ERROR_WANT_READ) break;
-    if (error == SSL_ERROR_ZERO_RETURN) return false;
-    throw_session_error();
+  if (records_) return records_->decrypt(ciphertext, plaintext);
+  library_session_->add_input(ciphertext);
+  if (!is_established_) {
+    if (!library_session_->advance_handshake()) return true;
+    peer_identity_ = library_session_->get_peer_identity();
+    library_session_->export_keys(records_);
+    is_established_ = true;
   }
-  return true;
+  if (!records_) return library_session_->decrypt_input(plaintext);
+  return records_->decrypt(std::exchange(library_session_, nullptr)->take_input(), plaintext);
 }
 
 void TlsSession::encrypt(std::string_view plaintext) {
-  if (SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) <= 0) {
-    throw_session_error();
-  }
+  records_ ? records_->encrypt(plaintext) : library_session_->encrypt(plaintext);
 }
 
 void TlsSession::send_close_notification() {
-  SSL_shutdown(session_.get());
-  ERR_clear_error();
-}
-
-void TlsSession::take_output(std::string& ciphertext) {
-  BIO* output = SSL_get_wbio(session_.get());
-  const std::size_t size = BIO_ctrl_pending(output);
-  if (size == 0) return;
-  ciphertext.resize(ciphertext.size() + size);
-  BIO_read(output, ciphertext.data() + ciphertext.size() - size, static_cast<int>(size));
-}
-
-bool TlsSession::is_established() const { return SSL_is_init_finished(session_.get()) == 1; }
-
-std::string TlsSession::get_peer_identity() const {
-  return get_common_name(SSL_get0_peer_certificate(session_.get()));
+  records_ ? records_->send_close_notification() : library_session_->send_close_notification();
 }
 
 }  // namespace interlock::net

@@ -4,11 +4,13 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "net/tls_records.h"
 
 namespace interlock::net {
 
@@ -46,24 +48,34 @@ class TlsContext {
 // One TLS connection, as a transformation of bytes. Performs no I/O. Not thread-safe.
 class TlsSession {
  public:
-  TlsSession(const TlsContext& context, TlsRole role);
+  // Every call appends the bytes that it produces for the socket to `output`, which outlives it.
+  TlsSession(const TlsContext& context, TlsRole role, std::string& output);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
 
   // Takes `ciphertext` from the socket, advances the handshake, and appends to `plaintext`. Throws
-  // Error if the session has failed. Returns false once the other side has closed the session.
+  // Error if the session has failed, and then `plaintext` must be discarded. Returns false once the
+  // other side has closed the session.
   bool decrypt(std::string_view ciphertext, std::string& plaintext);
   // Requires is_established().
   void encrypt(std::string_view plaintext);
   // Tells the other side that no more data follows.
   void send_close_notification();
-  // Appends the bytes that the other calls produced for the socket.
-  void take_output(std::string& ciphertext);
 
-  bool is_established() const;
+  bool is_established() const { return is_established_; }
   // Returns the common name in the other side's verified certificate.
-  std::string get_peer_identity() const;
+  const std::string& get_peer_identity() const { return peer_identity_; }
 
  private:
-  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  friend class TlsContext;
+  class LibrarySession;
+
+  bool is_established_ = false;
+  // OpenSSL runs the handshake, and all of TLS 1.2. Exactly one of these two is set.
+  std::optional<TlsRecordLayer> records_;
+  std::unique_ptr<LibrarySession> library_session_;
+  std::string peer_identity_;
 };
 
 }  // namespace interlock::net
