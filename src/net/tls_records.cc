@@ -20,8 +20,8 @@ constexpr std::string_view record_prefix = "\x17\x03\x03";    // Application dat
 // The type and the length of the message. One byte follows: whether it requests an update.
 constexpr std::string_view key_update_prefix("\x18\0\0\1", 4);
 
-const unsigned char* to_octets(const char* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
+const unsigned char* to_octets(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 unsigned char* to_octets(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
 
@@ -83,7 +83,7 @@ void TrafficKey::update_secret() {
   derive_key();
 }
 
-void TrafficKey::start_record(const char* header) {
+void TrafficKey::start_record(std::string_view record) {
   decltype(iv_) nonce = iv_;
   for (std::size_t index = 0; index < sizeof(sequence_number_); ++index)
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(sequence_number_ >> (8 * index));
@@ -92,11 +92,11 @@ void TrafficKey::start_record(const char* header) {
   check_cipher_result(
       EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(), -1));
   check_cipher_result(
-      EVP_CipherUpdate(context_.get(), nullptr, &size, to_octets(header), record_header_size));
+      EVP_CipherUpdate(context_.get(), nullptr, &size, to_octets(record), record_header_size));
 }
 
 void TrafficKey::seal_record(std::span<char> record) {
-  start_record(record.data());
+  start_record({record.data(), record.size()});
   unsigned char* content = to_octets(record.data()) + record_header_size;
   int size = static_cast<int>(record.size() - record_header_size - record_tag_size);
   unsigned char* tag = content + size;
@@ -108,10 +108,10 @@ void TrafficKey::seal_record(std::span<char> record) {
 
 bool TrafficKey::open_record(std::string_view record, std::span<char> content) {
   CHECK(record.size() == record_header_size + content.size() + record_tag_size);
-  start_record(record.data());
+  start_record(record);
   int size = static_cast<int>(content.size());
   check_cipher_result(EVP_DecryptUpdate(context_.get(), to_octets(content.data()), &size,
-                                        to_octets(record.data()) + record_header_size, size));
+                                        to_octets(record) + record_header_size, size));
   check_cipher_result(EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, record_tag_size,
                                           const_cast<char*>(record.end() - record_tag_size)));
   return EVP_DecryptFinal_ex(context_.get(), to_octets(content.data()) + size, &size) == 1;
@@ -128,7 +128,7 @@ TlsRecordLayer::TlsRecordLayer(const Parameters& parameters, std::string& output
 std::size_t TlsRecordLayer::get_record_size(std::string_view bytes) {
   if (bytes.size() < record_header_size) return record_header_size;
   if (!bytes.starts_with(record_prefix)) throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "bad record type");
-  const std::size_t size = to_octets(bytes.data())[3] * 256 + to_octets(bytes.data())[4];
+  const std::size_t size = to_octets(bytes)[3] * 256 + to_octets(bytes)[4];
   if (size <= record_tag_size) throw_alert(SSL_AD_DECODE_ERROR, "the record is too short");
   if (size > SSL3_RT_MAX_PLAIN_LENGTH + 1 + record_tag_size)
     throw_alert(SSL_AD_RECORD_OVERFLOW, "the record is too long");

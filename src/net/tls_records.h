@@ -33,7 +33,7 @@ class TrafficKey {
  private:
   void derive_key();
   void expand_secret(std::string_view label, std::span<unsigned char> output) const;
-  void start_record(const char* header);
+  void start_record(std::string_view record);
 
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_;
   std::uint64_t sequence_number_ = 0;
