@@ -29,7 +29,9 @@ def read_values(connection, queries):
     return [cursor.fetchone()[0] for cursor in commit_with_retries(connection, queries)]
 
 
-@pytest.mark.parametrize("arguments", [*workload.WORKLOADS, "service --mirrored"])
+@pytest.mark.parametrize("arguments", [
+    *workload.WORKLOADS, "service --mirrored", "framework --mirrored --protocol=simple",
+    "framework --mirrored --protocol=extended"])
 def test_reference_workload_is_correct(start_cluster, arguments):
     cluster = start_cluster(3, 3, rtt_ms="4:8")
     result = cluster.run_client(
