@@ -283,8 +283,11 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   }
   const proto::LineageConflict conflict = find_node_conflict(stamp);
   // The witnesses have accepted the sender's log, which replaces this node's wherever they differ.
+  // A copy serves only in an epoch of its own.
   if (conflict == proto::CONFLICT_NONE && state_.get_standby().is_streaming() &&
-      stamp.takeover_term() > get_takeover_term() && has_original_data(stamp))
+      has_original_data(stamp) &&
+      (stamp.takeover_term() > get_takeover_term() ||
+       (stamp.takeover_term() == get_takeover_term() && is_copy())))
     set_copy_state({CopyKind::original, stamp.branch_id()});
   if (conflict == proto::CONFLICT_NONE && is_from_other_branch(stamp)) {
     const bool is_source_old = stamp.has_diverged() || stamp.has_old_disks();

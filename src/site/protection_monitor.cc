@@ -27,7 +27,7 @@ void ProtectionMonitor::record_sample(const raft::Status& status, TimePoint now)
     older_commit_index_ = std::exchange(newer_commit_index_, status.commit_index);
   }
   const std::vector<NodeId> disconnected_nodes = node_monitor_.list_disconnected_nodes();
-  for (const NodeId node : status.voters) {
+  for (const NodeId node : status.voters | status.learners) {
     std::optional<TimePoint>& time = disconnection_times_[node];
     time = std::ranges::count(disconnected_nodes, node) != 0 ? std::optional(time.value_or(now))
                                                              : std::nullopt;
@@ -44,13 +44,23 @@ std::string ProtectionMonitor::find_node_problem(NodeId node, NodeSet voters) co
     if (node_monitor_.find_report(other) != nullptr)
       return fmt::format("does not hear node {}", other);
   }
+  return is_disconnected(node) ? "cannot reach other sites" : "";
+}
+
+bool ProtectionMonitor::is_disconnected(NodeId node) const {
   const std::optional<TimePoint>& time = disconnection_times_[node];
-  return time && now_ - *time >= max_voter_disconnection ? "cannot reach other sites" : "";
+  return time && now_ - *time >= max_voter_disconnection;
 }
 
 std::string ProtectionMonitor::find_problem(const kv::Topology& topology,
                                             const raft::Status& status) const {
-  if (topology.survival == kv::Survival::standby) return find_standby_problem_();
+  if (topology.survival == kv::Survival::standby) {
+    if (std::string problem = find_standby_problem_(); !problem.empty()) return problem;
+    for (const NodeId node : status.learners) {
+      if (node_monitor_.find_report(node) != nullptr && !is_disconnected(node)) return {};
+    }
+    return "its standby cannot reach every other site";
+  }
   const kv::Topology::Site& site = topology.get_site(address_.site);
   const NodeSet voters = status.voters & site.get_connected_nodes();
   if (const kv::RegionId region = kv::find_critical_region(site, voters); region != 0) {

@@ -20,6 +20,7 @@ namespace {
 constexpr Duration response_timeout = 20s;
 constexpr Duration retry_timeout = 30s;
 constexpr Duration poll_interval = 100ms;
+constexpr Duration move_request_interval = 15s;
 constexpr Duration max_backoff = 2s;
 constexpr Duration progress_interval = 1s;
 
@@ -129,23 +130,29 @@ void TopologyClient::set_survival(kv::Survival survival) {
 }
 
 void TopologyClient::move_site(SiteId site, kv::RegionId region) {
-  refresh_config();
-  start_change(request_site_move(site, region, config_.topology.epoch));
-  wait_for_empty_result(fmt::format(
+  const std::string query = fmt::format(
       "SELECT 'Waiting for a node of site {0} in region {1} to lead.' FROM interlock_survival "
       "WHERE site = {0} AND region IS DISTINCT FROM {1}",
-      site, region));
+      site, region);
+  // A takeover overrides the moves that were requested before it.
+  do {
+    refresh_config();
+    start_change(request_site_move(site, region, config_.topology.epoch));
+  } while (!wait_for_empty_result(query, net::read_clock() + move_request_interval));
   print_progress(fmt::format("Site {} serves in region {}.", site, region));
 }
 
-void TopologyClient::wait_for_empty_result(const std::string& sql) {
+bool TopologyClient::wait_for_empty_result(const std::string& sql, TimePoint deadline) {
+  bool is_empty = false;
   run_with_retries(Duration::max(), [&] {
     for (;; std::this_thread::sleep_for(poll_interval)) {
       const auto rows = get_connection().execute(sql);
-      if (rows.empty()) return;
+      is_empty = rows.empty();
+      if (is_empty || net::read_clock() >= deadline) return;
       print_progress(rows.front().at(0));
     }
   });
+  return is_empty;
 }
 
 SqlConnection& TopologyClient::get_connection() {

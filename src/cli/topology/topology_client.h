@@ -39,7 +39,8 @@ class TopologyClient {
 
  private:
   // Repeats `sql`, and prints its first value as the progress, until it returns no row.
-  void wait_for_empty_result(const std::string& sql);
+  // Returns false at `deadline`.
+  bool wait_for_empty_result(const std::string& sql, TimePoint deadline = TimePoint::max());
   SqlConnection& get_connection();
   // Repeats `attempt` through other nodes while it fails with a transient error, up to `timeout`.
   void run_with_retries(Duration timeout, const std::function<void()>& attempt);

@@ -75,6 +75,7 @@ StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
     return *(role_ = StreamRole::unverified);
   }
   stream.set_epoch(epoch);
+  stream.set_primary_term(term);
   // A group that restarts on old disks goes on if it lacks only entries that no site has witnessed.
   proto::RaftBranch branch;
   if (stream.previous_epoch_index() != 0) branch.set_first_term(txn::get_first_term(epoch));
@@ -182,7 +183,9 @@ void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply,
   const bool is_pre_vote = reply.step() == proto::TakeoverRequest::PRE_VOTE;
   if (!reply.is_granted()) return end_campaign(now);
   proto::TakeoverReply& stored = campaign_->replies[source];
-  if (!stored.is_witnessed()) stored = std::move(reply);
+  if (!stored.is_witnessed() && reply.primary_term() >= stored.primary_term())
+    stored = std::move(reply);
+  drop_outdated_replies();
   if (campaign_->replies.size() < get_witnesses().size()) return;
   if (is_pre_vote) return finish_pre_vote(now);
 
@@ -195,6 +198,21 @@ void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply,
   if ((may_have_stopped && !role_) || !adopt_epoch()) return end_campaign(now);
   campaign_.reset();
   lease_time_ = now;
+}
+
+// A site can have a second leader, on the disks of an earlier primary, which knows too little.
+void TakeoverCandidate::drop_outdated_replies() {
+  auto& replies = campaign_->replies;
+  SiteSet outdated_sites;
+  for (const auto& [site, reply] : replies) {
+    const auto index = static_cast<int>(site - 1);
+    for (const proto::TakeoverReply& other : std::views::values(replies)) {
+      if (index < other.witnessed_terms_size() &&
+          other.witnessed_terms(index) > reply.primary_term())
+        outdated_sites.insert(site);
+    }
+  }
+  for (const SiteId site : outdated_sites) replies.erase(site);
 }
 
 // A site that has stopped sending its log may have acknowledged commits that no witness has.

@@ -72,6 +72,7 @@ class TakeoverCandidate {
   SiteSet get_witnesses() const;
   void send_requests(const Campaign& campaign) const;
   void end_campaign(TimePoint now);
+  void drop_outdated_replies();
   raft::LogPosition find_best_position() const;
   bool has_entry(raft::LogPosition position) const;
   bool has_witnessed_entries() const;

@@ -139,6 +139,10 @@ void Witness::stamp_message(SiteId destination, proto::SiteMessage& message) con
 std::optional<proto::TakeoverReply> Witness::receive_request(
     NodeAddress candidate, const proto::TakeoverRequest& request) {
   const proto::WitnessedSite& proposed = get_source(candidate.site).proposed;
+  // This may be a deposed leader, whose refusal would end every campaign.
+  if (request.step() == proto::TakeoverRequest::PRE_VOTE && !request.is_leader() &&
+      !callbacks_.has_lease())
+    return std::nullopt;
   if (request.stream_term() < proposed.stream_term())
     return make_reply(candidate.site, request, false);
   if (request.step() == proto::TakeoverRequest::PRE_VOTE)
@@ -157,8 +161,7 @@ bool Witness::grants_pre_vote(SiteId site, const proto::TakeoverRequest& request
   if (!source.proposed.promises().empty() && context_.now < source.promise_time + campaign_timeout)
     return false;
   return request.is_leader() ||
-         (callbacks_.has_lease() && !source.proposed.is_final() &&
-          source.proposed.stream_term() == request.stream_term() &&
+         (!source.proposed.is_final() && source.proposed.stream_term() == request.stream_term() &&
           context_.now >= state_.get_site(site).lease_time + lease_expiry_wait);
 }
 
@@ -216,6 +219,12 @@ proto::TakeoverReply Witness::make_reply(SiteId site, const proto::TakeoverReque
   if (!is_granted) return reply;
   const StandbyState::WitnessedSite& applied = state_.get_site(site);
   *reply.mutable_site() = applied.summary;
+  reply.set_primary_term(state_.is_streaming() ? state_.get_stream().primary_term()
+                                               : context_.term.get_value());
+  for (SiteId other = 1; other <= context_.get_sites().get_max(); ++other) {
+    const proto::WitnessedSite& summary = state_.get_site(other).summary;
+    reply.add_witnessed_terms(summary.is_final() ? 0 : summary.leader_term());
+  }
   if (request.is_leader()) return reply;
   for (const auto& segment : applied.tail) {
     if (segment->last().index() <= request.commit_index()) continue;

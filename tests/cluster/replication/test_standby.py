@@ -1,5 +1,6 @@
 """With a standby and the other sites as witnesses, a cluster survives the loss of any region."""
 import itertools
+import shutil
 import time
 
 import pytest
@@ -115,3 +116,28 @@ def test_batch_that_gets_40001_has_not_committed(start_cluster, first_statement)
     rows = execute_with_retries(cluster, "SELECT id FROM items", site=2)
     stored_sqlstates = {sqlstates[int(row[0])] for row in rows if int(row[0]) in sqlstates}
     assert stored_sqlstates and stored_sqlstates <= {"40003", "08006"}
+
+
+def test_region_returns_with_the_disks_of_an_earlier_primary(start_cluster):
+    cluster = start_cluster(3, 1, survival="standby")
+    destroy_region(cluster, 3)
+    wait_for_takeover(cluster, 3, 3)
+    cluster.run_command("restart", "--region=3")
+    cluster.wait_until_serving()
+    directories = [node["data_dir"] for node in cluster.get_region_nodes(1)]
+    cluster.run_command("pause", "--region=1")
+    for directory in directories:
+        shutil.copytree(directory, directory + ".old")
+    cluster.run_command("resume", "--region=1")
+    cluster.wait_until_protected()
+
+    destroy_region(cluster, 1)
+    for directory in directories:
+        shutil.move(directory + ".old", directory)
+    cluster.run_command("partition", "--region=1")  # Both of its nodes elect themselves.
+    cluster.run_command("restart", "--region=1")
+    wait_for_takeover(cluster, 1, 1)
+    cluster.run_command("heal")
+    cluster.wait_until_protected()
+    destroy_region(cluster, 2)
+    wait_for_takeover(cluster, 2, 2)
