@@ -405,7 +405,7 @@ void OnlineChangeClients::check_stored_rows() const {
         throw Violation("changed rows: a row at site {} has an outdated total", site);
       }
       for (const sql::Index& index : std::span(table.indexes).subspan(1)) {
-        const sql::KeyValue entry = (*builder.build_entry(index)).value();
+        const sql::KeyValue entry = builder.build_entries(index)->at(0);
         expected.emplace(entry.key, entry.value);
         if (index.is_global()) add_global_entry(catalog, table, index, row, expected_entries);
       }

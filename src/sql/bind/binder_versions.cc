@@ -69,14 +69,31 @@ bool is_valid_body(const std::string& source, bool is_plpgsql) {
   return true;
 }
 
-}  // namespace
-
 bool is_xid_type(Type type) { return type.id == TypeId::xid || type.id == TypeId::xid_array; }
 
+void use_range_type(const BindContext& context, Type type) {
+  if ((type.is_array() ? type.get_element() : type).is_range())
+    require_version_5(context, "a range type");
+}
+
+}  // namespace
+
+void require_version_5(const BindContext& context, std::string_view feature) {
+  if (context.binder_version == BinderVersion::v0)
+    throw_unsupported(fmt::format("{} before cluster version 5", feature));
+  context.get_plan().version_5_feature = feature;
+}
+
+void use_parameter_type(const BindContext& context, Type type) {
+  if (is_xid_type(type)) context.get_plan().version_5_feature = "the type xid";
+  use_range_type(context, type);
+}
+
 Type use_named_type(const BindContext& context, Type type, int location) {
+  use_range_type(context, type);
   if (!is_xid_type(type)) return type;
   if (context.binder_version != BinderVersion::v0) {
-    context.get_plan().uses_xid = true;
+    require_version_5(context, "the type xid");
     return type;
   }
   if (context.text_references != nullptr) context.text_references->bigint_names.insert(location);

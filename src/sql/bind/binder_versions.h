@@ -9,8 +9,12 @@
 // earlier version the same meaning under the latest. A location is a byte offset in the text.
 namespace interlock::sql {
 
-// True for xid and its array.
-bool is_xid_type(Type type);
+// Records that the plan needs cluster version 5. Throws Error (0A000) in a definition that the nodes
+// of an earlier version may bind. `feature` is a string literal.
+void require_version_5(const BindContext& context, std::string_view feature);
+
+// Records what the type of a parameter needs.
+void use_parameter_type(const BindContext& context, Type type);
 
 // Returns what the name of the built-in `type` at `location` means.
 Type use_named_type(const BindContext& context, Type type, int location);

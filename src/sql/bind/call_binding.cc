@@ -140,6 +140,9 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
     const Type type = use_named_type(context_, TypeId::xid, call.location);
     return make_call(get_type_info(type.id).catalog_name, std::move(arguments));
   }
+  const std::span<const BuiltinFunction> overloads = get_overloads(name);
+  if (!overloads.empty() && std::ranges::all_of(overloads, &BuiltinFunction::needs_version_5))
+    require_version_5(context_, overloads.front().name);
   return make_call(name, std::move(arguments));
 }
 

@@ -424,7 +424,7 @@ Expression ExpressionBinder::bind_parameter(std::int64_t index) const {
     refuse_if(clause_.name != "CALL arguments", "a void parameter outside the arguments of a call");
     return make_constant({}, TypeId::unknown);
   }
-  context_.get_plan().uses_xid |= is_xid_type(context_.parameter_types[index]);
+  use_parameter_type(context_, context_.parameter_types[index]);
   return make_parameter(context_.first_parameter + index, context_.parameter_types[index]);
 }
 

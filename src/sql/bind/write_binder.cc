@@ -412,6 +412,10 @@ class WriteBinder {
       throw_error(error_code::syntax_error,
                   "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
+    if (table_->indexes[insert.conflict_index_positions.front()].is_exclusion) {
+      throw_error(error_code::wrong_object_type,
+                  "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+    }
     insert.conflict_action = ConflictAction::do_update;
     excluded_ = context_.allocate_columns(table_);
     insert.first_excluded_column = excluded_.first_column;
@@ -460,8 +464,8 @@ class WriteBinder {
     std::vector<std::uint32_t> arbiters;
     for (std::uint32_t position = 0; position < table_->indexes.size(); ++position) {
       const Index& index = table_->indexes[position];
-      if (index.is_unique && index.state != IndexState::building &&
-          (index.name == clause.conname || is_inferred(index)))
+      if (index.rejects_rows() && index.state != IndexState::building &&
+          (index.name == clause.conname || (index.is_unique && is_inferred(index))))
         arbiters.push_back(position);
     }
     if (!arbiters.empty()) {

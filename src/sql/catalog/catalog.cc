@@ -285,6 +285,8 @@ void Catalog::add_row(std::string_view key, std::string_view row) {
   if (kind == CatalogRowKind::view) add_descriptor(views_, decode_view(row));
   if (kind == CatalogRowKind::type) add_descriptor(types_, decode_user_type(row));
   if (kind == CatalogRowKind::schema) schemas_.emplace(get_catalog_key_suffix(key));
+  if (kind == CatalogRowKind::extension)
+    extensions_[std::string(get_catalog_key_suffix(key))] = row.substr(schema_row.size());
   if (kind == CatalogRowKind::object_record) {
     object_records_[std::string(get_catalog_key_suffix(key))] =
         std::make_shared<const ObjectRecord>(decode_object_record(row));
@@ -307,6 +309,7 @@ void Catalog::remove_row(std::string_view key) {
   if (kind == CatalogRowKind::routine) routines_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::view) views_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::type) types_.erase(to_absl(get_catalog_key_suffix(key)));
+  if (kind == CatalogRowKind::extension) extensions_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::schema) schemas_.erase(to_absl(get_catalog_key_suffix(key)));
   if (kind == CatalogRowKind::object_record)
     object_records_.erase(to_absl(get_catalog_key_suffix(key)));

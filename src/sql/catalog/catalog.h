@@ -115,6 +115,8 @@ class Catalog {
   // True if a new schema could give a meaning to `name`, an element of the setting search_path.
   bool is_missing_schema(std::string_view name) const;
   const absl::btree_set<std::string>& get_schemas() const { return schemas_; }  // Without public.
+  // The schema of each installed extension, by the name of the extension.
+  const absl::btree_map<std::string, std::string>& get_extensions() const { return extensions_; }
   // The result points into `stored_name`.
   QualifiedName split_name(std::string_view stored_name) const;
   // Returns the stored name of the object that `name` refers to, or one that no object has.
@@ -181,6 +183,7 @@ class Catalog {
   ByName<UserType> types_;
   ByName<ObjectRecord> object_records_;
   absl::btree_set<std::string> schemas_;
+  absl::btree_map<std::string, std::string> extensions_;
   SearchPath search_path_ = {std::string(public_schema)};
   RoleSchemas role_schemas_;
   ByName<User> users_;

@@ -47,6 +47,10 @@ std::string make_definition_undo_batch(const Catalog& catalog, const CatalogChan
         replaced = encode_object_record(*record->second);
     } else if (kind == CatalogRowKind::schema) {
       if (catalog.has_schema(name)) replaced = schema_row;
+    } else if (kind == CatalogRowKind::extension) {
+      const auto extension = catalog.get_extensions().find(std::string(name));
+      if (extension != catalog.get_extensions().end())
+        replaced = std::string(schema_row) + extension->second;
     } else {
       continue;
     }

@@ -175,6 +175,8 @@ void encode_index(const Index& index, proto::Index& encoded) {
   if (index.predicate) encode_stored_expression(*index.predicate, *encoded.mutable_predicate());
   encode_list(index.included_columns, *encoded.mutable_included_columns());
   encoded.set_global_site_count(index.global_site_count);
+  encoded.set_is_exclusion(index.is_exclusion);
+  if (index.overlap_position) encoded.set_overlap_position(*index.overlap_position);
 }
 
 Index decode_index(const proto::Index& encoded) {
@@ -187,7 +189,9 @@ Index decode_index(const proto::Index& encoded) {
               .is_primary = encoded.is_primary(),
               .order = {encoded.descending_mask(), encoded.nulls_first_mask()},
               .included_columns = decode_list(encoded.included_columns()),
-              .global_site_count = encoded.global_site_count()};
+              .global_site_count = encoded.global_site_count(),
+ .is_exclusion = encoded.is_exclusion()};
+  if (encoded.has_overlap_position()) index.overlap_position = encoded.overlap_position();
   for (const auto& expression : encoded.expressions()) {
     index.expressions.push_back(decode_stored_expression(expression));
   }

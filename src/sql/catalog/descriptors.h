@@ -86,6 +86,8 @@ inline constexpr std::uint32_t first_expression_column = 1 << 16;
 struct Index {
   // True if it has an entry for every row, and its keys are columns.
   bool is_plain() const { return expressions.empty() && !predicate; }
+  // True if the entries of one row can make the write of another fail.
+  bool rejects_rows() const { return is_unique || is_exclusion; }
   bool is_global() const { return global_site_count != 0; }
   // Returns `columns` as expressions over `table`.
   std::vector<Expression> list_keys(const Table& table) const;
@@ -99,7 +101,7 @@ struct Index {
   KeySpace key_space{};
   std::vector<std::uint32_t> columns;
   bool is_unique = false;
-  bool is_constraint = false;  // Declared as PRIMARY KEY or UNIQUE.
+  bool is_constraint = false;  // Declared as PRIMARY KEY, UNIQUE or EXCLUDE.
   IndexState state = IndexState::ready;
   bool is_primary = false;  // Declared as PRIMARY KEY. If added later, it does not hold the rows.
   IndexOrder order;         // The index that holds the rows ascends.
@@ -109,6 +111,10 @@ struct Index {
   // Not 0 for a unique key without the site column: the number of sites that have its entries. See
   // global_keys.h.
   SiteId global_site_count = 0;
+  // Cluster version 5. No two rows are equal in `columns`, or overlap in the one at
+  // `overlap_position` and are equal in the others. See sql/execute/exclusion.h.
+  bool is_exclusion = false;
+  std::optional<std::uint32_t> overlap_position;
 };
 
 // The values are those of pg_constraint.confdeltype.

@@ -266,6 +266,10 @@ class ExpressionFormatter {
       return fmt::format("({} AT TIME ZONE {})", format_argument(1, Precedence::operand),
                          format_argument(0, Precedence::operand));
     }
+    if (name == "overlaps") {
+      return fmt::format("(({}) OVERLAPS ({}))", join_nodes(arguments.first(2)),
+                         join_nodes(arguments.last(2)));
+    }
     if (name == "position")
       return fmt::format("POSITION(({}) IN ({}))", format_argument(1), format_argument(0));
     if (name == "btrim" || name == "ltrim" || name == "rtrim") {

@@ -104,6 +104,10 @@ std::string make_routine_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::routine, name);
 }
 
+std::string make_extension_key(std::string_view name) {
+  return make_catalog_key(CatalogRowKind::extension, name);
+}
+
 std::string make_schema_key(std::string_view name) {
   return make_catalog_key(CatalogRowKind::schema, name);
 }

@@ -34,6 +34,7 @@ enum class CatalogRowKind : char {
   table_version = 'v',
   truncation_marker = 'T',
   view = 'w',
+  extension = 'x',  // Cluster version 5. Its row is `schema_row`, and then its schema's name.
   type = 'y',
 };
 
@@ -63,6 +64,7 @@ std::string make_routine_key(std::string_view name);
 std::string make_view_key(std::string_view name);
 std::string make_schema_key(std::string_view name);
 inline constexpr std::string_view schema_row = "\x01";  // Its format version.
+std::string make_extension_key(std::string_view name);
 std::string make_type_key(std::string_view name);
 std::string make_object_record_key(std::string_view identity);
 std::string make_user_key(std::string_view name);

@@ -110,6 +110,8 @@ std::vector<CatalogObject> list_objects(const Catalog& catalog) {
   std::vector<CatalogObject> objects;
   for (const std::string& name : catalog.get_schemas())
     objects.push_back({ObjectClass::schema, {"", name}});
+  for (const auto& [name, schema] : catalog.get_extensions())
+    objects.push_back({ObjectClass::extension, {schema, name}});
   for (const auto& [name, type] : catalog.get_types()) {
     const QualifiedName type_name = catalog.split_name(name);
     objects.push_back({.kind = ObjectClass::type, .name = type_name, .type = type.get()});

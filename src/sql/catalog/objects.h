@@ -31,6 +31,7 @@ enum class ObjectClass : char {
   routine = 'f',
   type = 'y',
   domain_constraint = 'k',
+  extension = 'x',
 };
 
 // It points into its catalog.

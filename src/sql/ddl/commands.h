@@ -28,6 +28,11 @@ Task<> reindex_global_key(SchemaContext& context);
 Task<> create_schema(SchemaContext& context);
 Task<> drop_schemas(SchemaContext& context);
 
+// In extension_commands.cc.
+Task<> create_extension(SchemaContext& context);
+Task<> drop_extensions(SchemaContext& context);
+Task<> drop_extension(SchemaContext& context, std::string name);
+
 // In trigger_commands.cc.
 Task<> create_trigger(SchemaContext& context);
 Task<> drop_trigger(SchemaContext& context);

@@ -42,6 +42,12 @@ class ObjectFinder {
         if (const CatalogObject* object = find_object({"", get_string(node)}, {schema}))
           return *object;
         throw_undefined_schema(get_string(node));
+      case PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION:
+        for (const CatalogObject& object : objects_) {
+          if (object.kind == extension && object.name.name == get_string(node)) return object;
+        }
+        throw_error(error_code::undefined_object, "extension \"{}\" does not exist",
+                    get_string(node));
       case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
       case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN: {
         const std::string name =
@@ -119,6 +125,11 @@ std::size_t find_column_position(const CatalogObject& relation, std::string_view
 
 Task<> set_comment(SchemaContext& context) {
   const PgQuery__CommentStmt& node = *context.get_node().comment_stmt;
+  // Dumps of PostgreSQL have these statements.
+  if (node.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION &&
+      (get_string(*node.object) == "plpgsql" || get_string(*node.object) == "pg_stat_statements")) {
+    co_return context.get_session().add_notice("the comment of a built-in extension is not stored");
+  }
   // The first change of cluster version 3 gives every object its record.
   if (context.get_catalog().get_object_records().empty()) {
     CatalogChange empty_change;

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <bit>
 
 #include "sql/bind/catalog_overloads.h"
 #include "sql/bind/column_origins.h"
@@ -12,6 +11,7 @@
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/index_definition.h"
 #include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/table_change.h"
@@ -131,48 +131,6 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   if (!site_column.empty()) editor.set_site_column(site_column);
   for (const auto& [constraint, column] : others) editor.add_constraint(constraint, column);
   return editor.take_edit().table;
-}
-
-IndexDefinition bind_index(TableEditor& editor, const PgQuery__IndexStmt& node) {
-  const Table& table = editor.get_table();
-  refuse_if(std::string_view(node.access_method) != "btree",
-            fmt::format("the index method {}", node.access_method));
-  refuse_if(node.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
-  refuse_if(node.n_options != 0 || is_set(node.table_space), "WITH or TABLESPACE for an index");
-  IndexDefinition index{.name = node.idxname, .is_unique = node.unique != 0};
-  for (const Node* item : NodeList(node.index_params, node.n_index_params)) {
-    const PgQuery__IndexElem& element = *item->index_elem;
-    if (element.n_collation != 0) check_collation({element.collation, element.n_collation});
-    // Text is always compared by its bytes, as the pattern classes ask.
-    refuse_if(element.n_opclass != 0 &&
-                  !get_object_name({element.opclass, element.n_opclass}).ends_with("_pattern_ops"),
-              "an operator class");
-    PgQuery__SortBy item_order = PG_QUERY__SORT_BY__INIT;
-    item_order.sortby_dir = element.ordering;
-    item_order.sortby_nulls = element.nulls_ordering;
-    const SortKey direction = bind_sort_direction(item_order, 0);
-    const std::uint32_t bit = std::rotl(1U, static_cast<int>(index.columns.size()));
-    if (direction.is_descending) index.order.descending_mask |= bit;
-    if (direction.is_nulls_first) index.order.nulls_first_mask |= bit;
-    if (element.expr == nullptr) {
-      index.columns.push_back(resolve_column(table, element.name));
-    } else if (StoredExpression key = editor.bind_immutable(*element.expr, "index expression");
-               key.value.kind == ExpressionKind::column) {
-      index.columns.push_back(key.value.index);
-    } else {
-      index.columns.push_back(first_expression_column + index.expressions.size());
-      index.expressions.push_back(std::move(key));
-    }
-  }
-  for (const Node* item : NodeList(node.index_including_params, node.n_index_including_params)) {
-    refuse_if(item->index_elem->expr != nullptr, "an expression in INCLUDE");
-    index.included_columns.push_back(resolve_column(table, item->index_elem->name));
-  }
-  if (node.where_clause != nullptr) {
-    index.predicate = editor.bind_immutable(*node.where_clause, "index predicate");
-    index.predicate->value = make_condition(std::move(index.predicate->value), "WHERE");
-  }
-  return index;
 }
 
 // Returns the query of CREATE TABLE ... AS query [WITH DATA].

@@ -46,8 +46,10 @@ std::size_t get_query_chunk_count(std::size_t site_count) {
 std::uint32_t limit_chunk_rows(std::uint32_t row_count, std::span<const Index> indexes) {
   constexpr std::size_t max_lock_request_count = 8000;
   // The entry of a unique index is read and then written.
+  constexpr std::size_t typical_exclusion_request_count = 24;
   const std::size_t request_count =
-      indexes.size() + std::ranges::count_if(indexes, &Index::is_unique);
+      indexes.size() + std::ranges::count_if(indexes, &Index::is_unique) +
+      typical_exclusion_request_count * std::ranges::count_if(indexes, &Index::is_exclusion);
   return std::min<std::size_t>(row_count,
                                max_lock_request_count / std::max<std::size_t>(request_count, 1));
 }

@@ -162,7 +162,7 @@ class OnlinePlanner {
     }
     for (const Index& index : target_.indexes) {
       // See apply_index_addition().
-      if (is_added(index) && index.is_unique && original_.is_replicated) return false;
+      if (is_added(index) && index.rejects_rows() && original_.is_replicated) return false;
       if (is_added(index)) add_building_index(index);
     }
     return true;

@@ -20,6 +20,7 @@ namespace {
 Task<> drop_schema(SchemaContext& context, std::string_view name) {
   CatalogChange contents;
   std::vector<std::string> types;
+  std::vector<std::string> extensions;
   for (const CatalogObject& object : list_objects(context.get_catalog())) {
     if (object.name.schema != name) continue;
     const auto report_object = [&](std::string_view kind) {
@@ -38,6 +39,9 @@ Task<> drop_schema(SchemaContext& context, std::string_view name) {
     } else if (object.kind == ObjectClass::type) {
       report_object("type");
       types.push_back(object.type->name);
+    } else if (object.kind == ObjectClass::extension) {
+      report_object("extension");
+      extensions.emplace_back(object.name.name);
     } else if (object.kind == ObjectClass::sequence && object.sequence->owner_table_id == 0) {
       report_object("sequence");
     }
@@ -45,6 +49,7 @@ Task<> drop_schema(SchemaContext& context, std::string_view name) {
   if (!contents.writes.empty())
     co_await context.apply_change(context.get_session(), std::move(contents));
   for (std::string& type : types) co_await drop_type(context, std::move(type));
+  for (std::string& extension : extensions) co_await drop_extension(context, std::move(extension));
 
   CatalogChange change;
   for (const auto& [id, sequence] : context.get_catalog().get_sequences().get_all()) {

@@ -24,6 +24,8 @@ Command get_drop_command(const PgQuery__DropStmt& node) {
       return {"DROP TRIGGER", drop_trigger};
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       return {"DROP SCHEMA", drop_schemas};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION:
+      return {"DROP EXTENSION", drop_extensions};
     case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
       return {"DROP TYPE", drop_types};
     case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN:
@@ -96,6 +98,11 @@ std::optional<Command> find_command(const Node& node) {
       return get_rename_command(*node.rename_stmt);
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
       return Command{"CREATE SCHEMA", create_schema};
+    case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
+      // Creating pg_stat_statements is a session command without an effect.
+      if (std::string_view(node.create_extension_stmt->extname) == "pg_stat_statements")
+        return std::nullopt;
+      return Command{"CREATE EXTENSION", create_extension};
     case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
       return Command{"CREATE TYPE", create_enum};
     case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:

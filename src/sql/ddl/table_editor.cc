@@ -10,6 +10,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/enum_conversion.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/index_definition.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/trigger_condition.h"
 #include "sql/expression/evaluator.h"
@@ -228,7 +229,11 @@ void TableEditor::add_constraint(const PgQuery__Constraint& constraint,
     return add_foreign_key(constraint, column);
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED)
     return set_generated_value(column.value_or(0), *constraint.raw_expr);
-  refuse_if(constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION, "EXCLUDE");
+  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_EXCLUSION) {
+    refuse_if(context_.get_session().get_cluster_version() < ClusterVersion::v5,
+              "EXCLUDE before cluster version 5");
+    return add_index(bind_exclusion(*this, constraint));
+  }
   refuse_if(constraint.deferrable != 0, "a deferrable unique key");
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
     add_check(constraint);
@@ -384,8 +389,9 @@ void TableEditor::add_index(IndexDefinition definition) {
     std::vector<std::uint32_t> columns = definition.columns;
     columns.insert(columns.end(), definition.included_columns.begin(),
                    definition.included_columns.end());
-    definition.name =
-        generate_name(columns, definition.is_constraint ? "key" : "idx", definition.expressions);
+    const std::string_view suffix =
+        definition.is_exclusion ? "excl" : (definition.is_constraint ? "key" : "idx");
+    definition.name = generate_name(columns, suffix, definition.expressions);
   } else if (is_name_used(definition.name)) {
     throw_error(error_code::duplicate_table, "relation \"{}\" already exists", definition.name);
   }
@@ -397,6 +403,7 @@ void TableEditor::add_index(IndexDefinition definition) {
 }
 
 void TableEditor::check_key_types(const Index& index) const {
+  if (index.is_exclusion) return check_exclusion(context_.get_catalog(), edit_.table, index);
   for (const Expression& key : index.list_keys(edit_.table)) {
     if (key.type.id != TypeId::json && key.type.id != TypeId::xid && key.type.id != TypeId::unknown)
       continue;
@@ -436,7 +443,10 @@ void TableEditor::set_site_column(std::string_view name) {
     if (!key.is_primary) table.indexes.erase(table.indexes.begin());
     table.indexes.insert(table.indexes.begin(), std::move(row_key));
   }
-  for (Index& index : table.indexes) place_unique_key(index);
+  for (Index& index : table.indexes) {
+    if (index.is_exclusion) check_key_types(index);
+    place_unique_key(index);
+  }
   request_rewrite();
 }
 

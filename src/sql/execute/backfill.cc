@@ -49,9 +49,7 @@ void backfill_rows(ProgramRun& run, std::span<const Index> indexes,
   for (const auto& [key, encoded_row] : rows) {
     run.codec.decode_row(key, encoded_row, row);
     for (const PendingCheck& check : checks) validate_row(run, check, row);
-    for (const Index& index : indexes) {
-      if (!writer.add_index_entry(index, key, row)) writer.throw_unique_violation(index, row, true);
-    }
+    for (const Index& index : indexes) writer.add_index_entries(index, key, row, true);
   }
 }
 

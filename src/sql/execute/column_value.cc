@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "sql/types/cast.h"
+#include "sql/types/range.h"
 
 namespace interlock::sql {
 namespace {
@@ -53,6 +54,14 @@ bool is_value_of_type(const Value& value, Type type) {
   if (value.is_null()) return true;
   if (value.get_kind() != get_value_kind(type)) return false;
   if (value.get_kind() == ValueKind::array) {
+    if (type.is_range()) {
+      if (is_empty_range(value)) return true;
+      const auto is_bound = [&](const Cut& cut) {
+        return cut.value == nullptr || is_value_of_type(*cut.value, get_range_subtype(type.id));
+      };
+      const auto [lower, upper] = RangeCuts(value);
+      return is_bound(lower) && is_bound(upper);
+    }
     return std::ranges::all_of(value.get_array().elements,
                                [element_type = type.get_element()](const Value& element) {
                                  return is_value_of_type(element, element_type);

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "sql/execute/column_value.h"
+#include "sql/execute/exclusion.h"
 #include "sql/execute/shadow_writer.h"
 #include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
@@ -114,9 +115,7 @@ void TableWriter::check_condition(std::size_t position, const Expression& condit
 void TableWriter::insert_row(std::string_view key, std::span<const Value> row) {
   check_site(row);
   put_row(key, row);
-  for (const Index& index : get_secondary_indexes()) {
-    if (!add_index_entry(index, key, row)) throw_unique_violation(index, row);
-  }
+  for (const Index& index : get_secondary_indexes()) add_index_entries(index, key, row);
 }
 
 void TableWriter::compute_new_row(std::span<const Value> row,
@@ -231,8 +230,8 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
                make_index_entry_key(index, new_row_, key))) {
         continue;
       }
-      remove_index_entry(index, key, old_row);
-      if (!add_index_entry(index, key, new_row_)) throw_unique_violation(index, new_row_);
+      remove_index_entries(index, key, old_row);
+      add_index_entries(index, key, new_row_);
     }
   }
   // An update that can reserve changes no key. COMMIT compares its result with a speculated one, so
@@ -245,7 +244,7 @@ const std::string& TableWriter::update_row(std::string_view key, std::string_vie
 void TableWriter::erase_row(std::string_view key, std::span<const Value> row) {
   apply_write({kv::WriteKind::erase, key});
   if (shadow_writer_) shadow_writer_->erase_row(key);
-  for (const Index& index : get_secondary_indexes()) remove_index_entry(index, key, row);
+  for (const Index& index : get_secondary_indexes()) remove_index_entries(index, key, row);
 }
 
 void TableWriter::report_change(std::span<const Value> old_row, std::span<const Value> new_row) {
@@ -254,30 +253,77 @@ void TableWriter::report_change(std::span<const Value> old_row, std::span<const 
   check_byte_count(run_.result.changed_rows().size(), "the set of changed keys");
 }
 
-bool TableWriter::add_index_entry(const Index& index, std::string_view key,
-                                  std::span<const Value> row) {
-  if (!has_index_entry(index, row)) return true;
+void TableWriter::add_index_entries(const Index& index, std::string_view key,
+                                    std::span<const Value> row, bool is_backfill) {
+  if (!has_index_entry(index, row)) return;
   const std::string entry_key = make_index_entry_key(index, row, key);
   const std::string_view entry_value = get_index_entry_value(key);
   check_key_size(index, entry_key);
   if (index.is_unique && run_.view.read_row(entry_key, kv::Access::exclusive, buffer_)) {
-    return buffer_ == entry_value;
-  }
-  apply_write({kv::WriteKind::put, entry_key, entry_value});
-  return true;
-}
-
-void TableWriter::remove_index_entry(const Index& index, std::string_view key,
-                                     std::span<const Value> row) {
-  if (!has_index_entry(index, row)) return;
-  const std::string entry_key = make_index_entry_key(index, row, key);
-  // Until the backfill reaches this row, its entry may belong to a duplicate.
-  if (index.is_unique && index.state == IndexState::building &&
-      (!run_.view.read_row(entry_key, kv::Access::exclusive, buffer_) ||
-       buffer_ != get_index_entry_value(key))) {
+    if (buffer_ != entry_value) throw_unique_violation(index, row, is_backfill);
     return;
   }
-  apply_write({kv::WriteKind::erase, entry_key});
+  apply_write({kv::WriteKind::put, entry_key, entry_value});
+  if (!index.is_exclusion) return;
+  if (const std::optional<std::string> other_key = find_exclusion_conflict(index, row, key))
+    throw_exclusion_violation(index, row, *other_key, is_backfill);
+  for (const std::string& exclusion_key : list_exclusion_keys(index, row))
+    apply_write({kv::WriteKind::put, exclusion_key, entry_value});
+}
+
+std::optional<std::string> TableWriter::find_exclusion_conflict(const Index& index,
+                                                                std::span<const Value> row,
+                                                                std::string_view own_key) {
+  std::optional<std::string> other_key;
+  // Conflicting writers queue at the first range. With a shared lock there, they would deadlock.
+  kv::Access access = kv::Access::exclusive;
+  for (const kv::KeyRange& range : list_conflict_ranges(index, row)) {
+    run_.view.scan_rows(range, std::exchange(access, kv::Access::shared), kv::ScanOrder::ascending,
+                        [&](std::string_view, std::string_view entry_value) {
+                          std::string key = get_primary_key_of_entry(run_.table, entry_value);
+                          if (key != own_key) other_key = std::move(key);
+                          return !other_key;
+                        });
+    if (other_key) break;
+  }
+  return other_key;
+}
+
+void TableWriter::remove_index_entries(const Index& index, std::string_view key,
+                                       std::span<const Value> row) {
+  if (!has_index_entry(index, row)) return;
+  const auto remove_entry = [&](const std::string& entry_key, bool lacks_primary_key) {
+    // Until the backfill reaches this row, the entry may belong to one that conflicts with it.
+    if (lacks_primary_key && index.state == IndexState::building &&
+        (!run_.view.read_row(entry_key, kv::Access::exclusive, buffer_) ||
+         buffer_ != get_index_entry_value(key))) {
+      return;
+    }
+    apply_write({kv::WriteKind::erase, entry_key});
+  };
+  remove_entry(make_index_entry_key(index, row, key), index.is_unique);
+  if (!index.is_exclusion) return;
+  for (const std::string& exclusion_key : list_exclusion_keys(index, row))
+    remove_entry(exclusion_key, true);
+}
+
+void TableWriter::throw_exclusion_violation(const Index& index, std::span<const Value> row,
+                                            const std::string& other_key, bool is_backfill) {
+  const Table& table = run_.table;
+  Error error(error_code::exclusion_violation,
+              fmt::format("{} exclusion constraint \"{}\"",
+                          is_backfill ? "could not create" : "conflicting key value violates",
+                          index.name));
+  error.table_name = table.name;
+  error.constraint_name = index.name;
+  // The row can be absent only in a run that lacks a lock, and is discarded.
+  if (run_.view.read_row(other_key, kv::Access::existence, buffer_)) {
+    Row other_row(table.columns.size());
+    RowCodec(table, std::vector(other_row.size(), true)).decode_row(other_key, buffer_, other_row);
+    error.detail = fmt::format("Key {} conflicts with {}key {}.", describe_key(index, row),
+                               is_backfill ? "" : "existing ", describe_key(index, other_row));
+  }
+  throw std::move(error);
 }
 
 void TableWriter::throw_unique_violation(const Index& index, std::span<const Value> row,
@@ -288,6 +334,20 @@ void TableWriter::throw_unique_violation(const Index& index, std::span<const Val
       declared != run_.table.indexes.end()) {
     throw_unique_violation(*declared, row, is_backfill);
   }
+  const Table& table = run_.table;
+  Error error(error_code::unique_violation,
+              fmt::format("{} \"{}\"",
+                          is_backfill ? "could not create unique index"
+                                      : "duplicate key value violates unique constraint",
+                          index.name));
+  error.detail = fmt::format("Key {} {}.", describe_key(index, row),
+                             is_backfill ? "is duplicated" : "already exists");
+  error.table_name = table.is_internal() ? table.indexed_table_name : table.name;
+  error.constraint_name = index.name;
+  throw std::move(error);
+}
+
+std::string TableWriter::describe_key(const Index& index, std::span<const Value> row) const {
   std::vector<std::string_view> names;
   std::vector<std::string> values;
   const Table& table = run_.table;
@@ -302,16 +362,7 @@ void TableWriter::throw_unique_violation(const Index& index, std::span<const Val
     values.push_back(format_text(key_values[position], keys[position].type,
                                  run_.arguments.environment.time_zone));
   }
-  Error error(error_code::unique_violation,
-              fmt::format("{} \"{}\"",
-                          is_backfill ? "could not create unique index"
-                                      : "duplicate key value violates unique constraint",
-                          index.name));
-  error.detail = fmt::format("Key ({})=({}) {}.", fmt::join(names, ", "), fmt::join(values, ", "),
-                             is_backfill ? "is duplicated" : "already exists");
-  error.table_name = table.is_internal() ? table.indexed_table_name : table.name;
-  error.constraint_name = index.name;
-  throw std::move(error);
+  return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
 }
 
 std::span<const Index> TableWriter::get_secondary_indexes() const {

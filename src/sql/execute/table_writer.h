@@ -48,11 +48,15 @@ class TableWriter {
   // Follows the insertion or deletion of a row. The other argument is empty.
   void report_change(std::span<const Value> old_row, std::span<const Value> new_row);
 
-  // Does nothing if the entry exists. Returns false if a unique index has it for another row.
-  [[nodiscard]] bool add_index_entry(const Index& index, std::string_view key,
-                                     std::span<const Value> row);
+  // Adds the entries that the row at `key` lacks. Throws Error if it conflicts with another row.
+  // `is_backfill` selects the messages of an index build.
+  void add_index_entries(const Index& index, std::string_view key, std::span<const Value> row,
+                         bool is_backfill = false);
+  // Returns the primary key of a row that conflicts with `row` under the exclusion constraint
+  // `index`, other than `own_key`.
+  std::optional<std::string> find_exclusion_conflict(const Index& index, std::span<const Value> row,
+                                                     std::string_view own_key = {});
 
-  // `is_backfill` selects the message of CREATE UNIQUE INDEX.
   [[noreturn]] void throw_unique_violation(const Index& index, std::span<const Value> row,
                                            bool is_backfill = false) const;
 
@@ -74,7 +78,11 @@ class TableWriter {
   std::optional<bool> reserve_row(std::string_view key, std::string_view encoded_row,
                                   std::span<const Value> row);
   void put_row(std::string_view key, std::span<const Value> row);
-  void remove_index_entry(const Index& index, std::string_view key, std::span<const Value> row);
+  void remove_index_entries(const Index& index, std::string_view key, std::span<const Value> row);
+  [[noreturn]] void throw_exclusion_violation(const Index& index, std::span<const Value> row,
+                                              const std::string& other_key, bool is_backfill);
+  // Returns, for example, "(site, id)=(1, 7)".
+  std::string describe_key(const Index& index, std::span<const Value> row) const;
   void apply_write(const kv::Write& write);
   std::string describe_row(std::span<const Value> row) const;
 

@@ -96,6 +96,7 @@ struct BuiltinFunction {
   std::vector<SetColumn> set_columns;
   // False if its cost does not grow with the sizes of its arguments, or it charges for them itself.
   bool has_size_charge = true;
+  bool needs_version_5 = false;  // The nodes of cluster version 4 lack it.
 };
 
 // Returns `function` with is_strict=false, and with is_variadic=true too.
@@ -132,6 +133,7 @@ std::vector<BuiltinFunction> get_formatting_functions();
 std::vector<BuiltinFunction> get_json_construction_functions();
 std::vector<BuiltinFunction> get_json_query_functions();
 std::vector<BuiltinFunction> get_math_functions();
+std::vector<BuiltinFunction> get_range_functions();
 std::vector<BuiltinFunction> get_regex_functions();
 std::vector<BuiltinFunction> get_string_functions();
 std::vector<BuiltinFunction> get_utility_functions();

@@ -27,8 +27,8 @@ std::string encode_value(const Value& value) {
 
 // The time zone affects timestamptz, and text such as 'today' names the current time.
 bool cast_uses_environment(TypeId from, TypeId to) {
-  if (Type(from).is_array()) from = get_element_type(from);
-  if (Type(to).is_array()) to = get_element_type(to);
+  from = get_scalar_type(from);
+  to = get_scalar_type(to);
   return from != to && (from == TypeId::timestamptz || to == TypeId::timestamptz ||
                         (get_type_info(to).category == TypeCategory::datetime &&
                          get_type_info(from).category != TypeCategory::datetime));

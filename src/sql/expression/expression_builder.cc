@@ -154,7 +154,7 @@ std::optional<Value> cast_constant(const Expression& constant, Type type, CastCo
   const bool is_literal = constant.type.id == TypeId::unknown;
   // Two environments cannot prove that a conversion between local time and UTC is constant.
   if (!is_literal && !constant.value.is_null() && constant.type.id != type.id &&
-      (constant.type.id == TypeId::timestamptz || constant.type.id == TypeId::timestamptz_array)) {
+      get_scalar_type(constant.type.id) == TypeId::timestamptz) {
     return std::nullopt;
   }
   if (!constant.value.is_null() && is_interval_output(constant.type, type)) return std::nullopt;

@@ -379,7 +379,7 @@ struct LogicalPlan {
   bool reads_after_write = false;
   std::uint32_t statement_index_count = 1;  // Every statement_index is below it.
   bool is_nested = false;                   // See PrepareEnvironment.
-  bool uses_xid = false;                    // It needs cluster version 5.
+  std::string_view version_5_feature;  // If not empty, a type or function that needs that version.
 };
 
 // Visits the roots of the node's own expressions.

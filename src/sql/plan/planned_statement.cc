@@ -287,8 +287,8 @@ class PlannedStatement final : public Statement {
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may reset it.
     const std::shared_ptr<const LogicalPlan> original = logical_plan_;
     const LogicalPlan& logical = *original;
-    refuse_if(logical.uses_xid && version < ClusterVersion::v5,
-              "the type xid before cluster version 5");
+    if (!logical.version_5_feature.empty() && version < ClusterVersion::v5)
+      throw_unsupported(fmt::format("{} before cluster version 5", logical.version_5_feature));
     GatewayCompiler compiler(logical, version, sites.find_only_site(), is_for_cursor);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/execute/exclusion.h"
 #include "sql/execute/row_codec.h"
 #include "sql/execute/table_writer.h"
 
@@ -23,15 +25,18 @@ class IndexEntryBuilder {
     return row_;
   }
 
-  // Returns nullopt if the row needs no entry in the secondary `index`, and an Error if the index
-  // cannot have one for it.
-  Result<std::optional<KeyValue>> build_entry(const Index& index) const {
+  // Returns the row's ordinary entry in the secondary `index`, if it needs one, and then its
+  // exclusion entries. Returns an Error if the index cannot have them.
+  Result<std::vector<KeyValue>> build_entries(const Index& index) const {
     try {
-      if (!has_index_entry(index, row_)) return std::optional<KeyValue>();
-      KeyValue entry{make_index_entry_key(index, row_, key_),
-                     std::string(get_index_entry_value(key_))};
-      check_key_size(index, entry.key);
-      return std::optional(std::move(entry));
+      std::vector<KeyValue> entries;
+      if (!has_index_entry(index, row_)) return entries;
+      const std::string value(get_index_entry_value(key_));
+      entries.push_back({make_index_entry_key(index, row_, key_), value});
+      check_key_size(index, entries.back().key);
+      for (std::string& key : list_exclusion_keys(index, row_))
+        entries.push_back({std::move(key), value});
+      return entries;
     } catch (const Error& error) {
       if (error.code == error_code::out_of_memory) throw;
       return error;

@@ -57,8 +57,8 @@ std::vector<KeyValue> build_unfinished_entries(const Table& table,
     if (index.state != IndexState::building) continue;
     for (const KeyValue& row : rows) {
       builder.decode_row(row);
-      Result<std::optional<KeyValue>> entry = builder.build_entry(index);
-      if (entry.has_value() && entry->has_value()) entries.push_back(std::move(**entry));
+      Result<std::vector<KeyValue>> built = builder.build_entries(index);
+      if (built.has_value()) entries.insert(entries.end(), built->begin(), built->end());
     }
   }
   return entries;

@@ -72,6 +72,7 @@ class StalePage {
     const Index* index = nullptr;
     KeyValue row;
     bool is_missing = false;  // As may_lack_entries().
+    std::vector<kv::KeyRange> conflict_ranges;  // For one entry of a missing exclusion constraint.
   };
 
   struct CheckedRow {
@@ -80,15 +81,18 @@ class StalePage {
   };
 
   CheckedRow check_row(IndexEntryBuilder& builder, const KeyValue& stored_row) {
-    CheckedRow row{.is_valid = satisfies_new_constraints(builder.decode_row(stored_row))};
+    const Row& values = builder.decode_row(stored_row);
+    CheckedRow row{.is_valid = satisfies_new_constraints(values)};
     for (const Index& index : std::span(table_.indexes).subspan(1)) {
       const bool is_missing = may_lack_entries(stale_, index);
-      Result<std::optional<KeyValue>> entry = builder.build_entry(index);
-      if (!entry.has_value()) {
+      Result<std::vector<KeyValue>> entries = builder.build_entries(index);
+      if (!entries.has_value()) {
         row.is_valid = row.is_valid && !is_missing;
-      } else if (entry->has_value()) {
-        row.entries.push_back({&index, std::move(**entry), is_missing});
+        continue;
       }
+      for (KeyValue& entry : *entries) row.entries.push_back({&index, std::move(entry), is_missing});
+      if (is_missing && !entries->empty())
+        row.entries.back().conflict_ranges = list_conflict_ranges(index, values);
     }
     return row;
   }
@@ -115,7 +119,10 @@ class StalePage {
     SiteOperations reads;
     for (const CheckedRow& row : rows) {
       for (const Entry& entry : row.entries) {
-        if (entry.index->is_unique &&
+        for (const kv::KeyRange& range : entry.conflict_ranges) {
+          reads.push_back({site_, make_scan_operation(range)});
+        }
+        if (entry.index->rejects_rows() &&
             (entry.is_missing || entry.index->state == IndexState::building))
           reads.push_back({site_, make_get_operation(entry.row.key)});
       }
@@ -133,14 +140,20 @@ class StalePage {
 
   // A duplicate in an index that is being built makes that build fail instead.
   bool belongs_to_other_row(const Entry& entry) const {
-    return entry.is_missing && has_other_value(entry);
+    const auto has_other_row = [&](const kv::KeyRange& range) {
+      return std::any_of(unique_entries_.lower_bound(range.begin),
+                         unique_entries_.lower_bound(range.end),
+                         [&](const auto& other) { return other.second != entry.row.value; });
+    };
+    return entry.is_missing &&
+           (has_other_value(entry) || std::ranges::any_of(entry.conflict_ranges, has_other_row));
   }
 
   void add_entries(const CheckedRow& row, std::string& writes) {
     for (const Entry& entry : row.entries) {
       if (!entry.is_missing) continue;
       kv::append_write(writes, {kv::WriteKind::put, entry.row.key, entry.row.value});
-      if (entry.index->is_unique) unique_entries_[entry.row.key] = entry.row.value;
+      if (entry.index->rejects_rows()) unique_entries_[entry.row.key] = entry.row.value;
     }
   }
 

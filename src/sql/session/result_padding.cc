@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "sql/types/formatted_size.h"
+#include "sql/types/range.h"
 
 namespace interlock::sql {
 namespace {
@@ -19,6 +20,14 @@ std::size_t measure_padded_bytes(const Value& value, Type type) {
     const int integer_digit_count =
         number.is_finite() && !number.is_zero() ? number.get_exponent() : 0;
     return binary_header_bytes + std::max(integer_digit_count, 0) + number.get_scale();
+  }
+  if (type.id == TypeId::numrange) {
+    if (is_empty_range(value)) return 2 * delimiter_bytes;
+    const auto measure_bound = [](const Cut& cut) {
+      return measure_padded_bytes(cut.value != nullptr ? *cut.value : Value(), TypeId::numeric);
+    };
+    const auto [lower, upper] = RangeCuts(value);
+    return delimiter_bytes + measure_bound(lower) + measure_bound(upper);
   }
   if (type.is_enum()) return delimiter_bytes + 2 * get_enum_type(type.id).get_label(value).size();
   if (value.get_kind() != ValueKind::array) {

@@ -138,6 +138,8 @@ std::uint32_t get_class_oid(ObjectClass kind) {
       return system_oid::pg_proc;
     case ObjectClass::type:
       return system_oid::pg_type;
+    case ObjectClass::extension:
+      return system_oid::pg_extension;
     default:
       return system_oid::pg_constraint;
   }

@@ -68,6 +68,21 @@ std::string format_table_name(const CatalogSnapshot& snapshot, const Table& tabl
                    : catalog.format_qualified_name(table.name);
 }
 
+std::string format_exclusion(const CatalogSnapshot& snapshot, const Table& table,
+                             const Index& index, bool is_pretty) {
+  std::vector<std::string> keys(index.columns.size());
+  for (std::uint32_t position = 0; position < keys.size(); ++position) {
+    keys[position] = format_index_column(snapshot, table, index, position, is_pretty) +
+                     (position == index.overlap_position ? " WITH &&" : " WITH =");
+  }
+  std::string text = fmt::format("EXCLUDE USING gist ({}){}", fmt::join(keys, ", "),
+                                 format_included_columns(table, index));
+  if (!index.predicate) return text;
+  return fmt::format("{} WHERE ({})", text,
+                     format_expression(snapshot.get_catalog(), index.predicate->value,
+                                       index.predicate->text, table, is_pretty));
+}
+
 }  // namespace
 
 std::string format_index_column(const CatalogSnapshot& snapshot, const Table& table,
@@ -98,9 +113,9 @@ std::string format_index(const CatalogSnapshot& snapshot, const Table& table, co
       key += is_descending ? " NULLS LAST" : " NULLS FIRST";
   }
   std::string text =
-      fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}", index.is_unique ? "UNIQUE " : "",
+      fmt::format("CREATE {}INDEX {} ON {} USING {} ({}){}", index.is_unique ? "UNIQUE " : "",
                   quote_identifier(index.name), format_table_name(snapshot, table, is_pretty),
-                  fmt::join(keys, ", "), format_included_columns(table, index));
+                  index.is_exclusion ? "gist" : "btree", fmt::join(keys, ", "), format_included_columns(table, index));
   if (index.predicate)
     text += " WHERE " + format_expression(snapshot.get_catalog(), index.predicate->value,
                                           index.predicate->text, table, is_pretty);
@@ -127,6 +142,7 @@ std::string format_constraint(const CatalogSnapshot& snapshot, const CatalogObje
     return format_foreign_key(snapshot.get_catalog(), *table, table->foreign_keys[object.position]);
   if (object.kind == ObjectClass::key_constraint) {
     const Index& index = table->indexes[object.position];
+    if (index.is_exclusion) return format_exclusion(snapshot, *table, index, is_pretty);
     return fmt::format("{} ({}){}", index.is_primary ? "PRIMARY KEY" : "UNIQUE",
                        format_columns(*table, index.columns),
                        format_included_columns(*table, index));

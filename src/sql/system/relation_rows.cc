@@ -160,6 +160,8 @@ void list_classes(const CatalogSnapshot& snapshot, SystemRows& rows) {
                                    : table.indexes[object.position].key_space;
     rows.set_fields(
         {{"relfilenode", static_cast<std::uint64_t>(key_space) % (INT32_MAX - 16384) + 16384}});
+    if (object.kind == ObjectClass::index && table.indexes[object.position].is_exclusion)
+      rows.set_fields({{"relam", system_oid::gist}});
     if (object.kind != ObjectClass::table) continue;
     // psql shows foreign keys only if there are triggers, which enforce them in PostgreSQL.
     rows.set_fields(
@@ -214,7 +216,8 @@ void list_indexes(const CatalogSnapshot& snapshot, SystemRows& rows) {
                   {"indnkeyatts", index.columns.size()},
                   {"indisunique", index.is_unique},
                   {"indisprimary", index.is_primary},
-                  {"indimmediate", true},
+                  {"indisexclusion", index.is_exclusion},
+{"indimmediate", true},
                   {"indisvalid", index.state == IndexState::ready},
                   {"indisready", true},
                   {"indislive", true},
@@ -250,7 +253,7 @@ void list_constraints(const CatalogSnapshot& snapshot, SystemRows& rows) {
       set_foreign_key_fields(snapshot, table.foreign_keys[object.position], rows);
     } else if (object.kind == ObjectClass::key_constraint) {
       const Index& index = table.indexes[object.position];
-      rows.set_fields({{"contype", index.is_primary ? 'p' : 'u'},
+      rows.set_fields({{"contype", index.is_exclusion ? 'x' : (index.is_primary ? 'p' : 'u')},
                        {"conindid", snapshot.get_oid(table, index)},
                        {"connoinherit", true},
                        {"conkey", make_attribute_numbers(index.columns)}});

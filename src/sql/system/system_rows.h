@@ -65,6 +65,7 @@ void list_triggers(const CatalogSnapshot& snapshot, SystemRows& rows);
 
 // In type_rows.cc.
 void list_types(const CatalogSnapshot& snapshot, SystemRows& rows);
+void list_range_types(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_enum_labels(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_routines(const CatalogSnapshot& snapshot, SystemRows& rows);
 std::uint32_t get_collation_oid(Type type);

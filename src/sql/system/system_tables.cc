@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/catalog/extensions.h"
 #include "sql/system/system_rows.h"
 
 namespace interlock::sql {
@@ -62,6 +63,32 @@ void list_tablespaces(const CatalogSnapshot&, SystemRows& rows) {
 void list_access_methods(const CatalogSnapshot&, SystemRows& rows) {
   rows.add_row({{"oid", system_oid::heap}, {"amname", "heap"}, {"amtype", 't'}});
   rows.add_row({{"oid", system_oid::btree}, {"amname", "btree"}, {"amtype", 'i'}});
+  rows.add_row({{"oid", system_oid::gist}, {"amname", "gist"}, {"amtype", 'i'}});
+}
+
+void list_extensions(const CatalogSnapshot& snapshot, SystemRows& rows) {
+  const auto add_extension = [&](std::uint32_t oid, QualifiedName name) {
+    rows.add_row({{"oid", oid},
+                  {"extname", name.name},
+                  {"extowner", system_oid::administrator},
+                  {"extnamespace", snapshot.get_schema_oid(name.schema)},
+                  {"extrelocatable", oid != system_oid::plpgsql_extension},
+                  {"extversion", find_extension(name.name)->version}});
+  };
+  add_extension(system_oid::plpgsql_extension, {"pg_catalog", available_extensions.front().name});
+  for (const CatalogObject& object : snapshot.get_objects()) {
+    if (object.kind == ObjectClass::extension) add_extension(object.oid, object.name);
+  }
+}
+
+void list_available_extensions(const CatalogSnapshot& snapshot, SystemRows& rows) {
+  for (const auto& [name, version, comment] : available_extensions) {
+    rows.add_row({{"name", name}, {"default_version", version}, {"comment", comment}});
+    if (name == available_extensions.front().name ||
+        snapshot.get_catalog().get_extensions().contains(std::string(name))) {
+      rows.set_fields({{"installed_version", version}});
+    }
+  }
 }
 
 void list_operator_classes(const CatalogSnapshot&, SystemRows& rows) {
@@ -121,6 +148,7 @@ constexpr auto row_listers =
         {"pg_am", list_access_methods},
         {"pg_attrdef", list_defaults},
         {"pg_attribute", list_attributes},
+        {"pg_available_extensions", list_available_extensions},
         {"pg_class", list_classes},
         {"pg_collation", list_collations},
         {"pg_constraint", list_constraints},
@@ -128,11 +156,13 @@ constexpr auto row_listers =
         {"pg_depend", list_dependencies},
         {"pg_description", list_comments},
         {"pg_enum", list_enum_labels},
+        {"pg_extension", list_extensions},
         {"pg_index", list_indexes},
         {"pg_language", list_languages},
         {"pg_namespace", list_schemas},
         {"pg_opclass", list_operator_classes},
         {"pg_proc", list_routines},
+        {"pg_range", list_range_types},
         {"pg_rewrite", list_rules},
         {"pg_sequence", list_sequences},
         {"pg_tablespace", list_tablespaces},

@@ -142,7 +142,7 @@ constexpr auto views = std::to_array<SystemView>({
       'YES'::varchar AS enforced,
       CASE WHEN contype = 'u' THEN 'YES' END::varchar AS nulls_distinct
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_constraint k ON
-        conrelid = c.oid)sql"},
+        conrelid = c.oid AND contype <> 'x')sql"},
 
   {"information_schema", "check_constraints", R"sql(
     SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,
@@ -162,7 +162,7 @@ constexpr auto views = std::to_array<SystemView>({
     JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (k.conkey)
     LEFT JOIN pg_constraint p ON p.conindid = k.conindid AND p.contype IN ('p', 'u') AND
         k.contype = 'f'
-    WHERE k.contype <> 'c')sql"},
+    WHERE k.contype NOT IN ('c', 'x'))sql"},
 
   {"information_schema", "constraint_column_usage", R"sql(
     SELECT current_database() AS table_catalog, n.nspname AS table_schema,
@@ -172,7 +172,8 @@ constexpr auto views = std::to_array<SystemView>({
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     JOIN pg_constraint k ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
     JOIN pg_namespace kn ON kn.oid = connamespace
-    JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey)))sql"},
+    JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey))
+    WHERE contype <> 'x')sql"},
 
   {"information_schema", "referential_constraints", R"sql(
     SELECT current_database() AS constraint_catalog, n.nspname AS constraint_schema,

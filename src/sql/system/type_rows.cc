@@ -15,9 +15,10 @@
 namespace interlock::sql {
 namespace {
 
-// Clients recognize arrays and enums by these input functions.
+// Clients recognize arrays, enums and ranges by these input functions.
 constexpr std::uint32_t array_input_oid = 750;
 constexpr std::uint32_t enum_input_oid = 3506;
+constexpr std::uint32_t range_input_oid = 3834;
 
 void add_type(std::uint32_t oid, std::string_view name, std::uint32_t schema_oid, Type type,
               SystemRows& rows) {
@@ -76,6 +77,8 @@ void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
     if (info.id == TypeId::void_type || info.id == TypeId::opaque_text) continue;
     const Type type = info.id;
     add_type(type.get_oid(), info.catalog_name, system_oid::catalog_schema, type, rows);
+    if (type.is_range())
+      rows.set_fields({{"typtype", 'r'}, {"typinput", make_object_reference(range_input_oid, "range_in")}});
     if (type.is_array()) {
       rows.set_fields({{"typelem", type.get_element().get_oid()}});
     } else if (info.category != TypeCategory::pseudo && info.id != TypeId::unknown) {
@@ -101,6 +104,15 @@ void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
     while (!used_names.emplace(object.name.schema, array_name).second) array_name.insert(0, 1, '_');
     add_type(object.oid + 1, array_name, schema_oid, get_array_type(type.id), rows);
     rows.set_fields({{"typelem", object.oid}});
+  }
+}
+
+void list_range_types(const CatalogSnapshot&, SystemRows& rows) {
+  for (const TypeInfo& info : get_type_infos()) {
+    if (info.category != TypeCategory::range) continue;
+    rows.add_row({{"rngtypid", Type(info.id).get_oid()},
+                  {"rngsubtype", Type(info.subtype).get_oid()},
+                  {"rngsubopc", operator_class_oid}});
   }
 }
 

@@ -28,6 +28,7 @@ inline bool has_expanding_elements(Type type) {
       return label.size() > max_short_element_bytes;
     });
   }
+  if (element.id == TypeId::numrange) return true;
   if (element.id != TypeId::numeric) return element.id == TypeId::character;
   return !element.has_modifier() ||
          std::max(element.get_precision() - std::min(element.get_scale(), 0), element.get_scale()) >

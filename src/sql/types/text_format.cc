@@ -21,6 +21,7 @@
 #include "sql/types/interval_text.h"
 #include "sql/types/json.h"
 #include "sql/types/object_reference.h"
+#include "sql/types/range.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
@@ -128,6 +129,7 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
       return Value(std::string(text));
     default:
       if (full_type.is_enum()) return get_enum_type(type).parse_label(text);
+      if (full_type.is_range()) return parse_text_range(text, type, environment);
       if (full_type.is_vector()) return parse_vector(text, full_type, environment);
       if (full_type.is_object_reference()) {
         throw_error(error_code::feature_not_supported,
@@ -245,8 +247,10 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
             type.is_enum() ? get_enum_type(type.id).get_label(value) : get_referenced_name(value);
         return;
       }
-      if (value.get_kind() == ValueKind::array)
-        return append_text_array(output, value.get_array(), type, time_zone);
+      if (value.get_kind() == ValueKind::array) {
+        return type.is_range() ? append_text_range(output, value, type.id, time_zone)
+                               : append_text_array(output, value.get_array(), type, time_zone);
+      }
       output += value.get_string();
       append_padding(output, value.get_padding());
       if (type.id == TypeId::character && type.has_modifier()) {

@@ -23,6 +23,10 @@ constexpr TypeInfo describe_array(TypeId id, std::string_view name, std::string_
   return {id, name, catalog_name, -1, TypeCategory::array, element};
 }
 
+constexpr TypeInfo describe_range(TypeId id, std::string_view name, TypeId subtype) {
+  return {id, name, name, -1, TypeCategory::range, TypeId::unknown, subtype};
+}
+
 constexpr auto type_infos = std::to_array<TypeInfo>({
     {TypeId::boolean, "boolean", "bool", 1, TypeCategory::boolean},
     {TypeId::bytea, "bytea", "bytea", -1, TypeCategory::user_defined},
@@ -80,6 +84,18 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     describe_array(TypeId::numeric_array, "numeric[]", "_numeric", TypeId::numeric),
     describe_array(TypeId::uuid_array, "uuid[]", "_uuid", TypeId::uuid),
     describe_array(TypeId::jsonb_array, "jsonb[]", "_jsonb", TypeId::jsonb),
+    describe_range(TypeId::int4range, "int4range", TypeId::integer),
+    describe_array(TypeId::int4range_array, "int4range[]", "_int4range", TypeId::int4range),
+    describe_range(TypeId::numrange, "numrange", TypeId::numeric),
+    describe_array(TypeId::numrange_array, "numrange[]", "_numrange", TypeId::numrange),
+    describe_range(TypeId::tsrange, "tsrange", TypeId::timestamp),
+    describe_array(TypeId::tsrange_array, "tsrange[]", "_tsrange", TypeId::tsrange),
+    describe_range(TypeId::tstzrange, "tstzrange", TypeId::timestamptz),
+    describe_array(TypeId::tstzrange_array, "tstzrange[]", "_tstzrange", TypeId::tstzrange),
+    describe_range(TypeId::daterange, "daterange", TypeId::date),
+    describe_array(TypeId::daterange_array, "daterange[]", "_daterange", TypeId::daterange),
+    describe_range(TypeId::int8range, "int8range", TypeId::bigint),
+    describe_array(TypeId::int8range_array, "int8range[]", "_int8range", TypeId::int8range),
     describe_array(TypeId::int2vector, "int2vector", "int2vector", TypeId::smallint),
     describe_array(TypeId::numbered_element, "numbered_element", "numbered_element",
                    TypeId::integer),
@@ -117,6 +133,8 @@ bool Type::is_object_reference() const {
   return get_type_info(id).category == TypeCategory::object_reference;
 }
 
+bool Type::is_range() const { return get_type_info(id).category == TypeCategory::range; }
+
 bool Type::is_array() const { return get_type_info(id).category == TypeCategory::array; }
 
 Type Type::get_element() const { return {get_element_type(id), modifier}; }
@@ -138,6 +156,13 @@ const TypeInfo& get_type_info(TypeId id) {
 }
 
 TypeId get_element_type(TypeId array) { return get_type_info(array).element; }
+
+TypeId get_range_subtype(TypeId range) { return get_type_info(range).subtype; }
+
+TypeId get_scalar_type(TypeId type) {
+  if (Type(type).is_array()) type = get_element_type(type);
+  return Type(type).is_range() ? get_range_subtype(type) : type;
+}
 
 TypeId get_array_type(TypeId element) {
   // Unlike arrays, vectors do not stack: they would be the elements of a further type.

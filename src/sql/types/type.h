@@ -33,6 +33,13 @@ enum class TypeId : std::uint32_t {
   numeric = 1700,
   uuid = 2950,
   jsonb = 3802,
+  // Cluster version 5. See range.h.
+  int4range = 3904,
+  numrange = 3906,
+  tsrange = 3908,
+  tstzrange = 3910,
+  daterange = 3912,
+  int8range = 3926,
   // Those of the catalog. No table has them. See object_reference.h.
   int2vector = 22,
   oidvector = 30,
@@ -90,6 +97,12 @@ enum class TypeId : std::uint32_t {
   numeric_array = 1231,
   uuid_array = 2951,
   jsonb_array = 3807,
+  int4range_array = 3905,
+  numrange_array = 3907,
+  tsrange_array = 3909,
+  tstzrange_array = 3911,
+  daterange_array = 3913,
+  int8range_array = 3927,
 };
 
 // PostgreSQL's typcategory.
@@ -101,6 +114,7 @@ enum class TypeCategory : char {
   object_reference = 'O',  // PostgreSQL counts these as numbers.
   number = 'N',
   pseudo = 'P',
+  range = 'R',
   string = 'S',
   timespan = 'T',
   user_defined = 'U',
@@ -123,6 +137,7 @@ struct Type {
   bool is_integer() const {
     return id == TypeId::smallint || id == TypeId::integer || id == TypeId::bigint;
   }
+  bool is_range() const;
   bool is_array() const;
   // Requires is_array(). The modifier of an array is that of its elements.
   Type get_element() const;
@@ -146,11 +161,15 @@ struct TypeInfo {
   std::int16_t size;              // pg_type.typlen.
   TypeCategory category;
   TypeId element = TypeId::unknown;  // Of an array.
+  TypeId subtype = TypeId::unknown;  // Of a range.
 };
 
 std::span<const TypeInfo> get_type_infos();
 const TypeInfo& get_type_info(TypeId id);
 TypeId get_element_type(TypeId array);
+TypeId get_range_subtype(TypeId range);
+// Returns the type of the numbers, strings or times in `type`, which may be an array or a range.
+TypeId get_scalar_type(TypeId type);
 // Returns an array type itself. Throws Error if `element` has no array type.
 TypeId get_array_type(TypeId element);
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
