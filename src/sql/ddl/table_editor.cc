@@ -561,6 +561,13 @@ void TableEditor::drop_column(std::uint32_t position) {
   const auto has_column = [&](const Index& index) {
     return index.uses_column(position) || std::ranges::count(index.included_columns, position) != 0;
   };
+  for (const Index& index : table.indexes) {
+    if (index.is_exclusion && index.uses_column(position) &&
+        std::ranges::count(index.columns, position) == 0) {
+      report_cascade(context_, fmt::format("constraint {} on table {}", index.name, table.name),
+                     description);
+    }
+  }
   while (std::ranges::any_of(table.indexes, has_column))
     drop_index(std::string(std::ranges::find_if(table.indexes, has_column)->name));
   std::erase_if(table.foreign_keys, [&](const ForeignKey& key) {

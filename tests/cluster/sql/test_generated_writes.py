@@ -11,6 +11,7 @@ import pytest
 
 import write_generator
 from comparison import Comparison
+from exclusion_generator import ExclusionGenerator
 from local_cluster import wait_until
 
 TRANSACTIONS_PER_SCHEMA = 20
@@ -76,7 +77,17 @@ def compare_schema(comparison, generator):
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
 def test_generated_writes_have_the_results_of_postgresql(start_cluster, postgresql, is_mirrored):
-    schema_count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 6))
+    compare_schemas(start_cluster, postgresql, write_generator.WriteGenerator, is_mirrored, 6)
+
+
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
+def test_generated_writes_under_exclusion_constraints(start_cluster, postgresql, is_mirrored):
+    outcome_counts = compare_schemas(start_cluster, postgresql, ExclusionGenerator, is_mirrored, 3)
+    assert outcome_counts["23P01"] > 0
+
+
+def compare_schemas(start_cluster, postgresql, generator_class, is_mirrored, default_count):
+    schema_count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", default_count))
     first_seed = int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1 + 1000 * is_mirrored))
     cluster = start_cluster(3, rtt_ms="1:2", uses_driver_defaults=True)
     outcome_counts = collections.Counter()  # By command tag or SQLSTATE.
@@ -85,7 +96,7 @@ def test_generated_writes_have_the_results_of_postgresql(start_cluster, postgres
         with cluster.connect(seed % 3 + 1) as actual, postgresql.connect() as expected:
             expected.execute("SET jit = off")
             comparison = WriteComparison(actual, expected, seed % 2 == 0, outcome_counts)
-            compare_schema(comparison, write_generator.WriteGenerator(seed, is_mirrored))
+            compare_schema(comparison, generator_class(seed, is_mirrored))
             for connection in (actual, expected):
                 connection.rollback()
         for server in (cluster, postgresql):
@@ -97,3 +108,4 @@ def test_generated_writes_have_the_results_of_postgresql(start_cluster, postgres
     if failures:
         pytest.fail("\n".join(failures), pytrace=False)
     assert sum(outcome_counts[event] for event in write_generator.EVENTS) > 6 * schema_count
+    return outcome_counts
