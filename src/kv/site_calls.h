@@ -64,6 +64,9 @@ inline constexpr std::string_view read_site_history = "read_site_history";
 // Cluster version 5. Argument: a proto::HeardPosition in Base64, with a restore term. The site
 // never again accepts earlier data of that site. Returns one value: its clock, in decimal.
 inline constexpr std::string_view fence_site = "fence_site";
+// Cluster version 5. Argument: a proto::NotificationRequest. Returns one value: a
+// proto::NotificationPage, as soon as that has a notification, or after about 1 s.
+inline constexpr std::string_view read_notifications = "read_notifications";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

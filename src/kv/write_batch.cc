@@ -80,6 +80,19 @@ std::optional<std::string_view> find_put_row(std::string_view batch, std::string
   return std::nullopt;
 }
 
+void visit_key_space(std::string_view batch, std::string_view key_space,
+                     absl::FunctionRef<void(const Write&)> visitor) {
+  while (!batch.empty()) {
+    const Write write = consume_write(batch);
+    if (write.kind != WriteKind::put && write.kind != WriteKind::erase) continue;
+    if (write.key.starts_with(key_space)) {
+      visitor(write);
+    } else if (write.key > key_space) {
+      return;
+    }
+  }
+}
+
 void visit_stored_writes(std::string_view batch, absl::FunctionRef<void(const Write&)> visitor) {
   while (!batch.empty()) {
     if (const std::optional<Write> write = get_stored_write(consume_write(batch))) visitor(*write);

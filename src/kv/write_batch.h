@@ -48,6 +48,10 @@ std::string_view get_leading_updates(std::string_view batch);
 // none after `key`.
 std::optional<std::string_view> find_put_row(std::string_view batch, std::string_view key);
 
+// Visits the puts and erases of a transaction's `batch` in `key_space`, and reads no later one.
+void visit_key_space(std::string_view batch, std::string_view key_space,
+                     absl::FunctionRef<void(const Write&)> visitor);
+
 // Return the row after and before `write`, an updated_row, in log order.
 std::string_view get_updated_row(const Write& write);
 std::string get_previous_row(const Write& write);

@@ -10,6 +10,7 @@
 #include "base/deque.h"
 #include "kv/discarded_results.h"
 #include "pgwire/message_writer.h"
+#include "sql/session/notifications.h"
 
 namespace interlock::pgwire {
 namespace {
@@ -266,6 +267,10 @@ Task<> CommandProcessor::flush_deferred_output() {
 
 void CommandProcessor::write_ready_for_query() {
   is_client_batch_open_ = has_batch_committed_ = false;
+  if (sql::Notifications* notifications = session_.get_transaction().find_notifications();
+      notifications != nullptr && !session_.get_transaction().is_open()) {
+    write_notifications(*notifications);
+  }
   std::string& output = stream_.get_output();
   session_.get_settings().report_changes([&](std::string_view name, std::string_view value) {
     MessageWriter(output, Backend::parameter_status).write_string(name).write_string(value);
@@ -288,6 +293,30 @@ void CommandProcessor::send_notice(sql::NoticeLevel level, const Error& notice) 
 void CommandProcessor::flush_notices() {
   stream_.get_output() += std::exchange(deferred_notices_, {});
   stream_.send_output();
+}
+
+void CommandProcessor::write_notifications(sql::Notifications& notifications) {
+  constexpr Duration drain_interval = 2ms;
+  while (!stream_.is_output_full()) {
+    const sql::NotificationPointer notification = notifications.take_received();
+    if (!notification) {
+      if (notifications.get_failure()) terminate(*notifications.get_failure());
+      break;
+    }
+    MessageWriter(stream_.get_output(), Backend::notification_response)
+        .write_int32(notification->process_id())
+        .write_string(notification->channel())
+        .write_string(notification->payload());
+  }
+  notifications.schedule_delivery(drain_interval);
+}
+
+void CommandProcessor::send_notifications() {
+  // The next ReadyForQuery outside a transaction sends them.
+  if (is_client_batch_open_ || session_.get_transaction().is_open()) return;
+  write_notifications(*session_.get_transaction().find_notifications());
+  stream_.send_output();
+  if (termination_error_) stream_.interrupt(*termination_error_);
 }
 
 void CommandProcessor::deallocate_statement(std::string_view name) {

@@ -147,6 +147,8 @@ class CommandProcessor final : private sql::SessionClient {
   void record_commit() override { has_batch_committed_ = true; }
   void send_notice(sql::NoticeLevel level, const Error& notice) override;
   void flush_notices() override;
+  void send_notifications() override;
+  void write_notifications(sql::Notifications& notifications);
   void discard_notices() override { deferred_notices_.clear(); }
   void deallocate_statement(std::string_view name) override;
   void close_portal(std::string_view name) override;

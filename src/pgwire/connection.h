@@ -113,7 +113,7 @@ class Connection {
   // commit in progress is answered first.
   virtual void shut_down() = 0;
   // Likewise, so that the client moves to another node, but it cancels nothing, and a session that
-  // holds an advisory lock or a cursor stays. Returns false if it has no effect.
+  // listens, or holds an advisory lock or a cursor, stays. Returns false if it has no effect.
   virtual bool try_release() = 0;
 };
 

@@ -43,6 +43,7 @@ enum class Backend : char {
   negotiate_protocol_version = 'v',
   no_data = 'n',
   notice_response = 'N',
+  notification_response = 'A',
   parameter_description = 't',
   parameter_status = 'S',
   parse_complete = '1',

@@ -13,6 +13,7 @@
 #include "pgwire/startup.h"
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/engine.h"
+#include "sql/session/notifications.h"
 #include "sql/session/user_watcher.h"
 
 namespace interlock::pgwire {
@@ -185,7 +186,9 @@ class ClientConnection final : public Connection {
 
   bool has_session_resources() const {
     sql::TransactionState& transaction = processor_->get_session().get_transaction();
-    return !transaction.get_advisory_locks().is_empty() || transaction.has_cursors();
+    const sql::Notifications* notifications = transaction.find_notifications();
+    return !transaction.get_advisory_locks().is_empty() || transaction.has_cursors() ||
+           (notifications != nullptr && notifications->is_listening());
   }
 
   void start_shutdown_timer(Duration timeout) {

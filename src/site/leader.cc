@@ -105,7 +105,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                     resources.membership,
                     log_,
                     resources.lineage_guard,
-                    resolver_} {
+                    resolver_,
+                    notifications_} {
   resources.failure_detector.record_leadership_start(term, context_.now);
   follow_topology();
   // A new cluster has no nodes of an earlier release to wait for.
@@ -388,6 +389,7 @@ void Leader::on_entry_applied(LogIndex index, std::size_t record_count) {
   participant_.on_records_applied(log_.get_applied_count() + record_count);
   log_.complete_entry(index, record_count);
   snapshots_.on_entry_applied();
+  notifications_.on_entry_applied(context_.now);
 }
 
 void Leader::on_leadership_confirmed(std::uint64_t sequence) {

@@ -150,6 +150,7 @@ class Leader {
   BackupSource backup_;
   ChangePublisher publisher_;
   LogExporter exporter_;
+  NotificationServer notifications_{resources_.state.get_notifications()};
   const SiteCallHandler call_handler_;
   std::optional<LogStreamer> streamer_;
   bool has_stopped_stream_ = false;

@@ -257,6 +257,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
     // At a timestamp before the recovery's end, this site's rows disagree with those of the others.
     if (is_site_recovering()) state_.get_versions().discard_history(entry.closed_timestamp());
+    state_.get_notifications().begin_entry(index, raft_log_->get_log().get_term(index),
+                                           state_.is_initial());
     state_.apply_entry(entry, environment_.get_time());
     candidate_.record_applied_entry(index, entry, environment_.get_time());
     lineage_guard_.record_applied_entry(raft_log_->get_log().get_term(index), index);

@@ -104,6 +104,9 @@ void ReplicatedState::apply_record(proto::Record& record) {
       proto::DecisionRecord& decision = *record.mutable_decision();
       const TransactionId id{decision.transaction_id()};
       if (decision.is_committed()) {
+        // Under survival "standby", the home site's writes can be prepared too.
+        if (const kv::SealedWrites* prepared = find_prepared_writes(id))
+          notifications_.add_commit(prepared->writes);
         versions_.commit_prepared(id, resolve_timestamp(decision.timestamp()),
                                   decision.counter_writes());
         // The commit record of a transaction with an intent follows.
@@ -118,6 +121,7 @@ void ReplicatedState::apply_record(proto::Record& record) {
       proto::CommitRecord& commit = *record.mutable_commit();
       const TransactionId id{commit.transaction_id()};
       if (!commit.writes().empty()) {
+        notifications_.add_commit(commit.writes());
         versions_.commit_writes(id, resolve_timestamp(commit.timestamp()),
                                 std::move(*commit.mutable_writes()));
       }
@@ -222,6 +226,7 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   log_readers_ = state.log_readers();
   backup_id_ = state.backup_id();
   outcomes_.restore_state(state);
+  notifications_ = {};
 }
 
 }  // namespace interlock::site

@@ -14,6 +14,7 @@
 #include "kv/sealed_writes.h"
 #include "mvcc/version_store.h"
 #include "proto/records.pb.h"
+#include "site/notification_log.h"
 #include "site/outcome_history.h"
 #include "site/recovery_state.h"
 #include "site/standby/standby_state.h"
@@ -60,6 +61,7 @@ class ReplicatedState {
   const RecoveryState& get_recovery() const { return recovery_; }
   StandbyState& get_standby() { return standby_; }
   const StandbyState& get_standby() const { return standby_; }
+  NotificationLog& get_notifications() { return notifications_; }
   const proto::LogReaders& get_log_readers() const { return log_readers_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
@@ -79,6 +81,7 @@ class ReplicatedState {
   RecoveryState recovery_;
   StandbyState standby_;
   proto::LogReaders log_readers_;
+  NotificationLog notifications_;
   std::uint64_t backup_id_ = 0;
 };
 

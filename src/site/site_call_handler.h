@@ -12,6 +12,7 @@
 #include "site/membership_controller.h"
 #include "site/mirror_controller.h"
 #include "site/node_monitor.h"
+#include "site/notification_server.h"
 #include "site/replicated_state.h"
 #include "tuner/tuner.h"
 #include "txn/coordinator/coordinator.h"
@@ -44,6 +45,7 @@ struct SiteCallHandler {
   const LeaderLog& log;
   LineageGuard& lineage_guard;
   InDoubtResolver& resolver;
+  NotificationServer& notifications;
 };
 
 }  // namespace interlock::site

@@ -72,7 +72,8 @@ Json describe_index(const sql::Table& table, const sql::Index& index) {
             ? Json(table.columns[column].name)
             : Json{{"expression", index.expressions[column - sql::first_expression_column].text}});
   }
-  for (std::uint32_t position = 0; index.is_exclusion && position < index.columns.size(); ++position)
+  for (std::uint32_t position = 0; index.is_exclusion && position < index.columns.size();
+       ++position)
     result["exclusion_operators"].push_back(position == index.overlap_position ? "&&" : "=");
   if (index.predicate) result["predicate"] = index.predicate->text;
   for (std::size_t position = 0;

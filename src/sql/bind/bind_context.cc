@@ -18,8 +18,9 @@ namespace interlock::sql {
 namespace {
 
 constexpr auto unsupported_type_names = std::to_array<std::string_view>(
-    {"bit", "cidr", "inet", "money", "point", "record", "datemultirange", "int4multirange", "int8multirange",
-     "nummultirange", "tsmultirange", "tstzmultirange", "timetz", "tsvector", "varbit", "xml"});
+    {"bit", "cidr", "inet", "money", "point", "record", "datemultirange", "int4multirange",
+     "int8multirange", "nummultirange", "tsmultirange", "tstzmultirange", "timetz", "tsvector",
+     "varbit", "xml"});
 
 // Returns those of `columns` that the text can see, for the relation at `key` of its bindings.
 // `columns` are indexed by position, and the hidden ones have no name.

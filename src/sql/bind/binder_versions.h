@@ -9,8 +9,8 @@
 // earlier version the same meaning under the latest. A location is a byte offset in the text.
 namespace interlock::sql {
 
-// Records that the plan needs cluster version 5. Throws Error (0A000) in a definition that the nodes
-// of an earlier version may bind. `feature` is a string literal.
+// Records that the plan needs cluster version 5. Throws Error (0A000) in a definition that the
+// nodes of an earlier version may bind. `feature` is a string literal.
 void require_version_5(const BindContext& context, std::string_view feature);
 
 // Records what the type of a parameter needs.

@@ -540,7 +540,7 @@ class ProcedureBinder {
         is_call ? list_output_variables(*node.call_stmt->funccall, query) : statement.targets,
         query);
     Step& step = steps.emplace_back(builder_.add_query(std::move(query), targets));
-    step.sets_status = !is_call;
+    step.sets_status = !is_call && node.node_case != PG_QUERY__NODE__NODE_NOTIFY_STMT;
     step.needs_row = statement.word == "strict";
     step.refuses_second_row =
         step.needs_row || (!targets.empty() && node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);

@@ -6,6 +6,8 @@
 #include "sql/bind/trigger_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/parse/parser.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
@@ -24,6 +26,14 @@ std::vector<std::uint32_t> resolve_copied_columns(const Table& table,
   return positions;
 }
 
+// The call is a condition, so that the statement has no result column.
+BoundQuery bind_notify(BindContext& context, const PgQuery__NotifyStmt& notify) {
+  const std::vector<ParsedStatement> query =
+      parse_query(fmt::format("SELECT WHERE pg_catalog.pg_notify({}, {}) IS NULL",
+                              quote_literal(notify.conditionname), quote_literal(notify.payload)));
+  return bind_query(context, *query.front().node->select_stmt, true);
+}
+
 }  // namespace
 
 BoundQuery bind_statement(BindContext& context, const Node& node) {
@@ -31,6 +41,8 @@ BoundQuery bind_statement(BindContext& context, const Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     return bind_query(context, *node.select_stmt, true);
   }
+  if (node.node_case == PG_QUERY__NODE__NODE_NOTIFY_STMT)
+    return bind_notify(context, *node.notify_stmt);
   if (node.node_case == PG_QUERY__NODE__NODE_DO_STMT)
     return bind_anonymous_block(context, *node.do_stmt);
   if (node.node_case != PG_QUERY__NODE__NODE_CALL_STMT) return bind_write(context, node, true);

@@ -192,6 +192,7 @@ Expression ExpressionBinder::add_session_call(const SessionFunction& function,
                                                                    arguments[0], arguments[1])) {
     arguments.push_back(make_constant(Value(*index), TypeId::bigint));
   }
+  if (function.name == "pg_notify") context_.shared->has_routine_write = true;
   if (takes_relation_name(function.name)) {
     if (context_.has_sequence_access) {
       scope.sequence_check = SequenceCheck::none;

@@ -190,7 +190,7 @@ Index decode_index(const proto::Index& encoded) {
               .order = {encoded.descending_mask(), encoded.nulls_first_mask()},
               .included_columns = decode_list(encoded.included_columns()),
               .global_site_count = encoded.global_site_count(),
- .is_exclusion = encoded.is_exclusion()};
+              .is_exclusion = encoded.is_exclusion()};
   if (encoded.has_overlap_position()) index.overlap_position = encoded.overlap_position();
   for (const auto& expression : encoded.expressions()) {
     index.expressions.push_back(decode_stored_expression(expression));

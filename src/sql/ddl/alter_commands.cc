@@ -104,7 +104,9 @@ AlterPhase get_alter_phase(const Node* node) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return AlterPhase::set_not_null;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
-      return command.def->constraint->n_keys + command.def->constraint->n_exclusions != 0 ? AlterPhase::add_key : AlterPhase::add_rule;
+      return command.def->constraint->n_keys + command.def->constraint->n_exclusions != 0
+                 ? AlterPhase::add_key
+                 : AlterPhase::add_rule;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
       return command.def != nullptr ? AlterPhase::add_rule : AlterPhase::drop;

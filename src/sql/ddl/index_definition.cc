@@ -110,9 +110,10 @@ void check_exclusion(const Catalog& catalog, const Table& table, const Index& in
   const bool has_extension = catalog.get_extensions().contains(std::string(btree_gist_extension));
   for (const Expression& key : keys) {
     if (key.type.is_range() || (has_extension && has_btree_gist_class(key.type))) continue;
-    Error error(error_code::undefined_object,
-                fmt::format(R"(data type {} has no default operator class for access method "gist")",
-                            format_type(key.type.id)));
+    Error error(
+        error_code::undefined_object,
+        fmt::format(R"(data type {} has no default operator class for access method "gist")",
+                    format_type(key.type.id)));
     if (has_btree_gist_class(key.type)) error.hint = "Run CREATE EXTENSION btree_gist first.";
     throw std::move(error);
   }

@@ -19,7 +19,8 @@
 // that contains another is no deeper, and so is found in one cell for each of those depths.
 namespace interlock::sql {
 
-// Both are empty unless `index` is an exclusion constraint and `row` can conflict. They throw Error.
+// Both are empty unless `index` is an exclusion constraint and `row` can conflict. They throw
+// Error.
 std::vector<std::string> list_exclusion_keys(const Index& index, std::span<const Value> row);
 // The first range of two rows has a common key if and only if they conflict.
 std::vector<kv::KeyRange> list_conflict_ranges(const Index& index, std::span<const Value> row);

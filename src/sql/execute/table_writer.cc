@@ -310,10 +310,10 @@ void TableWriter::remove_index_entries(const Index& index, std::string_view key,
 void TableWriter::throw_exclusion_violation(const Index& index, std::span<const Value> row,
                                             const std::string& other_key, bool is_backfill) {
   const Table& table = run_.table;
-  Error error(error_code::exclusion_violation,
-              fmt::format("{} exclusion constraint \"{}\"",
-                          is_backfill ? "could not create" : "conflicting key value violates",
-                          index.name));
+  Error error(
+      error_code::exclusion_violation,
+      fmt::format("{} exclusion constraint \"{}\"",
+                  is_backfill ? "could not create" : "conflicting key value violates", index.name));
   error.table_name = table.name;
   error.constraint_name = index.name;
   // The row can be absent only in a run that lacks a lock, and is discarded.

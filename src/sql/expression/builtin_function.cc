@@ -21,7 +21,8 @@ FunctionTable build_function_table() {
   for (const auto get_functions :
        {get_aggregate_functions, get_array_functions, get_binary_functions, get_datetime_functions,
         get_formatting_functions, get_json_construction_functions, get_json_query_functions,
-        get_math_functions, get_range_functions, get_regex_functions, get_string_functions, get_utility_functions}) {
+        get_math_functions, get_range_functions, get_regex_functions, get_string_functions,
+        get_utility_functions}) {
     for (const BuiltinFunction& function : get_functions())
       table[function.name].push_back(function);
   }

@@ -30,21 +30,21 @@ Value construct_range(const Call& call) {
                     brackets[1] == ']');
 }
 
-template <Cut RangeCuts::*side>
+template <Cut RangeCuts::* side>
 Value get_range_bound(const Call& call) {
   if (is_empty_range(call.get_value(0))) return {};
   const Value* bound = (RangeCuts(call.get_value(0)).*side).value;
   return bound != nullptr ? *bound : Value();
 }
 
-template <Cut RangeCuts::*side>
+template <Cut RangeCuts::* side>
 Value includes_range_bound(const Call& call) {
   if (is_empty_range(call.get_value(0))) return Value(false);
   const Cut cut = RangeCuts(call.get_value(0)).*side;
   return Value(cut.value != nullptr && cut.is_after == (side == &RangeCuts::upper));
 }
 
-template <Cut RangeCuts::*side>
+template <Cut RangeCuts::* side>
 Value lacks_range_bound(const Call& call) {
   return Value(!is_empty_range(call.get_value(0)) &&
                (RangeCuts(call.get_value(0)).*side).value == nullptr);
@@ -130,9 +130,9 @@ std::pair<Value, Value> get_period(const Call& call, std::size_t index) {
     const TypeId type = call.get_type(index).id;
     const TimeZone zone = type == timestamptz ? call.environment.time_zone : TimeZone();
     const std::int64_t time_offset = end.get_interval().microseconds % microseconds_per_day;
-    end = Value(type == TypeId::time
-                    ? split_timestamp(start.get_integer() + time_offset).time_of_day
-                    : add_interval(start.get_integer(), end.get_interval(), zone));
+    end =
+        Value(type == TypeId::time ? split_timestamp(start.get_integer() + time_offset).time_of_day
+                                   : add_interval(start.get_integer(), end.get_interval(), zone));
   }
   if (compare_values(start, end) > 0) std::swap(start, end);
   return {std::move(start), std::move(end)};

@@ -77,6 +77,7 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
       .command =
           node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ? "INSERT 0" : describe_node(node),
       .has_row_count = node.node_case != PG_QUERY__NODE__NODE_CALL_STMT &&
+                       node.node_case != PG_QUERY__NODE__NODE_NOTIFY_STMT &&
                        node.node_case != PG_QUERY__NODE__NODE_DO_STMT,
       .effect = context.shared->is_write || context.shared->has_routine_write
                     ? StatementEffect::write

@@ -71,7 +71,7 @@ class StalePage {
   struct Entry {
     const Index* index = nullptr;
     KeyValue row;
-    bool is_missing = false;  // As may_lack_entries().
+    bool is_missing = false;                    // As may_lack_entries().
     std::vector<kv::KeyRange> conflict_ranges;  // For one entry of a missing exclusion constraint.
   };
 
@@ -90,7 +90,8 @@ class StalePage {
         row.is_valid = row.is_valid && !is_missing;
         continue;
       }
-      for (KeyValue& entry : *entries) row.entries.push_back({&index, std::move(entry), is_missing});
+      for (KeyValue& entry : *entries)
+        row.entries.push_back({&index, std::move(entry), is_missing});
       if (is_missing && !entries->empty())
         row.entries.back().conflict_ranges = list_conflict_ranges(index, values);
     }

@@ -107,7 +107,9 @@ std::optional<RequiredPrivilege> find_shown_columns(const Catalog& catalog, cons
     return parent ? std::optional(require_select(*parent, key->parent_columns)) : std::nullopt;
   }
   const auto index = std::ranges::find(table->indexes, error.constraint_name, &Index::name);
-  if ((error.code == error_code::unique_violation || error.code == error_code::exclusion_violation) && index != table->indexes.end())
+  if ((error.code == error_code::unique_violation ||
+       error.code == error_code::exclusion_violation) &&
+      index != table->indexes.end())
     return require_select(*table, index->columns);
   return require_select(*table, {whole_object_column});
 }

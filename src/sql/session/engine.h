@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,6 +25,8 @@
 #include "sql/session/timer_queue.h"
 
 namespace interlock::sql {
+
+class NotificationHub;
 
 // What sessions need from the process.
 class EngineEnvironment {
@@ -69,6 +72,7 @@ struct Engine {
   StatementCache statement_cache;
   SearchPathCache search_path_cache;
   SchemaStarvationTracker schema_starvation;
+  std::shared_ptr<NotificationHub> notification_hub;  // See NotificationHub::get_hub().
   std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
   StatementStatistics statement_statistics;
   SiteOperations scratch_operations;  // Empty between uses, which share its memory.

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/deque.h"
+#include "sql/session/notifications.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -190,9 +191,16 @@ Task<> Scheduler::acquire_outstanding_locks() {
 
 Task<> Scheduler::commit(bool withholds_last_result) {
   release_last_result();
+  // They may precede this attempt.
+  has_written_ = has_written_ || has_unsent_notifications();
   while (!can_commit_with_round()) {
     co_await start_request(withholds_last_result);
     deliver_results(withholds_last_result);
+  }
+  if (has_unsent_notifications()) {
+    SiteOperation operation =
+        session_.get_transaction().find_notifications()->make_send_operation();
+    notification_range_ = next_round_.add_operations({&operation, 1});
   }
   if (next_round_.is_empty() && needs_catalog_confirmation()) co_await confirm_catalog();
   if (next_round_.is_empty()) deliver_results(withholds_last_result);
@@ -217,6 +225,11 @@ Task<> Scheduler::commit(bool withholds_last_result) {
     throw;
   }
   abort();
+}
+
+bool Scheduler::has_unsent_notifications() const {
+  const Notifications* notifications = session_.get_transaction().find_notifications();
+  return notifications != nullptr && notifications->has_unsent_notifications();
 }
 
 // The task may be empty. deliver_results() follows it.
@@ -303,7 +316,7 @@ Task<> Scheduler::await_merged_round(MergedRound merged, bool should_commit) {
 void Scheduler::distribute_results(const MergedRound& merged, proto::RoundResult* result,
                                    const Error* first_error, bool should_commit) {
   // Speculative results that are still pending may be why the round failed.
-  if (first_error != nullptr && (merged.is_empty() || has_speculated_))
+  if (first_error != nullptr && (merged.is_empty() || has_speculated_ || notification_range_))
     report_failure(*first_error);
 
   for (const std::unique_ptr<PendingStatement>& statement : statements_) {
@@ -312,6 +325,10 @@ void Scheduler::distribute_results(const MergedRound& merged, proto::RoundResult
                            : statement->receive_results(merged, *result);
     if (statement->get_state() == State::has_results) ++unresumed_count_;
     if (statement->get_state() == State::failed) first_error = &statement->get_error();
+  }
+  if (const auto range = std::exchange(notification_range_, {}); range && first_error == nullptr) {
+    const Result<OperationResults> sent = merged.take_results(*range, *result);
+    if (!sent.has_value()) report_failure(sent.error());
   }
   has_committed_ = should_commit && first_error == nullptr && is_commit_observable();
   if (has_committed_) cancel_reason_.reset();
@@ -394,6 +411,7 @@ void Scheduler::start_round(kv::Transaction& transaction, kv::Round round,
 // A second call for the same round changes nothing.
 Scheduler::RoundTraits Scheduler::annotate_round(kv::Round& round) {
   round.may_write =
+      notification_range_ ||
       std::ranges::any_of(statements_, [](const auto& statement) { return may_write(*statement); });
   rollback_tracker_.annotate_round(round, round.may_write);
   add_read_options(round);
@@ -501,6 +519,8 @@ void Scheduler::deliver_results(bool withholds_last_result) {
     if (withholds_last_result && statements_.size() == 1) return;
     if (first.has_run_round()) can_restart_ = false;
     session_.get_transaction_catalog().record_delivery(first.get_position(), first.has_run_round());
+    if (Notifications* notifications = session_.get_transaction().find_notifications())
+      notifications->record_delivery(first.get_position());
     if (Cursor* cursor = first.get_cursor()) {
       const StatementResult page = std::move(first.get_result());
       const bool is_suspended = first.is_suspended();
@@ -538,6 +558,7 @@ void Scheduler::discard_statements() {
   speculative_sites_ = 0;
   has_thrown_ = false;
   if (!next_round_.is_empty()) next_round_ = {};
+  notification_range_.reset();
   end_client_steps();
 }
 
@@ -605,6 +626,8 @@ void Scheduler::roll_back_to_savepoint(std::uint64_t savepoint) {
   rollback_tracker_.roll_back_to_savepoint(savepoint);
   checked_statements_.clear();
   session_.get_transaction().get_advisory_locks().roll_back_to_savepoint(savepoint);
+  if (Notifications* notifications = session_.get_transaction().find_notifications())
+    notifications->roll_back_to_savepoint(savepoint);
 }
 
 void Scheduler::cancel(Error reason) {

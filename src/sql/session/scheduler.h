@@ -206,6 +206,7 @@ class Scheduler {
   void end_wait();
   bool is_commit_observable() const { return has_written_ || is_id_revealed_; }
   bool can_commit_with_round() const;
+  bool has_unsent_notifications() const;
   bool has_unfinished_statement() const;
   bool may_speculate() const;
   void mark_write_statements(MergedRound& merged) const;
@@ -272,6 +273,8 @@ class Scheduler {
   kv::RoundTripCounts round_trips_;
 
   MergedRound next_round_;
+  // The write of a commit round that sends the notifications. It belongs to no statement.
+  std::optional<MergedRound::Range> notification_range_;
   std::size_t unresumed_count_ = 0;  // The statements in State::has_results.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
   std::unique_ptr<PendingStatement> withheld_statement_;

@@ -14,6 +14,7 @@
 #include "sql/plan/work_limit.h"
 #include "sql/session/access_statement.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/notifications.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/sliced_step.h"
@@ -414,6 +415,10 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     Task<Error> confirmation = confirm_failure(std::move(error));
     error = co_await confirmation;
   }
+  const auto discard_undelivered_notifications = [this] {
+    if (Notifications* notifications = transaction_.find_notifications())
+      notifications->discard_undelivered_calls();
+  };
   // The statement may succeed with the next catalog, or with newer rows.
   const bool is_stale = error.code == error_code::stale_catalog;
   if (is_stale) engine_.catalog_cache.expire_lease();
@@ -422,6 +427,7 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
       !catalog_.get_changed() && catalog_.are_reads_current() &&
       ++repeat_count_ <= max_repeat_count && changes_.undo_changes(settings_)) {
     catalog_.discard_undelivered_reads();
+    discard_undelivered_notifications();
     co_return std::nullopt;
   }
   const bool repeats_timeout = repeater_.should_repeat(*this, error) && can_repeat;
@@ -437,6 +443,7 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   catalog_.expire_confirmation();
   if (should_repeat && can_repeat && (repeats_timeout || ++repeat_count_ <= max_repeat_count) &&
       changes_.undo_changes(settings_)) {
+    discard_undelivered_notifications();
     // The repeated statement must not count twice: it may have to be the whole transaction.
     if (transaction_.is_first_implicit_statement() && !scheduler_.has_sent_round()) {
       transaction_.reset_statement_count();

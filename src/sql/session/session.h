@@ -48,6 +48,8 @@ class SessionClient {
   virtual void send_notice(NoticeLevel level, const Error& notice) = 0;
   virtual void flush_notices() = 0;    // Sends them now, instead of with the next result.
   virtual void discard_notices() = 0;  // Those of the running statement, which starts again.
+  // Sends what Notifications has received, if the client is idle. It may destroy the session.
+  virtual void send_notifications() {}
   // An empty `name` means all. These throw Error for an unknown name.
   virtual void deallocate_statement(std::string_view name) = 0;
   virtual void close_portal(std::string_view name) = 0;

@@ -8,6 +8,7 @@
 
 #include "sql/parse/nodes.h"
 #include "sql/parse/quoting.h"
+#include "sql/session/notifications.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -51,6 +52,8 @@ const char* find_command_name(const PgQuery__Node& node) {
       return std::string_view(node.create_extension_stmt->extname) == "pg_stat_statements"
                  ? "CREATE EXTENSION"
                  : nullptr;
+    case PG_QUERY__NODE__NODE_LISTEN_STMT:
+      return "LISTEN";
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return "UNLISTEN";
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
@@ -150,8 +153,20 @@ void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& s
   }
 }
 
+Task<> start_listening(Session& session, std::string channel) {
+  Notifications* notifications = co_await Notifications::open_notifications(session);
+  co_await notifications->listen(std::move(channel));
+}
+
+// An empty `channel` stands for all.
+void stop_listening(Session& session, const char* channel) {
+  if (Notifications* notifications = session.get_transaction().find_notifications())
+    notifications->unlisten(channel);
+}
+
 void discard_session_state(Session& session) {
   session.check_outside_block("DISCARD ALL");
+  stop_listening(session, "");
   session.get_client().close_portal("");
   session.get_client().deallocate_statement("");
   session.get_settings().set_value("session_authorization", std::nullopt, false);
@@ -215,8 +230,13 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
       execute_vacuum(session, *node.vacuum_stmt);
       break;
-    default:  // UNLISTEN: LISTEN is refused, so there is no channel. pg_stat_statements is built
-              // in.
+    case PG_QUERY__NODE__NODE_LISTEN_STMT:
+      co_await start_listening(session, node.listen_stmt->conditionname);
+      break;
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      stop_listening(session, node.unlisten_stmt->conditionname);
+      break;
+    default:  // The extension pg_stat_statements is built in.
       break;
   }
   session.get_client().deliver_result(description, std::move(result));

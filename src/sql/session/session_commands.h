@@ -6,7 +6,7 @@
 #include "base/task.h"
 #include "sql/plan/statement.h"
 
-// SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE, UNLISTEN, VACUUM and ANALYZE.
+// SET, RESET, SHOW, DISCARD, DEALLOCATE, CLOSE, LISTEN, UNLISTEN, VACUUM and ANALYZE.
 namespace interlock::sql {
 
 class Session;

@@ -9,6 +9,7 @@
 
 #include "kv/site_calls.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/notifications.h"
 #include "sql/session/session.h"
 #include "sql/session/site_views.h"
 
@@ -83,6 +84,15 @@ Task<Value> sleep_seconds(Session& session, Row arguments) {
                 "pg_sleep() cannot exceed the transaction deadline of {} s", limit / 1s);
   }
   co_await session.get_scheduler().sleep_for(from_milliseconds(std::max(milliseconds, 0.0)));
+  co_return make_void_value();
+}
+
+Task<Value> send_notification(Session& session, Row arguments) {
+  const auto get_text = [](const Value& value) {
+    return value.is_null() ? std::string_view() : value.get_string();
+  };
+  Notifications* notifications = co_await Notifications::open_notifications(session);
+  notifications->add_notification(get_text(arguments[0]), get_text(arguments[1]));
   co_return make_void_value();
 }
 
@@ -223,6 +233,11 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
       {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},
       {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},
+      // An earlier statement's error rolls the notification back, so the call need not wait for it.
+      {{"pg_notify", {text, text}, void_type},
+       send_notification,
+       !immediate,
+       PendingStatement::TaskOrder::before_next_round},
       {{"pg_sleep", {double_precision}, void_type}, sleep_seconds},
       {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
       {{"session_user", {}, TypeId::name, stable}, get_session_user, immediate},

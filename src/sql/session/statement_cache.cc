@@ -48,6 +48,7 @@ StatementKind classify_statement(const PgQuery__Node* node) {
     case PG_QUERY__NODE__NODE_CALL_STMT:
     case PG_QUERY__NODE__NODE_DO_STMT:
     case PG_QUERY__NODE__NODE_LOCK_STMT:
+    case PG_QUERY__NODE__NODE_NOTIFY_STMT:
     case PG_QUERY__NODE__NODE_EXPLAIN_STMT:
       return StatementKind::planned;
     case PG_QUERY__NODE__NODE_TRANSACTION_STMT:

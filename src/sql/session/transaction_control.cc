@@ -4,6 +4,7 @@
 
 #include "sql/parse/nodes.h"
 #include "sql/session/cluster_sessions.h"
+#include "sql/session/notifications.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"
 
@@ -104,7 +105,9 @@ Task<> Session::commit_transaction(bool is_implicit) {
       if (!locks.has_valid_leases()) co_await scheduler_.finish_statements(is_implicit);
       locks.prepare_commit();
     }
-    has_written = scheduler_.has_written();
+    const Notifications* notifications = transaction_.find_notifications();
+    has_written = scheduler_.has_written() ||
+                  (notifications != nullptr && notifications->has_unsent_notifications());
     co_await scheduler_.commit(is_implicit);
   } catch (const Error&) {
     // The error of an earlier statement leaves the block open, because COMMIT is then skipped.
@@ -118,6 +121,8 @@ Task<> Session::commit_transaction(bool is_implicit) {
   if (!transaction_.get_advisory_locks().is_empty())
     co_await transaction_.get_advisory_locks().wait_for_releases(*this);
   activity_.record_commit();
+  if (Notifications* notifications = transaction_.find_notifications())
+    co_await notifications->wait_for_own_notification();
   if (has_changed_catalog) co_await publish_catalog(engine_, has_changed_access);
 }
 

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "sql/session/notifications.h"
+
 namespace interlock::sql {
 namespace {
 
@@ -70,6 +72,7 @@ void TransactionState::end_transaction(bool is_committed) {
   ++number_;
   savepoints_.clear();
   deferred_checks_.clear();
+  if (notifications_) notifications_->end_transaction(is_committed);
   schema_guard_.end_transaction(is_committed);
   advisory_locks_.release_locks(true);
   catalog_.end_transaction();

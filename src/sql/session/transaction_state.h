@@ -21,6 +21,8 @@
 
 namespace interlock::sql {
 
+class Notifications;
+
 // The values are those of ReadyForQuery.
 enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
 
@@ -49,6 +51,11 @@ class TransactionState {
   AdvisoryLocks& get_advisory_locks() { return advisory_locks_; }
   SchemaGuard& get_schema_guard() { return schema_guard_; }
   DeferredChecks& get_deferred_checks() { return deferred_checks_; }
+  // Returns null until the session uses LISTEN or NOTIFY.
+  Notifications* find_notifications() const { return notifications_.get(); }
+  void set_notifications(std::shared_ptr<Notifications> value) {
+    notifications_ = std::move(value);
+  }
 
   // Begins an implicit transaction, and returns true, unless one is open. Statements may be
   // pending.
@@ -137,6 +144,7 @@ class TransactionState {
   DeferredChecks deferred_checks_;
   AdvisoryLocks advisory_locks_;
   SchemaGuard schema_guard_;
+  std::shared_ptr<Notifications> notifications_;
 };
 
 }  // namespace interlock::sql

@@ -115,7 +115,8 @@ std::string format_index(const CatalogSnapshot& snapshot, const Table& table, co
   std::string text =
       fmt::format("CREATE {}INDEX {} ON {} USING {} ({}){}", index.is_unique ? "UNIQUE " : "",
                   quote_identifier(index.name), format_table_name(snapshot, table, is_pretty),
-                  index.is_exclusion ? "gist" : "btree", fmt::join(keys, ", "), format_included_columns(table, index));
+                  index.is_exclusion ? "gist" : "btree", fmt::join(keys, ", "),
+                  format_included_columns(table, index));
   if (index.predicate)
     text += " WHERE " + format_expression(snapshot.get_catalog(), index.predicate->value,
                                           index.predicate->text, table, is_pretty);

@@ -21,7 +21,8 @@ class DependencyLister {
       : snapshot_(snapshot), catalog_(snapshot.get_catalog()), object_(object), rows_(rows) {}
 
   void list_dependencies() {
-    if ((get_name_kind(object_.kind) && object_.kind != ObjectClass::index) || object_.kind == ObjectClass::extension) {
+    if ((get_name_kind(object_.kind) && object_.kind != ObjectClass::index) ||
+        object_.kind == ObjectClass::extension) {
       add_dependency(system_oid::pg_namespace, snapshot_.get_schema_oid(object_.name.schema));
     }
     if (object_.table != nullptr) add_table_dependencies(*object_.table);

@@ -217,7 +217,7 @@ void list_indexes(const CatalogSnapshot& snapshot, SystemRows& rows) {
                   {"indisunique", index.is_unique},
                   {"indisprimary", index.is_primary},
                   {"indisexclusion", index.is_exclusion},
-{"indimmediate", true},
+                  {"indimmediate", true},
                   {"indisvalid", index.state == IndexState::ready},
                   {"indisready", true},
                   {"indislive", true},

@@ -78,7 +78,8 @@ void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
     const Type type = info.id;
     add_type(type.get_oid(), info.catalog_name, system_oid::catalog_schema, type, rows);
     if (type.is_range())
-      rows.set_fields({{"typtype", 'r'}, {"typinput", make_object_reference(range_input_oid, "range_in")}});
+      rows.set_fields(
+          {{"typtype", 'r'}, {"typinput", make_object_reference(range_input_oid, "range_in")}});
     if (type.is_array()) {
       rows.set_fields({{"typelem", type.get_element().get_oid()}});
     } else if (info.category != TypeCategory::pseudo && info.id != TypeId::unknown) {

@@ -141,7 +141,8 @@ Value parse_value(std::string_view bytes, TypeId type) {
       validate_utf8(bytes);
       return Value(std::string(bytes));
     default:
-      return Type(type).is_range() ? parse_binary_range(bytes, type) : parse_binary_array(bytes, type);
+      return Type(type).is_range() ? parse_binary_range(bytes, type)
+                                   : parse_binary_array(bytes, type);
   }
 }
 
@@ -187,7 +188,8 @@ void append_binary(std::string& output, const Value& value, Type type) {
       (output += jsonb_format_version) += value.get_jsonb();
       return;
     case ValueKind::array:
-      return type.is_range() ? append_binary_range(output, value, type.id) : append_binary_array(output, value.get_array(), type);
+      return type.is_range() ? append_binary_range(output, value, type.id)
+                             : append_binary_array(output, value.get_array(), type);
     default:
       if (type.is_object_reference())
         return append_big_endian(output, get_referenced_oid(value), oid_size);

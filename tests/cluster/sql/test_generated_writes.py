@@ -12,7 +12,9 @@ import pytest
 import write_generator
 from comparison import Comparison
 from exclusion_generator import ExclusionGenerator
+from listener import Listener
 from local_cluster import wait_until
+from notification_generator import NotificationGenerator
 
 TRANSACTIONS_PER_SCHEMA = 20
 
@@ -63,13 +65,23 @@ class WriteComparison(Comparison):
                 assert len(self.run(query)) == 3, query
 
 
-def compare_schema(comparison, generator):
+def compare_notifications(comparison, listeners):
+    actual, expected = (sorted(listener.take_payloads(connection))
+                        for listener, connection in zip(listeners, comparison.connections))
+    comparison.outcome_counts["notification"] += len(expected)
+    if actual != expected:
+        comparison.differences.append(f"notifications\n  {actual=}\n  {expected=}")
+
+
+def compare_schema(comparison, generator, listeners):
     comparison.run_statements(generator.draw_schema())
     query = "SELECT coalesce(bool_and(is_ready), true) FROM interlock_mirrors"
     wait_until(lambda: comparison.connections[0].execute(query).fetchone()[0])
     for index in range(1, TRANSACTIONS_PER_SCHEMA + 1):
         comparison.run_statements(generator.draw_transaction())
         comparison.run_queries(write_generator.list_content_queries())
+        if listeners and not comparison.differences:
+            compare_notifications(comparison, listeners)
         if index % 10 == 0:
             comparison.run_queries(write_generator.list_lookup_queries())
     comparison.run_statements(generator.list_refill_statements())
@@ -86,17 +98,26 @@ def test_generated_writes_under_exclusion_constraints(start_cluster, postgresql,
     assert outcome_counts["23P01"] > 0
 
 
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
+def test_generated_notifications(start_cluster, postgresql, is_mirrored):
+    outcome_counts = compare_schemas(start_cluster, postgresql, NotificationGenerator, is_mirrored,
+                                     2)
+    assert outcome_counts["notification"] > 10
+
+
 def compare_schemas(start_cluster, postgresql, generator_class, is_mirrored, default_count):
     schema_count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", default_count))
     first_seed = int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1 + 1000 * is_mirrored))
     cluster = start_cluster(3, rtt_ms="1:2", uses_driver_defaults=True)
     outcome_counts = collections.Counter()  # By command tag or SQLSTATE.
     failures = []
+    listeners = [Listener(server.connect(), "events") for server in (cluster, postgresql)
+                 if generator_class is NotificationGenerator]
     for seed in range(first_seed, first_seed + schema_count):
         with cluster.connect(seed % 3 + 1) as actual, postgresql.connect() as expected:
             expected.execute("SET jit = off")
             comparison = WriteComparison(actual, expected, seed % 2 == 0, outcome_counts)
-            compare_schema(comparison, generator_class(seed, is_mirrored))
+            compare_schema(comparison, generator_class(seed, is_mirrored), listeners)
             for connection in (actual, expected):
                 connection.rollback()
         for server in (cluster, postgresql):

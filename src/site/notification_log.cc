@@ -1,0 +1,67 @@
+#include "site/notification_log.h"
+
+#include <algorithm>
+
+#include "kv/notification_key.h"
+#include "kv/write_batch.h"
+#include "proto/notification.pb.h"
+
+namespace interlock::site {
+
+void NotificationLog::begin_entry(LogIndex index, Term term, bool is_first) {
+  if (term_starts_.empty()) min_index_ = is_first ? LogIndex() : index;
+  if (term_starts_.empty() || term_starts_.back().term != term)
+    term_starts_.push_back({index, term});
+  last_index_ = index;
+}
+
+void NotificationLog::add_commit(std::string_view writes) {
+  kv::visit_key_space(writes, kv::notification_key_space, [&](const kv::Write& write) {
+    items_.push_back({last_index_, std::string(write.key)});
+    byte_count_ += sizeof(Item) + write.key.size();
+  });
+  for (; byte_count_ > max_byte_count; items_.pop_front()) {
+    min_index_ = items_.front().index;
+    byte_count_ -= sizeof(Item) + items_.front().key.size();
+  }
+}
+
+Term NotificationLog::find_term(LogIndex index) const {
+  const auto next = std::ranges::upper_bound(term_starts_, index, {}, &TermStart::index);
+  return next == term_starts_.begin() ? Term{} : std::prev(next)->term;
+}
+
+proto::NotificationPage NotificationLog::read_page(
+    const proto::NotificationRequest& request) const {
+  constexpr std::size_t max_page_bytes = std::size_t{1} << 20;
+  proto::NotificationPage page;
+  const LogIndex index = request.position().index();
+  const Term term{request.position().term()};
+  // The position is from a later leader.
+  if (index > last_index_ && term >= find_term(last_index_)) {
+    *page.mutable_position() = request.position();
+    return page;
+  }
+  page.set_has_gap(request.has_position() && (index < min_index_ || find_term(index) != term));
+  LogIndex end_index = last_index_;
+  std::size_t byte_count = 0;
+  for (auto item = std::ranges::upper_bound(items_, index, {}, &Item::index);
+       request.has_position() && !page.has_gap() && item != items_.end() &&
+       item->index <= end_index;
+       ++item) {
+    if ((byte_count += sizeof(Item) + item->key.size()) > max_page_bytes) end_index = item->index;
+    const auto key = kv::NotificationKey::decode_key(item->key);
+    if (!std::binary_search(request.channels().begin(), request.channels().end(), key.channel))
+      continue;
+    proto::Notification& notification = *page.add_notifications();
+    notification.set_log_index(item->index);
+    notification.set_process_id(key.process_id);
+    notification.set_channel(std::string(key.channel));
+    notification.set_payload(std::string(key.payload));
+  }
+  page.mutable_position()->set_index(end_index);
+  page.mutable_position()->set_term(find_term(end_index));
+  return page;
+}
+
+}  // namespace interlock::site
