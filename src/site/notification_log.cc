@@ -9,10 +9,9 @@
 namespace interlock::site {
 
 void NotificationLog::begin_entry(LogIndex index, Term term, bool is_first) {
-  if (term_starts_.empty()) min_index_ = is_first ? LogIndex() : index;
-  if (term_starts_.empty() || term_starts_.back().term != term)
-    term_starts_.push_back({index, term});
-  last_index_ = index;
+  if (terms_.empty()) min_index_ = is_first ? LogIndex() : index;
+  if (terms_.empty() || terms_.back().term != term) terms_.push_back({index, index, term});
+  terms_.back().last_index = last_index_ = index;
 }
 
 void NotificationLog::add_commit(std::string_view writes) {
@@ -27,8 +26,8 @@ void NotificationLog::add_commit(std::string_view writes) {
 }
 
 Term NotificationLog::find_term(LogIndex index) const {
-  const auto next = std::ranges::upper_bound(term_starts_, index, {}, &TermStart::index);
-  return next == term_starts_.begin() ? Term{} : std::prev(next)->term;
+  const auto range = std::ranges::lower_bound(terms_, index, {}, &TermRange::last_index);
+  return range != terms_.end() && range->first_index <= index ? range->term : Term{};
 }
 
 proto::NotificationPage NotificationLog::read_page(

@@ -40,16 +40,19 @@ class NotificationLog {
     std::string key;
   };
 
-  struct TermStart {
-    LogIndex index = 0;
+  // The applied entries of one term. A forced recovery skips indexes after the last.
+  struct TermRange {
+    LogIndex first_index = 0;
+    LogIndex last_index = 0;
     Term term{};
   };
 
+  // Returns 0 if no applied entry has `index`.
   Term find_term(LogIndex index) const;
 
   std::deque<Item> items_;
   std::size_t byte_count_ = 0;
-  std::vector<TermStart> term_starts_;
+  std::vector<TermRange> terms_;
   LogIndex min_index_ = 0;  // `items_` has all notifications of later entries.
   LogIndex last_index_ = 0;
 };

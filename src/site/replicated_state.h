@@ -62,6 +62,7 @@ class ReplicatedState {
   StandbyState& get_standby() { return standby_; }
   const StandbyState& get_standby() const { return standby_; }
   NotificationLog& get_notifications() { return notifications_; }
+  const NotificationLog& get_notifications() const { return notifications_; }
   const proto::LogReaders& get_log_readers() const { return log_readers_; }
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 

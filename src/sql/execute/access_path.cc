@@ -6,6 +6,7 @@
 #include <functional>
 #include <limits>
 
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/equivalence.h"
 #include "sql/expression/expression_builder.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 // Limits the product of IN lists, and the sum over the alternatives of an OR.
 constexpr std::size_t max_key_combination_count = 100'000;
+constexpr std::size_t max_overlap_combination_count = 400;  // Each has about 20 spans.
 constexpr std::size_t max_disjunction_count = 4;
 
 constexpr int unique_key_score = 10'000;
@@ -76,6 +78,21 @@ bool is_implied(const KeyPattern& pattern, const KeyConditionPointer& condition)
           condition == pattern.upper_bound || std::ranges::count(pattern.prefix, condition) != 0);
 }
 
+// Returns the other operand if `conjunct` tests whether `range` overlaps it or has it as an
+// element.
+const Expression* find_overlap_probe(const Expression& conjunct, const Expression& range) {
+  if (conjunct.kind != ExpressionKind::call || conjunct.arguments.size() != 2) return nullptr;
+  for (const int side : {0, 1}) {
+    const Expression& probe = conjunct.arguments[1 - side];
+    const std::string_view name = probe.type.is_range() ? "&&" : (side == 0 ? "@>" : "<@");
+    if (conjunct.function->name == name && are_equal_expressions(conjunct.arguments[side], range) &&
+        is_row_independent(probe) && !reads_clock(probe)) {
+      return &probe;
+    }
+  }
+  return nullptr;
+}
+
 class PathChooser {
  public:
   explicit PathChooser(AccessRequest request)
@@ -94,6 +111,8 @@ class PathChooser {
 
   AccessPath choose_path() {
     consider_alternatives(std::vector<Alternative>(1), nullptr);
+    for (std::uint32_t position = 0; position < table_.indexes.size(); ++position)
+      consider_overlap(position);
     std::size_t disjunction_count = 0;
     for (const Expression& conjunct : request_.conditions) {
       if (conjunct.kind == ExpressionKind::logical_or &&
@@ -212,6 +231,29 @@ class PathChooser {
       candidate.score += (candidate.is_reversed && request_.prefers_order ? order_score : 0) +
                          (position == 0 ? primary_key_score : 0);
       if (candidate.score > best_.score) best_ = std::move(candidate);
+    }
+  }
+
+  // An execution has one probe, because two could find one row by different entries. So neither an
+  // OR nor the optional conditions of a join supply it.
+  void consider_overlap(std::uint32_t position) {
+    const Index& index = table_.indexes[position];
+    if (!index.overlap_position || index.state == IndexState::building ||
+        !index.covers_rows(request_.conditions)) {
+      return;
+    }
+    Index equal_columns = index;
+    equal_columns.columns.erase(equal_columns.columns.begin() + *index.overlap_position);
+    KeyPattern pattern = match_index(equal_columns, conditions_);
+    const Expression key = index.list_keys(table_)[*index.overlap_position];
+    for (const Expression& conjunct : request_.conditions) {
+      if (const Expression* probe = find_overlap_probe(conjunct, key))
+        pattern.overlap_probe = *probe;
+    }
+    const int score = compute_score(index, pattern) + equality_score + range_score;
+    if (pattern.overlap_probe && pattern.prefix.size() == equal_columns.columns.size() &&
+        count_combinations(pattern) <= max_overlap_combination_count && score > best_.score) {
+      best_ = {.index_position = position, .patterns = {std::move(pattern)}, .score = score};
     }
   }
 

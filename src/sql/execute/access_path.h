@@ -46,6 +46,9 @@ struct KeyPattern {
   KeyConditionPointer lower_bound;
   KeyConditionPointer upper_bound;
   std::vector<Expression> site_conditions;  // As those of AccessPath, for this pattern alone.
+  // For an exclusion constraint: a range that the rows overlap, or an element that they contain.
+  // `prefix` then has all other columns. The filter tests the condition again.
+  std::optional<Expression> overlap_probe;
 };
 
 // How a statement finds its rows in one table: the sites, the index and the keys. Immutable.

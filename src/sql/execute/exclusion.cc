@@ -17,11 +17,9 @@ namespace {
 
 // No value's encoding starts with it, so no scan of the ordinary entries passes it.
 constexpr char exclusion_tag = '\xff';
-constexpr char cut_entry_tag = 0;
-constexpr char cell_entry_tag = 1;
-// These follow a cut in its entry. A range that ends at a cut precedes one that begins there.
-constexpr char upper_cut_tag = 0;
-constexpr char lower_cut_tag = 1;
+constexpr char lower_cut_tag = 0;
+constexpr char upper_cut_tag = 1;
+constexpr char cell_entry_tag = 2;
 // These precede the cut in the entry of a cell: the range covers the cell up to that cut, or from
 // it on. The ranges that contain a position are thus adjacent.
 constexpr char cell_head_tag = 0;
@@ -48,8 +46,21 @@ struct Extent {
     return depth;
   }
 
-  std::string make_cut_key(const std::string& cut, char side_tag) const {
-    return prefix + cut_entry_tag + cut + side_tag;
+  void set_cuts(Cut lower_cut, Cut upper_cut) {
+    lower = encode_cut(lower_cut);
+    upper = encode_cut(upper_cut);
+    CHECK(lower < upper);
+  }
+
+  // Returns the entries of the ranges that begin inside this one, or together with it.
+  kv::KeyRange get_lower_cut_range() const {
+    return {prefix + lower_cut_tag + lower, prefix + lower_cut_tag + upper};
+  }
+
+  // Returns the entries of the ranges of `depth` that begin before this one, and overlap it.
+  kv::KeyRange get_cell_range(std::size_t depth) const {
+    const std::string cell = make_cell_prefix(depth, get_cut_digit(lower, depth));
+    return {cell + cell_head_tag + lower + '\0', cell + cell_tail_tag + lower};
   }
 
   // The cell has the first `depth` digits of `lower`, and then `digit`.
@@ -80,10 +91,8 @@ std::optional<Extent> find_extent(const Index& index, std::span<const Value> row
     }
     if (is_empty_range(values[position])) return std::nullopt;
     const RangeCuts cuts(values[position]);
-    extent.lower = encode_cut(cuts.lower);
-    extent.upper = encode_cut(cuts.upper);
+    extent.set_cuts(cuts.lower, cuts.upper);
   }
-  CHECK(extent.lower < extent.upper);
   check_key_size(index, extent.prefix + extent.lower + extent.upper);
   return extent;
 }
@@ -98,7 +107,7 @@ std::vector<std::string> list_exclusion_keys(const Index& index, std::span<const
   const int first_digit = get_cut_digit(lower, depth);
   const int last_digit = get_cut_digit(upper, depth);
   std::vector<std::string> keys = {
-      extent->make_cut_key(lower, lower_cut_tag), extent->make_cut_key(upper, upper_cut_tag),
+      prefix + lower_cut_tag + lower, prefix + upper_cut_tag + upper,
       extent->make_cell_prefix(depth, first_digit) + cell_tail_tag + lower};
   for (int digit = first_digit + 1; digit <= last_digit; ++digit) {
     keys.push_back((extent->make_cell_prefix(depth, digit) + cell_head_tag)
@@ -112,13 +121,27 @@ std::vector<kv::KeyRange> list_conflict_ranges(const Index& index, std::span<con
   if (!extent) return {};
   const auto& [prefix, lower, upper] = *extent;
   std::vector<kv::KeyRange> ranges = {
-      {extent->make_cut_key(lower, lower_cut_tag), extent->make_cut_key(upper, lower_cut_tag)}};
-  const std::string after_lower = lower + '\0';
-  for (std::size_t depth = 0, last_depth = extent->find_depth(); depth <= last_depth; ++depth) {
-    const std::string cell = extent->make_cell_prefix(depth, get_cut_digit(lower, depth));
-    ranges.push_back(
-        {(cell + cell_head_tag).append(after_lower), (cell + cell_tail_tag).append(after_lower)});
+      extent->get_lower_cut_range(),
+      {prefix + upper_cut_tag + lower + '\0', prefix + upper_cut_tag + upper + '\0'}};
+  for (std::size_t depth = 0, last_depth = extent->find_depth(); depth <= last_depth; ++depth)
+    ranges.push_back(extent->get_cell_range(depth));
+  return ranges;
+}
+
+// The entries of upper cuts would shorten the list of depths, but repeat rows.
+std::vector<kv::KeyRange> list_overlap_ranges(const Index& index, std::span<const Value> keys,
+                                              const Value& probe, bool is_element) {
+  if (probe.is_null() || (!is_element && is_empty_range(probe)) ||
+      std::ranges::any_of(keys, &Value::is_null)) {
+    return {};
   }
+  Extent extent{make_key_prefix(index.key_space) + exclusion_tag};
+  for (const Value& key : keys) append_key_value(extent.prefix, key);
+  is_element ? extent.set_cuts({&probe, false}, {&probe, true})
+             : extent.set_cuts(RangeCuts(probe).lower, RangeCuts(probe).upper);
+  std::vector<kv::KeyRange> ranges = {extent.get_lower_cut_range()};
+  for (std::size_t depth = 0; depth < 2 * extent.lower.size(); ++depth)
+    ranges.push_back(extent.get_cell_range(depth));
   return ranges;
 }
 

@@ -25,4 +25,10 @@ std::vector<std::string> list_exclusion_keys(const Index& index, std::span<const
 // The first range of two rows has a common key if and only if they conflict.
 std::vector<kv::KeyRange> list_conflict_ranges(const Index& index, std::span<const Value> row);
 
+// Returns the keys that have exactly one entry of each row whose range overlaps `probe`, or
+// contains it if `is_element`, and whose other columns of `index` equal `keys`. They have no other
+// entry.
+std::vector<kv::KeyRange> list_overlap_ranges(const Index& index, std::span<const Value> keys,
+                                              const Value& probe, bool is_element);
+
 }  // namespace interlock::sql

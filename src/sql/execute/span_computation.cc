@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "sql/execute/access_path.h"
+#include "sql/execute/exclusion.h"
 #include "sql/types/array_format.h"
 
 namespace interlock::sql {
@@ -136,9 +137,16 @@ void SpanCollector::add_combinations(const KeyPattern& pattern, std::int64_t num
       });
     }
   }
-  add_span(site,
-           make_key_span(path_.table->indexes[path_.index_position], prefix_,
-                         evaluate_bound(pattern.lower_bound), evaluate_bound(pattern.upper_bound)));
+  const Index& index = path_.table->indexes[path_.index_position];
+  if (const std::optional<Expression>& probe = pattern.overlap_probe) {
+    for (auto& [begin, end] : list_overlap_ranges(
+             index, prefix_, evaluate_expression(*probe, context_), !probe->type.is_range())) {
+      add_span(site, KeySpan{std::move(begin), std::move(end)});
+    }
+    return;
+  }
+  add_span(site, make_key_span(index, prefix_, evaluate_bound(pattern.lower_bound),
+                               evaluate_bound(pattern.upper_bound)));
 }
 
 void SpanCollector::add_span(SiteId site, std::optional<KeySpan> span) {

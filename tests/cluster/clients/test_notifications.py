@@ -41,7 +41,7 @@ COMMIT
 BEGIN; UNLISTEN *; NOTIFY a, 'aborted'; ROLLBACK
 NOTIFY b, 'still listening'
 BEGIN; NOTIFY b, 'unheard'; UNLISTEN b; UNLISTEN a; LISTEN a; NOTIFY a, 'heard'; COMMIT
-DO $$ BEGIN NOTIFY a, 'kept'; BEGIN NOTIFY a, 'lost'; RAISE 'x'; EXCEPTION WHEN OTHERS THEN END; END $$
+DO $$ BEGIN NOTIFY a; BEGIN NOTIFY a, 'lost'; RAISE 'x'; EXCEPTION WHEN OTHERS THEN END; END $$
 CREATE FUNCTION announce(text) RETURNS void LANGUAGE sql AS 'NOTIFY a; SELECT pg_notify(''a'', $1)'
 SELECT announce('routine'); DROP FUNCTION announce
 EXPLAIN (COSTS OFF) NOTIFY a
@@ -105,7 +105,8 @@ def test_notification_adds_no_round_trip_and_no_change(start_cluster):
 def test_repeated_statement_notifies_once(start_cluster):
     cluster = start_cluster(2, uses_driver_defaults=True)
     cluster.execute("CREATE TABLE counters (site integer PRIMARY KEY, amount integer) "
-                    "WITH (site_column = site, mirrored = true); INSERT INTO counters VALUES (2, 0)")
+                    "WITH (site_column = site, mirrored = true); "
+                    "INSERT INTO counters VALUES (2, 0)")
     listener = Listener(cluster.connect(), "events")
 
     def increment(site):
@@ -137,8 +138,8 @@ def test_failover_loses_and_repeats_nothing(start_cluster, survival):
             while not is_done.is_set() and not connection.closed:
                 job_id = number << 32 | len(outcomes[number])
                 outcomes[number].append(try_statement(
-                    connection,
-                    f"INSERT INTO jobs VALUES ({job_id % 2 + 1}, {job_id}); NOTIFY events, '{job_id}'"))
+                    connection, f"INSERT INTO jobs VALUES ({job_id % 2 + 1}, {job_id}); "
+                                f"NOTIFY events, '{job_id}'"))
 
     def wait_for_commits(codes):
         first = len(codes)
@@ -172,7 +173,7 @@ def test_listener_outlasts_a_partition(start_cluster):
     late_listener = Listener(cluster.connect(1), "events")
     cluster.run_command("heal")
     assert listener.take_payloads(sender) == ["delayed"]
-    late_listener.read_until(lambda: "end" in late_listener.list_payloads())
+    assert late_listener.take_payloads(sender) in ([], ["delayed"])
 
 
 def assert_connection_ends(listener, code):

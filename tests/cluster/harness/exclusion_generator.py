@@ -19,13 +19,14 @@ class ExclusionGenerator(WriteGenerator):
     def __init__(self, seed, is_mirrored):
         super().__init__(seed, is_mirrored)
         self.constraints = {}  # Definitions, by table name.
+        self.type_name = self.choose(*BOUNDS)
 
     def draw_table(self, name):
         if not self.tables:
             yield "CREATE EXTENSION btree_gist"
         yield from super().draw_table(name)
         has_site = "replicated" not in self.tables[-1].placement
-        type_name = self.choose(*BOUNDS)
+        type_name = self.type_name
         # The initial rows of one site have codes that differ by 3.
         width = "2" if has_site else "CASE WHEN code > 9 THEN 2 ELSE 0 END"
         lower, upper = (BOUNDS[type_name].format(number)
@@ -39,6 +40,18 @@ class ExclusionGenerator(WriteGenerator):
         self.constraints[name] = (f"{name}_slots EXCLUDE USING gist ({', '.join(keys)}) "
                                   + self.choose("", "", "WHERE (code % 10 <> 5)"))
         yield f"ALTER TABLE {name} ADD CONSTRAINT {self.constraints[name]}"
+
+    def draw_condition(self):
+        if self.draw_flag(0.7):
+            return super().draw_condition()
+        key = self.draw_key()
+        lower, upper = (BOUNDS[self.type_name].format(number)
+                        for number in (key, key + self.choose(0, 1, 5, 30)))
+        period = (f"{self.type_name}({self.choose(lower, lower, 'NULL')}, {upper}, "
+                  f"'{self.choose('[]', '[)', '()')}')")
+        return (self.choose(f"t.period && {period}", f"{period} && t.period",
+                            f"t.period @> ({lower})")
+                + self.choose("", " AND t.code % 10 <> 5", " AND t.site IN (1, 2)"))
 
     def draw_conflict_clause(self, table, is_single_row=False):
         if self.draw_flag(0.3):

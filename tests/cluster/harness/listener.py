@@ -1,6 +1,7 @@
 """Receives the notifications of a connection."""
 import select
 import time
+import uuid
 
 import psycopg
 
@@ -35,10 +36,11 @@ class Listener:
     def list_payloads(self):
         return [payload for _, payload, _ in self.received]
 
-    def take_payloads(self, sender, channel="events"):
-        """Returns the payloads through all that the site of `sender` has committed."""
-        sender.execute(f"NOTIFY {channel}, 'end'")
-        self.read_until(lambda: self.list_payloads()[-1:] == ["end"])
-        payloads = self.list_payloads()[:-1]
+    def take_payloads(self, sender):
+        """Returns the payloads through all that the site of `sender` has committed on `events`."""
+        marker = f"marker {uuid.uuid4()}"
+        sender.execute(f"NOTIFY events, '{marker}'")
+        self.read_until(lambda: marker in self.list_payloads())
+        payloads = [text for text in self.list_payloads() if not text.startswith("marker ")]
         self.received.clear()
         return payloads

@@ -14,6 +14,7 @@ from support import (RETRYABLE_ABORTS, SUCCESS, assert_script_results, fetch_val
                      start_call, try_statement)
 
 EXCLUSION_VIOLATION = "23P01"
+LOCK_TIMEOUTS = ("55P03", "40P01")  # That of the session, or of the tuner.
 CONSTRAINT = "EXCLUDE USING gist (site WITH =, period WITH &&)"
 
 
@@ -28,8 +29,8 @@ def create_slots(cluster, type_name="int8range", options="", constraint=f", {CON
     return connection
 
 
-@pytest.mark.parametrize("type_name, scale", [("int8range", ""), ("numrange", " / 1000.0")])
-def test_insert_waits_only_for_an_overlapping_write(start_cluster, type_name, scale):
+@pytest.mark.parametrize("type_name, scale", [("int8range", ""), ("numrange", " * 0.001")])
+def test_insert_and_search_wait_only_for_an_overlapping_write(start_cluster, type_name, scale):
     cluster = start_cluster()
     holder = create_slots(cluster, type_name)
     other = cluster.connect(options="-c lock_timeout=5ms")
@@ -38,26 +39,28 @@ def test_insert_waits_only_for_an_overlapping_write(start_cluster, type_name, sc
     for index in range(200):
         # The bounds are near a boundary between digits, or equal, at every depth.
         origin = generator.randint(-2, 2) << generator.randrange(60)
-        bounds = ["NULL", *(f"({origin} + {generator.randint(-1 << bits, 1 << bits)}){scale}"
-                            for bits in generator.choices((1, 4, 9, 20, 40), k=5))]
-        ordered = fetch_value(holder, f"SELECT array_agg(n::text ORDER BY n) FROM "
-                                      f"unnest(ARRAY[{', '.join(bounds[1:])}]) n")
+        numbers = sorted(origin + generator.randint(-1 << bits, 1 << bits)
+                         for bits in generator.choices((1, 4, 9, 20, 40), k=5))
+        bounds = ["NULL", *(f"{number}{scale}" for number in numbers), "NULL"]
         first, second = (
             "{}({}, {}, '{}')".format(
-                type_name, *(["NULL", *map("'{}'".format, ordered), "NULL"][position]
-                             for position in sorted(generator.sample(range(7), 2))),
+                type_name, *(bounds[each] for each in sorted(generator.sample(range(7), 2))),
                 generator.choice(["[)", "[]", "(]", "()"])) for _ in range(2))
         outcomes.append(overlaps := fetch_value(holder, f"SELECT {first} && {second}"))
         insert = f"INSERT INTO slots VALUES (1, 2, {second})"
         # The holder inserts or deletes its row.
         is_deletion = index % 2 == 0
-        holder.execute(f"{'' if is_deletion else 'BEGIN;'} INSERT INTO slots VALUES (1, 1, {first})")
+        holder.execute("BEGIN;" * (not is_deletion) + f"INSERT INTO slots VALUES (1, 1, {first})")
+        search = f"SELECT count(*) FROM slots WHERE site = 1 AND period && {second}"
         if is_deletion:
+            assert fetch_value(other, search) == overlaps, (first, second)
             assert try_statement(other, f"BEGIN; {insert}") == (
                 EXCLUSION_VIOLATION if overlaps else SUCCESS), (first, second)
             other.execute("ROLLBACK")
             holder.execute("BEGIN; DELETE FROM slots WHERE site = 1 AND id = 1")
-        assert try_statement(other, insert) == ("55P03" if overlaps else SUCCESS), (first, second)
+        for statement in (search.replace("count(*)", "id") + " FOR UPDATE", insert):
+            assert try_statement(other, statement) in (LOCK_TIMEOUTS if overlaps else [SUCCESS]), (
+                first, statement)
         holder.execute("ROLLBACK; DELETE FROM slots")
     assert 40 < sum(outcomes) < 160
 
@@ -160,7 +163,8 @@ DELETE FROM slots WHERE id = 0
 ALTER TABLE slots ADD {CONSTRAINT}
 """)
     with book_concurrently(cluster) as attempts:
-        for change in (f"ADD CONSTRAINT second {CONSTRAINT}", "DROP CONSTRAINT slots_site_period_excl",
+        for change in (f"ADD CONSTRAINT second {CONSTRAINT}",
+                       "DROP CONSTRAINT slots_site_period_excl",
                        "ADD COLUMN token uuid DEFAULT gen_random_uuid()", "RESET (site_column)",
                        "SET (site_column = site)"):
             wait_for_bookings(attempts, 5)
@@ -201,12 +205,14 @@ def test_dump_backup_and_feed(start_cluster, postgresql, tmp_path):
     cluster = start_cluster(2)
     with follow_changes(cluster) as feed:
         connection = create_slots(cluster, "tstzrange")
-        assert feed.read_transaction() is None
+        assert [index.get("exclusion_operators") for change in feed.read_changes()
+                for index in change.get("indexes", [])] == [None, ["=", "&&"]]
         connection.execute("INSERT INTO slots VALUES (2, 1, '[2027-01-01,2027-01-02)')")
         assert [change["row"]["period"] for change in feed.read_changes()] == [
             '["2027-01-01 00:00:00+00","2027-01-02 00:00:00+00")']
-    connection.execute("CREATE TABLE stays (arrival date, departure date, is_active boolean, EXCLUDE "
-                       "USING gist (daterange(arrival, departure, '[]') WITH &&) WHERE (is_active))")
+    connection.execute(
+        "CREATE TABLE stays (arrival date, departure date, is_active boolean, "
+        "EXCLUDE USING gist (daterange(arrival, departure, '[]') WITH &&) WHERE (is_active))")
     create_backup(cluster, tmp_path)
     restored = start_cluster(2, is_started=False)
     restored.run_command("up", "--restore", tmp_path / "backup", "--nodes-per-site", 1,
