@@ -278,7 +278,8 @@ std::optional<std::string> TableWriter::find_exclusion_conflict(const Index& ind
   // Conflicting writers queue at the first range. With a shared lock there, they would deadlock.
   kv::Access access = kv::Access::exclusive;
   for (const kv::KeyRange& range : list_conflict_ranges(index, row)) {
-    run_.view.scan_rows(range, std::exchange(access, kv::Access::shared), kv::ScanOrder::ascending,
+    run_.view.scan_rows(range, std::exchange(access, kv::Access::existence),
+                        kv::ScanOrder::ascending,
                         [&](std::string_view, std::string_view entry_value) {
                           std::string key = get_primary_key_of_entry(run_.table, entry_value);
                           if (key != own_key) other_key = std::move(key);
