@@ -50,10 +50,14 @@ Snapshot::SpanChanges Snapshot::collect_changes(
 }
 
 std::vector<const Change*> Snapshot::find_conflicts(KeySpan span) const {
+  if (!sources_.has_conflicting_prepares && !sources_.has_conflicting_commits) return {};
   VersionList::Matches versions;
   const HashedSpan hashed(span);
-  sources_.prepares->find_versions(hashed, versions);
-  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(hashed, versions);
+  if (sources_.has_conflicting_prepares) sources_.prepares->find_versions(hashed, versions);
+  if (sources_.has_conflicting_commits) {
+    for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(hashed, versions);
+  }
+  if (versions.empty()) return {};
   auto [changes, erased_ranges] =
       collect_changes(span, versions, std::bind_front(&Snapshot::is_conflict, this));
   changes.insert(changes.end(), erased_ranges.begin(), erased_ranges.end());
@@ -64,7 +68,10 @@ Snapshot::SpanChanges Snapshot::find_visible_changes(KeySpan span) const {
   if (is_live()) return {};
   VersionList::Matches versions;
   const HashedSpan hashed(span);
-  for (const auto& epoch : sources_.epochs) epoch->commits.find_versions(hashed, versions);
+  for (const auto& epoch : sources_.epochs) {
+    if (epoch->commits.get_min_timestamp() <= point_.timestamp)
+      epoch->commits.find_versions(hashed, versions);
+  }
   return collect_changes(span, versions, [this](const Version& version) {
     return version.timestamp <= point_.timestamp && version.entry <= sources_.entry_count;
   });
@@ -91,9 +98,12 @@ bool Snapshot::needs_long_decoding() const {
     return is_conflict(version) ||
            (!is_live() && version.timestamp != 0 && version.timestamp <= point_.timestamp);
   };
-  std::size_t byte_count = sources_.prepares->get_unindexed_bytes(is_read);
-  for (const auto& epoch : sources_.epochs)
-    byte_count += epoch->commits.get_unindexed_bytes(is_read);
+  std::size_t byte_count =
+      sources_.has_conflicting_prepares ? sources_.prepares->get_unindexed_bytes(is_read) : 0;
+  for (const auto& epoch : sources_.epochs) {
+    if (sources_.has_conflicting_commits || epoch->commits.get_min_timestamp() <= point_.timestamp)
+      byte_count += epoch->commits.get_unindexed_bytes(is_read);
+  }
   return byte_count > max_short_decoding_bytes;
 }
 

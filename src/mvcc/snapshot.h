@@ -47,6 +47,9 @@ class Snapshot final : public kv::RowReader {
     std::span<const std::shared_ptr<const Epoch>> epochs;
     const VersionList* prepares;
     std::uint64_t entry_count = 0;  // Later entries' versions and decisions are ignored.
+    // False only if no key has such a conflict.
+    bool has_conflicting_prepares = true;
+    bool has_conflicting_commits = true;
   };
 
   Snapshot(const ReadPoint& point, Sources sources, const kv::OperationExecutor& executor)

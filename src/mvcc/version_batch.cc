@@ -119,6 +119,7 @@ void VersionBatch::add_version(Version version, const KeyHashes& keys) {
   if (keys.is_wide) wide_indexes_.push_back(index);
   for (const std::uint32_t hash : keys.hashes) keys_.push_back({hash, index});
   totals_.min_vote = std::min(totals_.min_vote, version.vote);
+  totals_.min_timestamp = std::min(totals_.min_timestamp, version.timestamp);
   totals_.max_timestamp = std::max(totals_.max_timestamp, version.timestamp);
   totals_.byte_count += sizeof(Version) + version.get_byte_count();
   versions_.push_back(std::move(version));

@@ -121,12 +121,14 @@ class VersionBatch {
   const std::vector<KeyReference>& get_keys() const { return keys_; }
   const std::vector<std::uint32_t>& get_wide_indexes() const { return wide_indexes_; }
   LogicalTime get_min_vote() const { return totals_.min_vote; }
+  LogicalTime get_min_timestamp() const { return totals_.min_timestamp; }
   LogicalTime get_max_timestamp() const { return totals_.max_timestamp; }
   std::size_t get_byte_count() const { return totals_.byte_count; }
 
  private:
   struct Totals {
     LogicalTime min_vote = UINT64_MAX;
+    LogicalTime min_timestamp = UINT64_MAX;
     LogicalTime max_timestamp = 0;
     std::size_t byte_count = 0;
   };

@@ -31,6 +31,7 @@ void VersionList::add_batch(std::shared_ptr<const VersionBatch> batch) {
     large_versions_.push_back(&batch->get_versions()[index]);
     has_large_versions_ = true;
   }
+  if (batch->get_min_timestamp() < get_min_timestamp()) min_timestamp_ = batch->get_min_timestamp();
   unindexed_bytes_ += count_small_bytes(*batch);
   batches_.push_back(std::move(batch));
   batch_count_ = batches_.size();

@@ -36,6 +36,8 @@ class VersionList {
   // No batch follows. Once all are indexed, a search for one key takes no lock.
   void close() { is_closed_ = true; }
 
+  // No version has an earlier timestamp.
+  LogicalTime get_min_timestamp() const { return min_timestamp_.load(); }
   // Returns the batches from `first_index` on, in log order.
   Batches list_batches(std::size_t first_index = 0) const;
   // Appends, in log order, the versions that change `span`, and possibly others. They are valid as
@@ -79,6 +81,7 @@ class VersionList {
   std::vector<const Version*> large_versions_;  // Likewise.
   std::atomic<bool> has_large_versions_ = false;
   std::atomic<std::size_t> batch_count_ = 0;
+  std::atomic<std::uint64_t> min_timestamp_ = UINT64_MAX;
   std::atomic<bool> is_closed_ = false;
   mutable std::atomic<std::size_t> unindexed_bytes_ = 0;  // Without the large versions.
 

@@ -132,7 +132,7 @@ void VersionStore::publish_view() {
   view->entry_count_ = entry_count_;
   view->log_index_ = log_index_;
   view->closed_timestamp_ = closed_timestamp_;
-  view->resolved_timestamp_ = get_resolved_timestamp();
+  if (!undecided_votes_.empty()) view->min_undecided_vote_ = *undecided_votes_.begin();
   view->max_timestamp_ = max_timestamp_;
   view->clock_sample_ = clock_sample_;
   view_.store(std::move(view));

@@ -44,8 +44,15 @@ std::optional<Snapshot::Sources> VersionView::find_sources(const ReadPoint& poin
       return std::nullopt;
     epochs = {&hold->second->epoch, 1};
   }
-  return Snapshot::Sources{nullptr, epochs.front()->base.get(), epochs, history_->prepares.get(),
-                           entry_count_};
+  const bool has_uncertain_sites = point.collected_sites != ~std::uint64_t{0};
+  return Snapshot::Sources{
+      .base = epochs.front()->base.get(),
+      .epochs = epochs,
+      .prepares = history_->prepares.get(),
+      .entry_count = entry_count_,
+      .has_conflicting_prepares =
+          min_undecided_vote_ <= std::max(point.timestamp, point.observed_clock),
+      .has_conflicting_commits = has_uncertain_sites && max_timestamp_ > point.timestamp};
 }
 
 std::unique_ptr<Snapshot> VersionView::create_snapshot(

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -21,7 +22,13 @@ class VersionView {
   // Every transaction with a timestamp up to this has its prepare or its commit applied.
   LogicalTime get_closed_timestamp() const { return closed_timestamp_; }
   // No read at or below this meets an undecided prepare.
-  LogicalTime get_resolved_timestamp() const { return resolved_timestamp_; }
+  LogicalTime get_resolved_timestamp() const {
+    return std::min(closed_timestamp_, get_last_decided_timestamp());
+  }
+  // The same, for a reader that knows of a later closed timestamp.
+  LogicalTime get_last_decided_timestamp() const {
+    return std::max<LogicalTime>(min_undecided_vote_, 1) - 1;
+  }
   // No applied commit has a later timestamp.
   LogicalTime get_max_timestamp() const { return max_timestamp_; }
   // The last entry of the source site's log that it reflects.
@@ -58,7 +65,7 @@ class VersionView {
   std::uint64_t entry_count_ = 0;
   LogIndex log_index_ = 0;
   LogicalTime closed_timestamp_ = 0;
-  LogicalTime resolved_timestamp_ = 0;
+  LogicalTime min_undecided_vote_ = UINT64_MAX;
   LogicalTime max_timestamp_ = 0;
   ClockSample clock_sample_;
 };

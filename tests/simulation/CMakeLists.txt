@@ -26,6 +26,7 @@ add_test(NAME simulation_with_catalog_clients
                  --require "catalog transactions committed=3000")
 add_test(NAME simulation_with_mirrors_and_catalog_clients
          COMMAND simulate --catalog-clients --mirrors --seeds 1:100 --require "migrations committed=100"
+                 --require "stale catalog reads=5000"
                  --require "catalog transactions committed=3000")
 add_test(NAME simulation_of_upgrades_with_catalog_clients
          COMMAND simulate --upgrade --catalog-clients --mirrors --seeds 1:40 --require "upgrades under load=8")
@@ -43,6 +44,11 @@ add_test(NAME simulation_with_progress_clients
          COMMAND simulate --progress-clients --seeds 1:120 --require "transfers committed=2000")
 add_test(NAME simulation_with_mirrors_and_progress_clients
          COMMAND simulate --mirrors --progress-clients --seeds 1:80 --require "transfers committed=1000")
+add_test(NAME simulation_with_search_clients
+         COMMAND simulate --search-clients --seeds 1:30 --require "stale searches checked=1000"
+                 --require "current searches checked=300" --require "offers changed=300")
+add_test(NAME simulation_with_mirrors_and_search_clients
+         COMMAND simulate --search-clients --mirrors --seeds 1:30 --require "stale searches checked=1000")
 add_test(NAME simulation_with_column_clients
          COMMAND simulate --column-clients --seeds 1:200 --require "column transactions committed=5000"
                  --require "column snapshots checked=2000")

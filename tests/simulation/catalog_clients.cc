@@ -42,6 +42,7 @@ CatalogClients::CatalogClients(Context& context, const Scenario& scenario, Clust
       other_administrator_(context, cluster, scenario.get_site_count(), "other migrator") {
   for (SiteId site = 1; site <= scenario.get_site_count(); ++site) {
     administrators_.emplace_back(context, cluster, site, fmt::format("migrator {}", site));
+    stale_clerks_.emplace_back(context, cluster, site, fmt::format("stale clerk {}", site));
     for (std::size_t index = 1; index <= clerks_per_site; ++index)
       clerks_.emplace_back(context, cluster, site, fmt::format("clerk {}.{}", site, index));
   }
@@ -75,7 +76,8 @@ std::vector<Task<>> CatalogClients::create_tasks(TimePoint end_time) {
   std::vector<Task<>> tasks;
   tasks.push_back(run_migrations(end_time));
   if (context_.random.draw_chance(0.5)) tasks.push_back(run_unrelated_changes(end_time));
-  for (SqlClient& clerk : clerks_) tasks.push_back(run_transactions(clerk, end_time));
+  for (SqlClient& clerk : clerks_) tasks.push_back(run_transactions(clerk, end_time, false));
+  for (SqlClient& clerk : stale_clerks_) tasks.push_back(run_transactions(clerk, end_time, true));
   return tasks;
 }
 
@@ -145,15 +147,19 @@ Task<> CatalogClients::run_unrelated_changes(TimePoint end_time) {
   }
 }
 
-Task<> CatalogClients::run_transactions(SqlClient& client, TimePoint end_time) {
+Task<> CatalogClients::run_transactions(SqlClient& client, TimePoint end_time, bool is_stale) {
   while (true) {
-    co_await context_.sleep_for(context_.draw_exponential(scenario_.load_duration / 60));
+    co_await context_.sleep_for(
+        context_.draw_exponential(scenario_.load_duration / (is_stale ? 240 : 60)));
     if (context_.get_time() >= end_time) break;
     if (!client.is_connected()) {
-      const Response response = co_await client.execute_query("SET ROLE clerk");
+      const Response response = co_await client.execute_query(
+          is_stale ? "SELECT set_config('interlock.max_staleness', '1s', false), "
+                     "set_config('role', 'clerk', false)"
+                   : "SET ROLE clerk");
       if (!response.is_success()) client.disconnect();
     } else {
-      co_await run_transaction(client);
+      co_await run_transaction(client, is_stale);
     }
   }
 }
@@ -200,14 +206,19 @@ void CatalogClients::add_steps(SiteId home_site, bool is_read_only, std::vector<
   }
 }
 
-Task<> CatalogClients::run_transaction(SqlClient& client) {
+Task<> CatalogClients::run_transaction(SqlClient& client, bool is_stale) {
   Random& random = context_.random;
-  const bool is_read_only = random.draw_chance(0.3);
+  const bool is_read_only = is_stale || random.draw_chance(0.3);
   std::vector<Step> steps;
   for (std::uint64_t count = 1 + random.draw_below(4); count > 0; --count)
     add_steps(client.get_site(), is_read_only, steps);
+  // to_regclass() reads the catalog like a table, so its result may be stale too.
+  std::erase_if(steps, [&](const Step& step) {
+    return is_stale && step.text.starts_with("SELECT to_regclass");
+  });
+  if (steps.empty()) co_return;
   const bool has_probe = std::ranges::count(steps, Step::Kind::read_absent_table, &Step::kind) != 0;
-  const bool is_one_batch = !has_probe && random.draw_chance(0.4);
+  const bool is_one_batch = is_stale || (!has_probe && random.draw_chance(0.4));
   if (!is_one_batch) {
     const bool declares_mode = is_read_only && random.draw_chance(0.3);
     steps.insert(steps.begin(), {Step::Kind::other, declares_mode ? "BEGIN READ ONLY" : "BEGIN"});
@@ -224,8 +235,8 @@ Task<> CatalogClients::run_transaction(SqlClient& client) {
     const int acknowledged_number = acknowledged_number_;
     response = co_await client.execute_batch(std::move(batch));
     for (std::size_t index = 0; index < std::min(sent.size(), response.results.size()); ++index) {
-      check_step(sent[index], &response.results[index], "", acknowledged_number, !is_one_batch,
-                 observations);
+      check_step(sent[index], &response.results[index], "", acknowledged_number,
+                 is_stale || !is_one_batch, observations);
     }
     if (is_interrupted(response)) break;
     if (!response.is_success()) {
@@ -240,8 +251,10 @@ Task<> CatalogClients::run_transaction(SqlClient& client) {
     }
     if (!remaining.empty()) co_await context_.sleep_for(draw_think_time(context_));
   }
-  check_observations(observations, response.is_success());
-  if (response.is_success()) ++context_.statistics["catalog transactions committed"];
+  // Until COMMIT, speculated rows may precede the catalog.
+  check_observations(observations, is_stale || (!response.is_success() && scenario_.has_mirrors));
+  if (response.is_success())
+    ++context_.statistics[is_stale ? "stale catalog reads" : "catalog transactions committed"];
   if (client.is_connected() && response.is_in_transaction)
     co_await client.execute_query("ROLLBACK");
 }
@@ -282,13 +295,12 @@ void CatalogClients::check_step(const Step& step, const StatementResult* result,
 }
 
 void CatalogClients::check_observations(const Observations& observations,
-                                        bool has_committed) const {
+                                        bool may_have_old_rows) const {
   const auto& [acknowledged_number, names, rows] = observations;
   if (names.end <= acknowledged_number) {
     throw Violation("stale catalog: a transaction missed the name of migration {}", names.end);
   }
-  // Until COMMIT, speculated rows may precede the catalog.
-  const bool has_late_rows = rows.end <= names.first && (has_committed || !scenario_.has_mirrors);
+  const bool has_late_rows = rows.end <= names.first && !may_have_old_rows;
   if (names.end <= std::max(names.first, rows.first) || has_late_rows) {
     throw Violation(
         "torn catalog: a transaction saw the names of migrations {} to {}, and the rows of {} to "

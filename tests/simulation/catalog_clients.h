@@ -48,14 +48,15 @@ class CatalogClients {
 
   Task<> run_migrations(TimePoint end_time);
   Task<> run_unrelated_changes(TimePoint end_time);
-  Task<> run_transactions(SqlClient& client, TimePoint end_time);
-  Task<> run_transaction(SqlClient& client);
+  // With `is_stale`, each transaction is one batch of stale reads.
+  Task<> run_transactions(SqlClient& client, TimePoint end_time, bool is_stale);
+  Task<> run_transaction(SqlClient& client, bool is_stale);
   std::vector<std::string> list_migration_statements(int number) const;
   void add_steps(SiteId home_site, bool is_read_only, std::vector<Step>& steps);
   // `result` is null for `error_code`.
   void check_step(const Step& step, const StatementResult* result, std::string_view error_code,
                   int acknowledged_number, bool may_rely_on_lease, Observations& observations);
-  void check_observations(const Observations& observations, bool has_committed) const;
+  void check_observations(const Observations& observations, bool may_have_old_rows) const;
   bool is_secret_granted(int number) const;
   SqlClient& draw_administrator();
   Task<Response> execute_with_retries(std::string text);
@@ -65,6 +66,7 @@ class CatalogClients {
   std::deque<SqlClient> administrators_;  // One for each site.
   SqlClient other_administrator_;
   std::deque<SqlClient> clerks_;
+  std::deque<SqlClient> stale_clerks_;
   std::vector<MigrationKind> kinds_;  // By number, from 1.
   int started_number_ = 0;
   int acknowledged_number_ = 0;

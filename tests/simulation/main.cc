@@ -167,6 +167,8 @@ int main(int argument_count, char** arguments) {
   application.add_flag(
       "--statement-clients", options.has_statement_clients,
       "Add clients that check which of their own writes cursors and statements see");
+  application.add_flag("--search-clients", options.has_search_clients,
+                       "Add clients that check the results and the age of frequent searches");
   application.add_flag("--column-clients", options.has_column_clients,
                        "Add clients that check locks by column");
   application.add_flag("--progress-clients", options.has_progress_clients,

@@ -22,6 +22,7 @@
 #include "simulation/progress_clients.h"
 #include "simulation/region_fault_injector.h"
 #include "simulation/schema_client.h"
+#include "simulation/search_clients.h"
 #include "simulation/sequence_clients.h"
 #include "simulation/site_clients.h"
 #include "simulation/statement_clients.h"
@@ -88,6 +89,7 @@ class Simulation {
       site_clients_.emplace(context, scenario_, cluster_, *site_operator_);
     }
     if (options.has_statement_clients) statement_clients_.emplace(context, scenario_, cluster_);
+    if (options.has_search_clients) search_clients_.emplace(context, scenario_, cluster_);
     if (options.has_column_clients) column_clients_.emplace(context, scenario_, cluster_);
     if (options.has_catalog_clients) catalog_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
@@ -132,6 +134,9 @@ class Simulation {
     start_task(generation_client_.replace_rows(end_time));
     for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
       start_task(generation_client_.read_rows(site, end_time));
+    }
+    if (search_clients_) {
+      for (Task<>& task : search_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
     if (statement_clients_) {
       for (Task<>& task : statement_clients_->create_tasks(end_time)) start_task(std::move(task));
@@ -295,6 +300,8 @@ class Simulation {
       std::ranges::move(online_change_clients_->get_setup_statements(),
                         std::back_inserter(statements));
     }
+    if (search_clients_)
+      std::ranges::move(search_clients_->get_setup_statements(), std::back_inserter(statements));
     if (statement_clients_)
       std::ranges::move(statement_clients_->get_setup_statements(), std::back_inserter(statements));
     if (sequence_clients_) {
@@ -368,6 +375,7 @@ class Simulation {
   std::deque<TransactionClient> clients_;
   std::deque<LimitClient> limit_clients_;
   std::optional<ColumnClients> column_clients_;
+  std::optional<SearchClients> search_clients_;
   std::optional<StatementClients> statement_clients_;
   std::optional<ProgressClients> progress_clients_;
   std::optional<CatalogClients> catalog_clients_;

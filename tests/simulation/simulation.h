@@ -15,6 +15,7 @@ struct SimulationOptions {
   bool has_progress_clients = false;   // Likewise for ProgressClients.
   bool has_column_clients = false;     // Likewise for ColumnClients.
   bool has_statement_clients = false;  // Likewise for StatementClients.
+  bool has_search_clients = false;     // Likewise for SearchClients.
   bool has_catalog_clients = false;    // Likewise for CatalogClients.
   bool has_job_clients = false;        // Likewise for JobClients.
   bool has_online_changes = false;     // Likewise for OnlineChangeClients.

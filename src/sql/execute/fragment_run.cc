@@ -112,7 +112,9 @@ class SiteCompiler final : public PlanCompiler {
   }
 
   void configure_lookup(JoinPlan& join, bool may_stop_early) const override {
-    const bool may_have_limit = root_.get_if<logical::Group>() == nullptr;
+    // Below a sort, `may_stop_early` tells whether an index has its order.
+    const bool may_have_limit =
+        root_.get_if<logical::Group>() == nullptr && root_.get_if<logical::Sort>() == nullptr;
     join.first_chunk_size = may_stop_early || may_have_limit ? 1 : 256;
     join.max_chunk_size = 1024;
     join.first_scan_attempt = has_skipping_scan(fragment_.plan, root_) ? SIZE_MAX : 4096;

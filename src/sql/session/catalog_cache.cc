@@ -165,19 +165,23 @@ void CatalogCache::request_load(LoadCallback on_loaded) {
 bool CatalogCache::use_lease() {
   if (engine_.transactions.get_cluster_version() < ClusterVersion::v5) return false;
   lease_use_time_ = engine_.environment.get_time();
-  if (is_confirmation_slow_ && !renewal_timer_)
+  if (!renewal_timer_ && needs_renewal())
     renewal_timer_ = engine_.start_timer(0us, [this] { start_renewal(); });
   return !may_be_outdated_ && lease_use_time_ < lease_start_time_ + catalog_lease_duration;
+}
+
+bool CatalogCache::needs_renewal() const {
+  const TimePoint now = engine_.environment.get_time();
+  if (is_confirmation_slow_) return now <= lease_use_time_ + lease_renewal_duration;
+  return lease_use_time_ > lease_start_time_ + catalog_lease_duration / 2 &&
+         now < lease_start_time_ + catalog_lease_duration;
 }
 
 // Renewals overlap, because one may take most of a lease.
 void CatalogCache::start_renewal() {
   renewal_timer_.reset();
   renewals_.remove_if([](const Task<>& renewal) { return renewal.is_done(); });
-  if (!is_confirmation_slow_ ||
-      engine_.environment.get_time() > lease_use_time_ + lease_renewal_duration) {
-    return;
-  }
+  if (!needs_renewal()) return;
   renewal_timer_ = engine_.start_timer(lease_renewal_interval, [this] { start_renewal(); });
   renewals_.emplace_back(run_renewal()).start();
 }

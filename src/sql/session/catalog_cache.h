@@ -57,8 +57,8 @@ class CatalogCache {
 
   // True if there is a sign of a change since the last load.
   bool may_be_outdated() const { return may_be_outdated_; }
-  // Returns whether there is a lease. If confirmations are slow, it is also renewed in the
-  // background for a while, so that later callers do not wait for one.
+  // Returns whether there is a lease. It is also renewed in the background, so that later callers
+  // do not wait for a confirmation: once half of it is over, and for a while if those are slow.
   bool use_lease();
   Stamp take_stamp() const;
   // A leader had `version` after `request`.
@@ -70,6 +70,7 @@ class CatalogCache {
   Task<> serve_requests();
   // As kv::TransactionService::confirm_catalog_version().
   Task<std::optional<std::uint64_t>> confirm_version(Duration timeout);
+  bool needs_renewal() const;
   void start_renewal();
   Task<> run_renewal();
   Task<> confirm_and_load();

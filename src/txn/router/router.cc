@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 #include "base/future.h"
 #include "txn/protocol.h"
@@ -13,6 +14,10 @@ constexpr Duration position_resend_interval = 100ms;
 // A leader whose followers are in other regions answers after a round trip. A caller must not wait
 // for the previous request's too.
 constexpr Duration position_overlap_interval = 10ms;
+constexpr Duration position_refresh_interval = 40ms;
+constexpr Duration max_recent_position_age = 250ms;
+constexpr Duration min_clock_sample_interval = 20ms;
+constexpr std::size_t max_clock_sample_count = 64;
 constexpr Duration initial_timestamp_lifetime = 1ms;
 // Sites keep every recent timestamp readable, and must be told about older ones.
 constexpr Duration hold_interval = 500ms;
@@ -37,6 +42,21 @@ Task<LocalCopies::Position> Router::confirm_position(Duration timeout) {
   co_return has_position ? position_ : nullptr;
 }
 
+const proto::ReadPosition* Router::use_recent_position() {
+  const TimePoint now = environment.get_time();
+  if (!position_ || now - position_request_time_ > max_recent_position_age) return nullptr;
+  if (now - position_send_time_ >= position_refresh_interval && next_position_waiters_.empty())
+    next_position_waiters_.emplace_back([](bool) {});
+  return position_.get();
+}
+
+std::optional<TimePoint> Router::get_home_closed_time(LogicalTime timestamp) const {
+  for (const mvcc::ClockSample& sample : home_clock_samples_ | std::views::reverse) {
+    if (sample.timestamp <= timestamp) return sample.time;
+  }
+  return std::nullopt;
+}
+
 Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::SiteView>& seen_view,
                              bool needs_position, TimePoint deadline) {
   const Future<bool> woken;
@@ -55,6 +75,14 @@ void Router::receive_position(proto::ReadPosition position) {
     return;
   }
   position_ = std::make_shared<const proto::ReadPosition>(std::move(position));
+  position_request_time_ =
+      std::ranges::find(position_requests_, number, &PositionRequest::number)->first_send_time;
+  if (position_->catalog_timestamp() != 0 &&
+      (home_clock_samples_.empty() ||
+       position_request_time_ - home_clock_samples_.back().time >= min_clock_sample_interval)) {
+    home_clock_samples_.push_back({position_->catalog_timestamp(), position_request_time_});
+    if (home_clock_samples_.size() > max_clock_sample_count) home_clock_samples_.pop_front();
+  }
   finish_position_requests(number, /*is_confirmed=*/true);
 }
 
@@ -147,7 +175,7 @@ void Router::run_timers() {
   if (now >= get_position_request_time()) {
     if (!next_position_waiters_.empty()) {
       position_requests_.push_back(
-          {++position_request_number_, std::exchange(next_position_waiters_, {})});
+          {++position_request_number_, std::exchange(next_position_waiters_, {}), now});
     }
     position_send_time_ = now;
     environment.request_position(position_request_number_);

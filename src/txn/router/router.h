@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -87,6 +88,11 @@ class Router {
   Task<LocalCopies::Position> confirm_position(Duration timeout = max_local_wait);
   void fail_position_requests();
   const LocalCopies::Position& get_position() const { return position_; }  // The newest one.
+  // For stale reads, which wait for no request. Returns the newest position, or null if that is not
+  // recent. While it is called, positions are requested often enough to stay recent.
+  const proto::ReadPosition* use_recent_position();
+  // As mvcc::VersionView::get_closed_time(), for the home site and from the recent positions.
+  std::optional<TimePoint> get_home_closed_time(LogicalTime timestamp) const;
   // Returns once `site` has another view than `seen_view`, at `deadline`, or, if `needs_position`,
   // once there is a new position.
   Task<> wait_for_view(SiteId site, const std::shared_ptr<const mirror::SiteView>& seen_view,
@@ -124,6 +130,7 @@ class Router {
   struct PositionRequest {
     std::uint64_t number = 0;
     PositionWaiters waiters;
+    TimePoint first_send_time;
   };
 
   TimePoint get_position_request_time() const;
@@ -136,6 +143,8 @@ class Router {
   std::size_t inline_round_count_ = 0;  // Since the last refusal.
 
   LocalCopies::Position position_;
+  TimePoint position_request_time_;                   // Of `position_`.
+  std::deque<mvcc::ClockSample> home_clock_samples_;  // Oldest first.
   std::uint64_t position_request_number_ = 0;
   TimePoint position_send_time_;
   // In flight. An answer also serves the waiters of the earlier ones.

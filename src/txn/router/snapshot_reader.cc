@@ -4,13 +4,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <list>
 #include <utility>
 
 #include "base/check.h"
 #include "base/future.h"
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "txn/errors.h"
 #include "txn/snapshot/snapshot_view.h"
 
 namespace interlock::txn {
@@ -21,8 +21,7 @@ using Request = proto::SnapshotRead;
 
 // One part's run on a copy of this node. A worker thread may share it.
 struct LocalRead {
-  void run_part(const kv::Part& part, kv::OperationExecutor& executor, bool is_inline,
-                bool settles_large_result = false) {
+  void run_part(const kv::Part& part, kv::OperationExecutor& executor, bool is_inline) {
     if (is_inline && snapshot->has_slow_reads()) {
       run.needs_worker = true;
       return;
@@ -43,15 +42,30 @@ struct LocalRead {
 
   std::unique_ptr<mvcc::Snapshot> snapshot;
   std::shared_ptr<const kv::KeySpaceSet> key_spaces;  // Null if it has all.
+  bool settles_large_result = false;
   std::atomic<bool> is_canceled = false;
   SnapshotRun run;
 };
 
+// Runs a short read at once. For any other it returns the end of its run on a worker.
+std::unique_ptr<Future<bool>> start_local_read(const std::shared_ptr<LocalRead>& read,
+                                               const kv::Part& part, Router& router) {
+  read->run_part(part, router.executor, true);
+  const SnapshotRun& run = read->run;
+  if (!run.needs_worker || !run.blockers.empty() || run.required_timestamp != 0) return nullptr;
+  auto finished = std::make_unique<Future<bool>>();
+  router.environment.run_in_background(
+      [read, part, &executor = router.executor] { read->run_part(part, executor, false); },
+      [resolve = finished->get_resolver()] { resolve(true); });
+  return finished;
+}
+
 }  // namespace
 
 std::optional<LogicalTime>& SnapshotReader::get_observed_clock(SiteId site) {
-  if (site >= observed_clocks_.size())
-    observed_clocks_.resize(std::max(site, router_.mirrors.get_sites().get_max()) + 1);
+  if (site >= observed_clocks_.size()) {
+    observed_clocks_.resize(site + 1, is_stale_ ? std::optional(LogicalTime{}) : std::nullopt);
+  }
   return observed_clocks_[site];
 }
 
@@ -95,49 +109,76 @@ Task<> SnapshotReader::collect_clocks() {
   fix_timestamp(true);
 }
 
-// Returns 0 unless the round is all of its transaction, and mirrors can answer it. Only the
-// leader can tell the age of the home site's rows.
-LogicalTime SnapshotReader::find_local_stale_timestamp(const kv::Round& round,
-                                                       Duration max_staleness) const {
-  const TimePoint now = router_.environment.get_time();
-  absl::InlinedVector<std::shared_ptr<const mirror::SiteView>, 8> mirrors;
-  if (!round.commit && !round.get_read_options().is_whole_transaction) return 0;
-  LogicalTime timestamp = UINT64_MAX;
-  for (const kv::Part& part : round.parts) {
-    auto view = router_.mirrors.get_view(part.site);
-    if (!view || part.site == router_.home_site) return 0;
-    timestamp = std::min(timestamp, view->versions->get_resolved_timestamp());
-    mirrors.push_back(std::move(view));
+// An idle leader logs no closed timestamps, but names one in each position.
+LogicalTime SnapshotReader::get_closed_timestamp(SiteId site,
+                                                 const mvcc::VersionView& versions) const {
+  const LocalCopies::Position& position = router_.get_position();
+  if (!is_chosen_locally_ || site != router_.home_site || !position ||
+      versions.get_log_index() < position->log_index()) {
+    return versions.get_closed_timestamp();
   }
-  const bool is_new_enough = std::ranges::all_of(mirrors, [&](const auto& view) {
-    const std::optional<TimePoint> closed_time = view->versions->get_closed_time(timestamp);
-    return closed_time && now - *closed_time + staleness_margin <= max_staleness;
-  });
-  return is_new_enough ? timestamp : LogicalTime{};
+  return std::max<LogicalTime>(versions.get_closed_timestamp(), position->closed_timestamp());
+}
+
+// Fails unless the round is all of its statement, and this node has copies that are new enough.
+// Only a position tells the age of the home site's rows. It also tells up to which timestamp the
+// round's catalog is the newest.
+bool SnapshotReader::choose_local_stale_timestamp(const kv::Round& round) {
+  if (!round.commit && !round.get_read_options().is_whole_transaction) return false;
+  const proto::ReadPosition* position = round.commit ? router_.use_recent_position() : nullptr;
+  if (position != nullptr && !has_catalog_of(*position, round)) position = nullptr;
+  LogicalTime timestamp = position != nullptr ? position->catalog_timestamp() : UINT64_MAX;
+  absl::InlinedVector<std::shared_ptr<const mirror::SiteView>, 8> views;
+  for (const kv::Part& part : round.parts) {
+    const auto& view = views.emplace_back(router_.mirrors.get_view(part.site));
+    if (!view || (part.site == router_.home_site && position == nullptr)) return false;
+    timestamp = std::min({timestamp, get_closed_timestamp(part.site, *view->versions),
+                          view->versions->get_last_decided_timestamp()});
+  }
+  const TimePoint oldest_time = router_.environment.get_time() - max_staleness_ + staleness_margin;
+  for (std::size_t index = 0; const kv::Part& part : round.parts) {
+    const mvcc::VersionView& versions = *views[index++]->versions;
+    const std::optional<TimePoint> closed_time = part.site == router_.home_site
+                                                     ? router_.get_home_closed_time(timestamp)
+                                                     : versions.get_closed_time(timestamp);
+    if (!closed_time || *closed_time < oldest_time) return false;
+  }
+  timestamp_ = timestamp;
+  precedes_catalog_change_ = position != nullptr;
+  return true;
+}
+
+Task<bool> SnapshotReader::request_stale_timestamp(const kv::Round& round) {
+  is_chosen_locally_ = precedes_catalog_change_ = false;
+  proto::StaleTimestampRequest request;
+  request.set_max_staleness_us(max_staleness_.count());
+  request.set_may_read_other_sites(!round.commit);
+  for (const kv::Part& part : round.parts) {
+    request.set_sites(request.sites() | get_site_bit(part.site));
+  }
+  const Future<Replies> received;
+  const auto call =
+      router_.snapshot_client.request_stale_timestamp(request, received.get_resolver());
+  const Replies replies = co_await received;
+  if (replies.front().has_error()) throw kv::decode_error(replies.front().error());
+  timestamp_ = replies.front().timestamp();
+  co_return timestamp_ != 0;
 }
 
 Task<> SnapshotReader::choose_stale_timestamp(const kv::Round& round, Duration max_staleness) {
-  timestamp_ = find_local_stale_timestamp(round, max_staleness);
-  if (timestamp_ == 0) {
-    proto::StaleTimestampRequest request;
-    request.set_max_staleness_us(max_staleness.count());
-    request.set_may_read_other_sites(!round.commit);
-    for (const kv::Part& part : round.parts) {
-      request.set_sites(request.sites() | get_site_bit(part.site));
-    }
-    const Future<Replies> received;
-    const auto call =
-        router_.snapshot_client.request_stale_timestamp(request, received.get_resolver());
-    const Replies replies = co_await received;
-    if (replies.front().has_error()) throw kv::decode_error(replies.front().error());
-    timestamp_ = replies.front().timestamp();
-  }
-  if (timestamp_ == 0) co_return;
+  max_staleness_ = max_staleness;
+  is_chosen_locally_ = true;
+  bool has_timestamp = choose_local_stale_timestamp(round);
+  if (!has_timestamp) has_timestamp = co_await request_stale_timestamp(round);
+  if (has_timestamp) fix_stale_timestamp(round);
+}
+
+// A stale read may miss any later write, so none is uncertain.
+void SnapshotReader::fix_stale_timestamp(const kv::Round& round) {
+  hold_.reset();
   fix_timestamp(!round.commit);
-  // A stale read may miss any later write, so none is uncertain.
   is_stale_ = true;
   collected_sites_ = ~SiteMask{0};
-  observed_clocks_.assign(max_site_count + 1, LogicalTime{});
 }
 
 Task<std::optional<Error>> SnapshotReader::run_round(const kv::Round& round,
@@ -150,6 +191,14 @@ Task<std::optional<Error>> SnapshotReader::run_round(const kv::Round& round,
   }
   if (is_fixed_) {
     co_await read_local_copies(round, result, reads);
+    // A mirror knows of the undecided writes of its own tables only.
+    if (!reads.empty() && !has_result_ && is_chosen_locally_) {
+      const bool has_timestamp = co_await request_stale_timestamp(round);
+      if (!has_timestamp) co_return make_site_error(router_.home_site, "has no recent snapshot");
+      fix_stale_timestamp(round);
+      co_return co_await run_round(round, result);
+    }
+    if (precedes_catalog_change_) result.set_catalog_status(proto::CATALOG_SPECULATED);
   } else if (std::ssize(round.parts) == 1 && round.parts[0].site == router_.home_site) {
     const bool has_result = co_await read_newest_home_rows(round, result);
     if (has_result) reads.clear();
@@ -206,15 +255,18 @@ Task<bool> SnapshotReader::read_newest_home_rows(const kv::Round& round,
   if (has_same_catalog) timestamp = std::min<LogicalTime>(timestamp, position->catalog_timestamp());
   const mvcc::ReadPoint point{timestamp,
                               position->vote_times(static_cast<int>(router_.home_site) - 1)};
-  LocalRead read{versions.create_snapshot(point, router_.executor)};
-  if (!read.snapshot) co_return false;
-  read.run_part(round.parts[0], router_.executor, true, !round.commit);
-  if (!read.has_result()) co_return false;
-  *result.mutable_parts(0) = std::move(read.run.result);
+  const auto read = std::make_shared<LocalRead>(versions.create_snapshot(point, router_.executor));
+  if (!read->snapshot) co_return false;
+  view.reset();
+  read->settles_large_result = !round.commit;
+  const absl::Cleanup cancel_run = [&read] { read->is_canceled = true; };
+  if (const auto finished = start_local_read(read, round.parts[0], router_)) co_await *finished;
+  if (!read->has_result()) co_return false;
+  *result.mutable_parts(0) = std::move(read->run.result);
   if (has_same_catalog) result.set_catalog_status(proto::CATALOG_CONFIRMED);
   timestamp_ = timestamp;
   get_observed_clock(router_.home_site) =
-      read.run.is_settled ? std::min(point.observed_clock, timestamp) : point.observed_clock;
+      read->run.is_settled ? std::min(point.observed_clock, timestamp) : point.observed_clock;
   co_return true;
 }
 
@@ -222,8 +274,8 @@ Task<bool> SnapshotReader::read_newest_home_rows(const kv::Round& round,
 // processors of all sites.
 Task<> SnapshotReader::read_local_copies(const kv::Round& round, proto::RoundResult& result,
                                          std::vector<PartRead>& reads) {
-  std::vector<std::pair<int, std::shared_ptr<LocalRead>>> local_reads;
-  std::list<Future<bool>> worker_runs;
+  absl::InlinedVector<std::pair<int, std::shared_ptr<LocalRead>>, 1> local_reads;
+  std::vector<std::unique_ptr<Future<bool>>> worker_runs;
   const absl::Cleanup cancel_runs = [&local_reads] {
     for (const auto& [part_index, read] : local_reads) read->is_canceled = true;
   };
@@ -233,7 +285,8 @@ Task<> SnapshotReader::read_local_copies(const kv::Round& round, proto::RoundRes
     const std::optional<LogicalTime> observed_clock = get_observed_clock(part.site);
     if (!observed_clock || (!is_home && !is_stale_)) continue;
     const auto view = router_.mirrors.get_view(part.site);
-    if (!view || view->versions->get_closed_timestamp() < std::max(timestamp_, *observed_clock)) {
+    if (!view ||
+        get_closed_timestamp(part.site, *view->versions) < std::max(timestamp_, *observed_clock)) {
       continue;
     }
     const auto read = std::make_shared<LocalRead>(
@@ -242,13 +295,10 @@ Task<> SnapshotReader::read_local_copies(const kv::Round& round, proto::RoundRes
         is_home ? nullptr : view->status.ready_key_spaces);
     if (!read->snapshot) continue;
     local_reads.emplace_back(part_read.part_index, read);
-    read->run_part(part, router_.executor, true);
-    if (!read->run.needs_worker) continue;
-    router_.environment.run_in_background(
-        [read, part, &executor = router_.executor] { read->run_part(part, executor, false); },
-        [resolve = worker_runs.emplace_back().get_resolver()] { resolve(true); });
+    if (auto finished = start_local_read(read, part, router_))
+      worker_runs.push_back(std::move(finished));
   }
-  for (const Future<bool>& finished : worker_runs) co_await finished;
+  for (const auto& finished : worker_runs) co_await *finished;
   for (const auto& [part_index, read] : local_reads) {
     if (!read->has_result()) continue;
     *result.mutable_parts(part_index) = std::move(read->run.result);

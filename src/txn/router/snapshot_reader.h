@@ -52,7 +52,10 @@ class SnapshotReader {
   };
 
   void fix_timestamp(bool may_continue);
-  LogicalTime find_local_stale_timestamp(const kv::Round& round, Duration max_staleness) const;
+  void fix_stale_timestamp(const kv::Round& round);
+  bool choose_local_stale_timestamp(const kv::Round& round);
+  Task<bool> request_stale_timestamp(const kv::Round& round);
+  LogicalTime get_closed_timestamp(SiteId site, const mvcc::VersionView& versions) const;
   Task<bool> read_newest_home_rows(const kv::Round& round, proto::RoundResult& result);
   Task<> read_local_copies(const kv::Round& round, proto::RoundResult& result,
                            std::vector<PartRead>& reads);
@@ -64,6 +67,9 @@ class SnapshotReader {
   LogicalTime timestamp_ = 0;
   bool is_fixed_ = false;
   bool is_stale_ = false;
+  Duration max_staleness_{};
+  bool is_chosen_locally_ = false;  // The stale timestamp is known to suit only this node's copies.
+  bool precedes_catalog_change_ = false;  // No later catalog than the round's is as old as it.
   bool has_result_ = false;
   std::shared_ptr<const LogicalTime> hold_;
   SiteMask collected_sites_ = 0;

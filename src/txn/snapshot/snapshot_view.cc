@@ -59,10 +59,9 @@ class SnapshotView final : public kv::TransactionView {
 
   void read_rows(std::span<const std::string_view> keys, kv::Access access,
                  kv::RowVisitor visitor) override {
-    if (is_inline()) return read_each_row(keys, access, visitor);
     require_shared(access);
-    check_not_canceled();
     snapshot_.read_rows(keys, [&](std::string_view key, std::optional<std::string_view> row) {
+      charge_work(row_read_work + kv::Work(row.value_or("").size()));
       require_coverage({key});
       note_conflicts({key}, access);
       return !row || visitor(key, *row);

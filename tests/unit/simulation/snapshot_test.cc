@@ -218,6 +218,36 @@ TEST_F(SnapshotTest, StaleReadsPassRowsInDoubtForAsLongAsTheirAgeAllows) {
   EXPECT_EQ(fetch_value(reader, home_query), "12");
 }
 
+TEST_F(SnapshotTest, StaleReadPassesRowsInDoubtThatNoMirrorHas) {
+  cluster.run_setup(
+      "CREATE TABLE fares (site integer PRIMARY KEY) WITH (site_column = 'site', mirrored = true)");
+  fetch_value(reader, "SET interlock.max_staleness = '2min'");
+  leave_in_doubt("UPDATE items SET amount = 0 WHERE site = 2", 5min);
+  for (int step = 0; step < 10; ++step, run_for(500ms)) {
+    EXPECT_EQ(fetch_value(reader, "SELECT count(*) FROM fares WHERE site = 2"), "0");
+    EXPECT_EQ(fetch_value(reader, sum_query + " WHERE site = 2"), "2");
+  }
+}
+
+TEST_F(SnapshotTest, StaleSearchesDoNotWaitForTheLeader) {
+  Node* leader = cluster.get_cluster().find_leader(1);
+  while (reader.get_node() == leader) {
+    reader.disconnect();
+    fetch_value(reader, sum_query);
+  }
+  fetch_value(reader, "SET interlock.max_staleness = '1s'");
+  const std::string search =
+      "SELECT b.amount FROM items a JOIN items b ON b.site = a.site AND b.id = a.amount "
+      "WHERE a.site = 1 ORDER BY 1 LIMIT 5";
+  fetch_value(reader, search);
+  for (int step = 0; step < 200; ++step, run_for(5ms)) {
+    if (step % 20 == 0) leader->process->pause_until(get_time() + 50ms);
+    const TimePoint start_time = get_time();
+    EXPECT_EQ(fetch_value(reader, search), "1");
+    EXPECT_LT(get_time() - start_time, 20ms);
+  }
+}
+
 TEST_F(SnapshotTest, FollowerAnswersLaterReadsWithoutItsLeader) {
   Node* leader = cluster.get_cluster().find_leader(1);
   while (reader.get_node() == leader) {
