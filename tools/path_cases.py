@@ -19,6 +19,13 @@ LOAD_CHUNK_ROWS = 100_000
 ITEM_COLUMNS = "id bigint NOT NULL, owner bigint NOT NULL, kind integer NOT NULL, label text"
 # Each owner has 10 items, far apart in the table.
 ITEM_VALUES = "n, n * 7919 % 100000, n * 31 % 1000, 'item ' || (n * 2654435761 % 4294967291)"
+DOCUMENT_COUNT = 100_000
+# About 350 bytes.
+DOCUMENT_VALUE = """jsonb_build_object('id', n, 'state', 'state ' || n % 7,
+    'note', repeat('text ', 20),
+    'tags', jsonb_build_array('a' || n % 5, 'b' || n % 11), 'weight', n % 1000 / 10.0,
+    'customer', jsonb_build_object('name', md5(n::text), 'city', 'city ' || n % 100),
+    'legs', jsonb_build_array(jsonb_build_object('from', n % 13, 'to', n % 17)))"""
 BOOKING_OPTIONS = argparse.Namespace(rows_per_site=400_000, remote_share=0, pool_scale=1000, skew=1,
                                      skip_load=False, skip_schema=False, placement="",
                                      workload="booking", mirrored=False)
@@ -108,10 +115,12 @@ class Query:
     max_key: int
     protocol: str = "prepared"
     client_counts: tuple[int, ...] = (1, 64)
+    staleness: str = "0"
 
     def run_case(self, run: Run) -> Outcome:
         count = run_pgbench(run, f"\\set key random(1, {self.max_key})\n{self.sql};\n",
-                            "-M", self.protocol)
+                            "-M", self.protocol,
+                            f"options='-c interlock.max_staleness={self.staleness}'")
         key = random.Random(run.seed).randint(1, self.max_key)
         rows = run.target.run_sql(f"\\set key {key}\n{self.sql};").splitlines()
         return Outcome(count, "\n".join(sorted(rows)))
@@ -239,11 +248,17 @@ class Import:
 POINT_READ = "SELECT * FROM items WHERE id = :key"
 RANGE_READ = "SELECT * FROM items WHERE id >= :key AND id < :key + {}"
 GROUPING = "SELECT kind, count(*), sum(owner) FROM items WHERE {} GROUP BY kind"
+INDEX_JOIN = """SELECT a.id, a.label, b.label FROM items a JOIN items b ON b.id = a.owner + 1
+    WHERE a.owner = :key ORDER BY a.label LIMIT 5"""
+RANGE_JOIN = """SELECT a.id, b.label FROM items a JOIN items b ON b.id = a.owner + 1
+    WHERE a.id >= :key AND a.id < :key + {} ORDER BY b.label LIMIT 5"""
+DOCUMENT_FILTER = "SELECT count(*) FROM documents WHERE id >= :key AND id < :key + 10000 AND {}"
 
 CASES: dict[str, Case] = {
     "point_read": Query(POINT_READ, ITEM_COUNT),
     "point_read_unnamed": Query(POINT_READ, ITEM_COUNT, "extended"),
     "point_read_literals": Query(POINT_READ, ITEM_COUNT, "simple"),
+    "point_read_stale": Query(POINT_READ, ITEM_COUNT, staleness="1s"),
     "range_read_10": Query(RANGE_READ.format(10), 900_000),
     "range_read_100000": Query(RANGE_READ.format(100_000), 900_000, client_counts=(1, 8)),
     "first_10_from_key": Query("SELECT * FROM items WHERE id >= :key ORDER BY id LIMIT 10",
@@ -251,6 +266,14 @@ CASES: dict[str, Case] = {
     "index_lookup_10": Query("SELECT * FROM items WHERE owner = :key", 99_999),
     "index_range_10000": Query("SELECT * FROM items WHERE owner >= :key AND owner < :key + 1000",
                                99_000, client_counts=(1, 8)),
+    "index_join_10": Query(INDEX_JOIN, 99_999),
+    "range_join_20": Query(RANGE_JOIN.format(20), 900_000),
+    "range_join_20_stale": Query(RANGE_JOIN.format(20), 900_000, staleness="1s"),
+    "range_join_1000": Query(RANGE_JOIN.format(1000), 900_000, client_counts=(1, 8)),
+    "jsonb_field_10000": Query(DOCUMENT_FILTER.format("body->'customer'->>'city' = 'city 7'"),
+                               90_000, client_counts=(1, 8)),
+    "jsonb_contains_10000": Query(DOCUMENT_FILTER.format("""body @> '{"tags": ["b3"]}'"""),
+                                  90_000, client_counts=(1, 8)),
     "group_by_100": Query(GROUPING.format("id >= :key AND id < :key + 100"), 900_000),
     "group_by_1000000": Query(GROUPING.format("id <> :key"), ITEM_COUNT, client_counts=(1, 8)),
     "insert": Insert(has_key=True),

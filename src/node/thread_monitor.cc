@@ -11,6 +11,8 @@
 namespace interlock::node {
 namespace {
 
+constexpr kv::Work max_sample_age = std::chrono::microseconds(500);
+
 const std::uint64_t* get_thread_counter([[maybe_unused]] const char* name) {
   static constexpr std::uint64_t zero = 0;
   const std::uint64_t* counter = &zero;
@@ -33,7 +35,15 @@ class ProcessThreadMonitor final : public kv::ThreadMonitor {
     return {get_thread_counter("thread.allocatedp"), get_thread_counter("thread.deallocatedp")};
   }
   kv::Work read_wall_time() const override { return read_time(CLOCK_MONOTONIC); }
-  kv::Work read_cpu_time() const override { return read_time(CLOCK_THREAD_CPUTIME_ID); }
+  // The system call costs a short statement 2% of its time, so those share one.
+  kv::Work read_cpu_time() const override {
+    thread_local kv::Work sample_time = -max_sample_age;
+    thread_local kv::Work sampled_cpu_time{};
+    const kv::Work now = read_wall_time();
+    if (now - sample_time < max_sample_age) return sampled_cpu_time + (now - sample_time);
+    sample_time = now;
+    return sampled_cpu_time = read_time(CLOCK_THREAD_CPUTIME_ID);
+  }
   void yield_worker() const override { WorkerPool::yield_slot(); }
   void pause_worker() const override { WorkerPool::pause_task(); }
 };

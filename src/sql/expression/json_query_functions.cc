@@ -20,7 +20,7 @@ Value convert_part(std::optional<JsonView> part, TypeId type) {
   return Value(type == text ? part->get_content() : std::string(part->get_text()));
 }
 
-// The members of a json or jsonb value, which must outlive it. It charges the work of listing them.
+// The members of a json or jsonb value, which must outlive it. It charges the work of finding them.
 class MemberList {
  public:
   MemberList(const Call& call, const Value& value)
@@ -28,38 +28,38 @@ class MemberList {
         document_(value.get_kind() == ValueKind::jsonb ? &value.get_document() : nullptr),
         view_(document_ != nullptr ? document_->get_text() : value.get_string()) {
     const auto* indexed = document_ != nullptr ? document_->find_indexed_members() : nullptr;
-    if (indexed == nullptr) {
-      call.charge_bytes(view_.get_text().size());
-      listed_members_ = view_.list_members();
-    }
-    members_ = indexed != nullptr ? *indexed : listed_members_;
+    if (indexed == nullptr) call.charge_bytes(view_.get_text().size());
+    members_ = indexed;
   }
 
   JsonView get_view() const { return view_; }
-  std::size_t size() const { return members_.size(); }
+  std::size_t size() const { return get_members().size(); }
 
   // The keys of jsonb are sorted by size first. Of the equal keys of json, the last counts.
   std::optional<JsonView> find_by_key(std::string_view key) const {
     if (view_.get_kind() != JsonKind::object) return std::nullopt;
-    auto end = members_.end();
+    if (document_ != nullptr && members_ == nullptr) return view_.find_jsonb_member(key);
+    const std::vector<JsonMember>& members = get_members();
+    auto end = members.end();
     if (document_ != nullptr) {
       end = std::ranges::upper_bound(
-          members_, std::pair(key.size(), key), {}, [](const JsonMember& member) {
+          members, std::pair(key.size(), key), {}, [](const JsonMember& member) {
             return std::pair(member.key.size(), std::string_view(member.key));
           });
     } else {
-      while (end != members_.begin() && end[-1].key != key) --end;
+      while (end != members.begin() && end[-1].key != key) --end;
     }
-    if (end == members_.begin() || end[-1].key != key) return std::nullopt;
+    if (end == members.begin() || end[-1].key != key) return std::nullopt;
     return end[-1].value;
   }
 
   // A negative `index` counts from the end.
   std::optional<JsonView> find_by_index(std::int64_t index) const {
-    if (index < 0) index += std::ssize(members_);
-    if (view_.get_kind() != JsonKind::array || index < 0 || index >= std::ssize(members_))
+    const std::vector<JsonMember>& members = get_members();
+    if (index < 0) index += std::ssize(members);
+    if (view_.get_kind() != JsonKind::array || index < 0 || index >= std::ssize(members))
       return std::nullopt;
-    return members_[index].value;
+    return members[index].value;
   }
 
   // As convert_part().
@@ -70,11 +70,16 @@ class MemberList {
   }
 
  private:
+  const std::vector<JsonMember>& get_members() const {
+    if (members_ == nullptr) members_ = &(listed_members_ = view_.list_members());
+    return *members_;
+  }
+
   const Call& call_;
   const JsonbDocument* document_;  // Null for json.
   JsonView view_;
-  std::vector<JsonMember> listed_members_;
-  std::span<const JsonMember> members_;
+  mutable std::vector<JsonMember> listed_members_;
+  mutable const std::vector<JsonMember>* members_;  // Null until they are listed.
 };
 
 Value get_field(const Call& call) {
@@ -116,16 +121,23 @@ Value follow_path(const Call& call) {
 bool contains_json(const Call& call, JsonView document, JsonView pattern) {
   call.charge_bytes(document.get_text().size() + pattern.get_text().size());
   if (document.get_kind() != pattern.get_kind()) return false;
-  if (!pattern.is_container())
-    return compare_values(convert_part(document, jsonb), convert_part(pattern, jsonb)) == 0;
-  const std::vector<JsonMember> members = document.list_members();
-  // The elements of arrays all have an empty key, so each is tried.
-  return std::ranges::all_of(pattern.list_members(), [&](const JsonMember& expected) {
-    call.charge_bytes(members.size());
-    return std::ranges::any_of(members, [&](const JsonMember& member) {
-      return member.key == expected.key && contains_json(call, member.value, expected.value);
-    });
-  });
+  if (!pattern.is_container()) {
+    // Only numbers have several normalized texts, such as 1 and 1.0.
+    return pattern.get_kind() == JsonKind::number
+               ? compare_jsonb(document.get_text(), pattern.get_text()) == 0
+               : document.get_text() == pattern.get_text();
+  }
+  // The keys of two objects have the same order. Those of an array are all empty.
+  const bool is_object = pattern.get_kind() == JsonKind::object;
+  JsonCursor member(document);
+  for (JsonCursor expected(pattern); expected.advance();) {
+    if (!is_object) member = JsonCursor(document);
+    do {
+      if (!member.advance()) return false;
+    } while (member.get_quoted_key() != expected.get_quoted_key() ||
+             !contains_json(call, member.get_value(), expected.get_value()));
+  }
+  return true;
 }
 
 template <std::size_t document_index>

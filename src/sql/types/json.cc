@@ -1,10 +1,13 @@
 #include "sql/types/json.h"
 
+#include <endian.h>
 #include <fmt/format.h>
 #include <unicode/utf16.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cstring>
 #include <iterator>
 #include <map>
 #include <utility>
@@ -29,6 +32,68 @@ constexpr std::string_view escaped_characters = "\"\\\b\f\n\r\t/";
   throw std::move(error);
 }
 
+void check_json_depth(int depth) {
+  if (depth > max_json_depth) {
+    throw_error(error_code::statement_too_complex, "JSON nesting exceeds the limit of {} levels",
+                max_json_depth);
+  }
+}
+
+// Sets the high bit of the first byte of the little-endian `word` that equals `byte`, and possibly
+// those of later bytes.
+std::uint64_t match_byte(std::uint64_t word, char byte) {
+  constexpr std::uint64_t ones = 0x0101'0101'0101'0101;
+  word ^= ones * static_cast<unsigned char>(byte);
+  return (word - ones) & ~word & (ones << 7);
+}
+
+// Returns the offset after the string that starts at `offset`. Most strings are too short for a
+// call of memchr().
+inline std::size_t find_string_end(std::string_view text, std::size_t offset) {
+  for (++offset; offset < text.size();) {
+    if (std::uint64_t word = 0; offset + sizeof(word) <= text.size()) {
+      std::memcpy(&word, &text[offset], sizeof(word));
+      const std::uint64_t matches =
+          match_byte(le64toh(word), '"') | match_byte(le64toh(word), '\\');
+      if (matches == 0) {
+        offset += sizeof(word);
+        continue;
+      }
+      offset += std::countr_zero(matches) / 8;
+    }
+    if (text[offset] == '"') return offset + 1;
+    offset += text[offset] == '\\' ? 2 : 1;
+  }
+  return text.size();
+}
+
+// Returns the size of the value at the start of `text`, with any white space after it.
+std::size_t measure_json_value(std::string_view text) {
+  int depth = 0;
+  for (std::size_t offset = 0; offset < text.size();) {
+    const char byte = text[offset];
+    if (byte == '"') {
+      offset = find_string_end(text, offset);
+      continue;
+    }
+    if (byte == '[' || byte == '{') {
+      check_json_depth(depth++);
+    } else if (byte == ']' || byte == '}') {
+      if (depth-- == 0) return offset;
+    } else if (byte == ',' && depth == 0) {
+      return offset;
+    }
+    ++offset;
+  }
+  return text.size();
+}
+
+// Returns the content of the string `quoted`, or nullopt if it has an escape.
+std::optional<std::string_view> find_plain_content(std::string_view quoted) {
+  if (quoted.size() < 2 || quoted.find('\\') != quoted.npos) return std::nullopt;
+  return quoted.substr(1, quoted.size() - 2);
+}
+
 // jsonb keeps shorter keys first.
 struct KeyOrder {
   bool operator()(const std::string& left, const std::string& right) const {
@@ -43,10 +108,7 @@ class JsonReader {
 
   // Appends the normalized text to `output`, unless that is null. Returns the text as written.
   std::string_view read_value(std::string* output, int depth = 0) {
-    if (depth > max_json_depth) {
-      throw_error(error_code::statement_too_complex, "JSON nesting exceeds the limit of {} levels",
-                  max_json_depth);
-    }
+    check_json_depth(depth);
     kv::QueryMeter::count_value();
     skip_white_space();
     const char* start = input_.begin();
@@ -233,17 +295,49 @@ JsonKind JsonView::get_kind() const {
 }
 
 std::string JsonView::get_content() const {
-  return get_kind() == JsonKind::string ? JsonReader(text_).read_string(true) : std::string(text_);
+  if (get_kind() != JsonKind::string) return std::string(text_);
+  const std::optional<std::string_view> plain = find_plain_content(text_);
+  return plain ? std::string(*plain) : JsonReader(text_).read_string(true);
 }
 
 std::vector<JsonMember> JsonView::list_members() const {
   std::vector<JsonMember> members;
-  if (!is_container()) return members;
-  JsonReader reader(text_);
-  reader.read_members(true, [&](std::string key) {
-    members.push_back({std::move(key), JsonView(reader.read_value(nullptr))});
-  });
+  for (JsonCursor cursor(*this); cursor.advance();) {
+    kv::QueryMeter::count_value();
+    members.push_back({JsonView(cursor.get_quoted_key()).get_content(), cursor.get_value()});
+  }
   return members;
+}
+
+std::optional<JsonView> JsonView::find_jsonb_member(std::string_view key) const {
+  if (get_kind() != JsonKind::object) return std::nullopt;
+  std::string quoted_key;
+  append_json_string(quoted_key, key);
+  for (JsonCursor cursor(*this); cursor.advance();) {
+    if (cursor.get_quoted_key() == quoted_key) return cursor.get_value();
+  }
+  return std::nullopt;
+}
+
+JsonCursor::JsonCursor(JsonView container)
+    : rest_(container.is_container() ? container.get_text() : ""),
+      is_object_(container.get_kind() == JsonKind::object) {}
+
+// `rest_` starts with the opening bracket, a comma or the closing bracket.
+bool JsonCursor::advance() {
+  if (rest_.size() < 2) return false;
+  rest_.remove_prefix(1);
+  while (rest_.size() > 1 && absl::ascii_isspace(rest_.front())) rest_.remove_prefix(1);
+  if (rest_.size() < 2) return false;
+  if (is_object_) {
+    std::size_t offset = find_string_end(rest_, 0);
+    quoted_key_ = rest_.substr(0, offset);
+    while (offset + 1 < rest_.size() && rest_[offset] != ':') ++offset;
+    rest_.remove_prefix(std::min(offset + 1, rest_.size()));
+  }
+  value_ = rest_.substr(0, measure_json_value(rest_));
+  rest_.remove_prefix(value_.size());
+  return true;
 }
 
 void validate_json(std::string_view text) {
@@ -272,6 +366,18 @@ void append_json_string(std::string& output, std::string_view content) {
     }
   }
   output += '"';
+}
+
+int compare_jsonb(std::string_view left, std::string_view right) {
+  if (left == right) return 0;
+  const JsonKind kind = JsonView(left).get_kind();
+  if (kind == JsonView(right).get_kind()) {
+    if (kind == JsonKind::number)
+      return compare_values(Value(*Numeric::parse(left)), Value(*Numeric::parse(right)));
+    if (kind < JsonKind::array)
+      return JsonView(left).get_content().compare(JsonView(right).get_content());
+  }
+  return compare_values(make_json_sort_value(left), make_json_sort_value(right));
 }
 
 // The kind comes first. A container's size follows it, then its keys and values.

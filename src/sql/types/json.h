@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,9 +32,31 @@ class JsonView {
   std::string get_content() const;
   // Returns the members of an object, or the elements of an array without keys, or nothing.
   std::vector<JsonMember> list_members() const;
+  // For normalized text. Returns the value of `key` in an object, and reads no further.
+  std::optional<JsonView> find_jsonb_member(std::string_view key) const;
 
  private:
   std::string_view text_;
+};
+
+// Steps through the members of a valid JSON container. It only looks for their ends, so it neither
+// validates nor allocates.
+class JsonCursor {
+ public:
+  explicit JsonCursor(JsonView container);
+
+  // Moves to the first or the next member. Returns false if there is none. Throws Error if that is
+  // nested too deeply.
+  bool advance();
+  // With its quotes and escapes, so equal keys of normalized text are equal. Empty in an array.
+  std::string_view get_quoted_key() const { return quoted_key_; }
+  JsonView get_value() const { return JsonView(value_); }
+
+ private:
+  std::string_view rest_;
+  bool is_object_;
+  std::string_view quoted_key_;
+  std::string_view value_;
 };
 
 struct JsonMember {
@@ -47,6 +70,8 @@ Jsonb parse_jsonb(std::string_view text);
 
 void append_json_string(std::string& output, std::string_view content);
 
+// As compare_values(), for normalized texts.
+int compare_jsonb(std::string_view left, std::string_view right);
 // Returns nested arrays that compare as the jsonb `text` does, and the text of such a value.
 Value make_json_sort_value(std::string_view text, bool is_nested = false);
 std::string format_json_sort_value(const Value& sort_value);

@@ -6,7 +6,7 @@ namespace interlock::sql {
 namespace {
 
 constexpr std::size_t min_indexed_bytes = 512;
-constexpr int max_unindexed_search_count = 2;
+constexpr int max_unindexed_search_count = 8;
 // Each level holds another copy of the text.
 constexpr int max_shared_member_depth = 3;
 

@@ -251,9 +251,7 @@ int compare_values(const Value& left, const Value& right) {
       return compare_scalars(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));
     case ValueKind::jsonb:
-      if (left.get_jsonb() == right.get_jsonb()) return 0;
-      return compare_values(make_json_sort_value(left.get_jsonb()),
-                            make_json_sort_value(right.get_jsonb()));
+      return compare_jsonb(left.get_jsonb(), right.get_jsonb());
     case ValueKind::array:
       return compare_arrays(left.get_array(), right.get_array());
     case ValueKind::null:

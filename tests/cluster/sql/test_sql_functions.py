@@ -1,4 +1,7 @@
 """Compares JSON, arrays, binary strings, templates and aggregates with PostgreSQL."""
+import json
+import random
+
 import pytest
 
 from expression_comparison import assert_same_results, expand, run_query
@@ -184,6 +187,45 @@ def test_stored_documents_and_aggregates(connections, table_name):  # noqa: F811
         f"SELECT {{}} FROM {table_name} AS t {{}}", AGGREGATES,
         ["", "WHERE id < 0", "WHERE id = 1", "GROUP BY id % 2 ORDER BY id % 2"]))
     connections[0].execute(f"DROP TABLE {table_name}")
+
+
+def draw_json_string(generator):
+    size = generator.choice([0, 1, 2, 7, 8, 9, 20])
+    return "".join(generator.choices('ab"\\{}[],: \nü', k=size))
+
+
+def draw_json(generator, keys, depth):
+    kind = generator.choice([dict, dict, list, str, int] if depth else [str, str, int, bool])
+    children = [draw_json(generator, keys, depth - 1)
+                for _ in range(generator.randrange(5) if kind in (dict, list) else 0)]
+    return {dict: dict(zip(generator.sample(keys, 4), children)), list: children, bool: None,
+            str: generator.choice(keys), int: generator.choice([1, 1.0, -2.5, 10])}[kind]
+
+
+def draw_json_subset(generator, value):
+    if isinstance(value, dict):
+        return {key: draw_json_subset(generator, child) for key, child in value.items()
+                if generator.random() < 0.6}
+    if isinstance(value, list):
+        return [draw_json_subset(generator, child) for child in reversed(value)
+                if generator.random() < 0.6]
+    return value if generator.random() < 0.9 else 1
+
+
+def test_generated_json_documents(connections):  # noqa: F811
+    generator = random.Random(1)
+    queries = []
+    for _ in range(150):
+        keys = [draw_json_string(generator) for _ in range(5)]
+        value = draw_json(generator, keys, 3)
+        text = json.dumps(value, indent=generator.choice([None, 1]))
+        subset = json.dumps(draw_json_subset(generator, value))
+        first, second = (f"'{key}'" for key in generator.sample(keys, 2))
+        queries += [f"SELECT d -> {first}, d ->> {second}, d -> {first} -> {second}, d -> 1, "
+                    f"d -> -1 FROM (SELECT '{text}'::{name}) t (d)" for name in ("json", "jsonb")]
+        queries.append(f"SELECT d @> p, d <@ p, d = p, d ? {first}, d -> {first} = p -> {first} "
+                       f"FROM (SELECT '{text}'::jsonb, '{subset}'::jsonb) t (d, p)")
+    assert_same_results(connections, queries)
 
 
 def test_binary_parameters(connections):  # noqa: F811
