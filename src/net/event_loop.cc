@@ -139,7 +139,7 @@ void EventLoop::wait_for_events(TimePoint deadline) {
   if (std::exchange(has_next_tick_event_, false) &&
       turn_start_time_ - std::exchange(last_next_tick_event_time_, turn_start_time_) <
           2 * tick_interval_) {
-    awaited_tick_ = find_next_multiple(turn_start_time_ + tick_lead_, tick_interval_) - tick_lead_;
+    awaited_tick_ = find_next_multiple(turn_start_time_, tick_interval_);
   }
   awaited_tick_ = std::min(awaited_tick_, now + tick_interval_);  // The interval may have shrunk.
   const bool awaits_tick = now < awaited_tick_;

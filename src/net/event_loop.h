@@ -90,12 +90,8 @@ class EventLoop {
   // Runs `callback` at the end of this turn. It must not change what the turn handler returned.
   void defer(std::function<void()> callback) { deferred_.push_back(std::move(callback)); }
 
-  // The ticks precede the multiples of `interval` by `lead`. With an interval of 0,
-  // Urgency::next_tick is immediate.
-  void set_tick_interval(Duration interval, Duration lead = 0us) {
-    tick_interval_ = interval;
-    tick_lead_ = lead;
-  }
+  // The ticks are the multiples of `interval`. With 0, Urgency::next_tick is immediate.
+  void set_tick_interval(Duration interval) { tick_interval_ = interval; }
 
   // How long events have lately waited for this thread.
   Duration get_queue_delay() const { return delay_meter_.get_delay(read_clock()); }
@@ -130,7 +126,6 @@ class EventLoop {
   bool has_remaining_events_ = false;  // This turn has reached one of its bounds.
   QueueDelayMeter delay_meter_;
   Duration tick_interval_{0};
-  Duration tick_lead_{0};
   bool has_next_tick_event_ = false;  // In this turn.
   TimePoint last_next_tick_event_time_;
   TimePoint awaited_tick_;  // Until then, no event of Urgency::next_tick ends a wait.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 
 #include "node/message_channel.h"
@@ -22,9 +20,6 @@ class LocalGateway final : private txn::GatewayEnvironment {
 
   void mark_as_maintenance() { is_maintenance_ = true; }
   void set_isolated(bool is_isolated) { gateway_->set_isolated(is_isolated); }
-  // Calls `deliver_input`. The requests that it sends have at most `urgency`. Returns true if one of
-  // them needs another site, and so waits for a tick of this node's leader.
-  bool run_client_input(net::Urgency urgency, absl::FunctionRef<void()> deliver_input);
   void run_timers(TimePoint now);
   // Hands the turn's requests to the replica thread, and returns the next deadline.
   TimePoint flush_requests();
@@ -40,8 +35,6 @@ class LocalGateway final : private txn::GatewayEnvironment {
   ReplicaThread& replica_;
   const std::uint32_t index_;
   bool is_maintenance_ = false;
-  net::Urgency input_urgency_ = net::Urgency::immediate;
-  bool has_sent_cross_site_round_ = false;
   MessageChannel<proto::GatewayRequest> requests_;
   std::unique_ptr<txn::Gateway> gateway_;
 };

@@ -141,6 +141,14 @@ MessageChannel<proto::GatewayRequest> ReplicaThread::create_request_channel() {
           }};
 }
 
+// A leader sends the parts of a round to other sites only after its next tick.
+net::Urgency ReplicaThread::get_urgency(const proto::GatewayRequest& request) const {
+  const bool has_remote_part = std::ranges::any_of(
+      request.round().parts(), [this](const auto& part) { return part.site() != address_.site; });
+  return has_remote_part && is_leader_.load(std::memory_order_relaxed) ? net::Urgency::next_tick
+                                                                       : net::Urgency::immediate;
+}
+
 void ReplicaThread::post_message(NodeAddress destination, site::StreamKind stream_kind,
                                  proto::PeerMessage message) {
   loop_.post([this, destination, stream_kind, message = std::move(message)]() mutable {
@@ -308,10 +316,8 @@ TimePoint ReplicaThread::finish_turn() {
   {
     const std::lock_guard lock(report_mutex_);
     report_ = {replica_->get_status(), network_.get_counters()};
-    const bool is_leader =
-        report_.status.is_serving && report_.status.raft.role == raft::Role::leader;
-    leader_tick_interval_.store(is_leader ? replica_->get_tick_interval() : 0us,
-                                std::memory_order_relaxed);
+    is_leader_.store(report_.status.is_serving && report_.status.raft.role == raft::Role::leader,
+                     std::memory_order_relaxed);
     if (report_.status.raft.is_recovering) {
       recovered_index_.reset();
     } else if (!recovered_index_) {

@@ -43,10 +43,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
                             std::function<void(proto::GatewayReply)> receive_reply);
   // Returns a channel on which one gateway sends its requests.
   MessageChannel<proto::GatewayRequest> create_request_channel();
-  // Thread-safe. Returns 0 unless this node is a serving leader.
-  Duration get_leader_tick_interval() const {
-    return leader_tick_interval_.load(std::memory_order_relaxed);
-  }
+  // Thread-safe. Returns the urgency with which to send `request` on such a channel.
+  net::Urgency get_urgency(const proto::GatewayRequest& request) const;
   // `handler` runs on the replica thread. Only before start().
   void set_session_handler(SessionHandler handler) { session_handler_ = std::move(handler); }
   // Thread-safe.
@@ -133,7 +131,7 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   WorkerPool serialization_workers_;
   // The end of the log when the node had caught up. The rows are old until it has applied that.
   std::optional<LogIndex> recovered_index_;
-  std::atomic<Duration> leader_tick_interval_ = 0us;
+  std::atomic<bool> is_leader_ = false;
   std::jthread thread_;
 
   mutable std::mutex report_mutex_;

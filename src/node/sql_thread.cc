@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "net/secrets.h"
 #include "net/stream.h"
-#include "node/read_urgency.h"
 
 namespace interlock::node {
 namespace {
@@ -55,11 +54,7 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
     return is_admitted_;
   }
 
-  void receive_bytes(std::string_view bytes) override {
-    read_urgency_.record_input(owner_.gateway_.run_client_input(
-        read_urgency_.get_urgency(), [&] { connection_->receive_bytes(bytes); }));
-    stream_.set_read_urgency(read_urgency_.get_urgency());
-  }
+  void receive_bytes(std::string_view bytes) override { connection_->receive_bytes(bytes); }
 
   void handle_output_drained() override { connection_->notify_output_drained(); }
   void handle_closed(std::string_view) override { owner_.clients_.erase(std::uint64_t{id_}); }
@@ -92,7 +87,6 @@ class SqlThread::Client final : private net::StreamHandler, private pgwire::Tran
   const TimePoint accept_time_ = net::read_clock();
   bool is_admitted_ = false;
   bool is_administrator_ = false;
-  ReadUrgency read_urgency_;
   net::Stream stream_;
   std::unique_ptr<pgwire::Connection> connection_;  // Null once the stream is closing.
 };
