@@ -47,7 +47,12 @@ class Driver final : public ReplicatedLog {
     notify_leader_change();
     // A commit waits for a follower's write, which can overlap with applying earlier entries.
     if (consensus_.get_role() != Role::leader) node_.log.flush();
-    if (can_apply_entries()) applier_.apply_entries();
+    if (applier_.has_entries_to_apply() && can_apply_entries() && node_.now >= get_apply_time()) {
+      applier_.apply_entries();
+      // It ends before the next batch of a follower outside the majority arrives.
+      if (!applier_.has_entries_to_apply())
+        deferred_apply_time_ = node_.now + node_.options.deferred_flush_interval * 3 / 4;
+    }
     notify_leadership_progress();
     consensus_.flush();
     release_entries();
@@ -55,12 +60,11 @@ class Driver final : public ReplicatedLog {
 
   TimePoint get_next_deadline() const override {
     if (!last_call_time_) return TimePoint{};
-    if (!inbox_.empty() || has_unreported_confirmation() ||
-        (applier_.has_entries_to_apply() && can_apply_entries())) {
-      return *last_call_time_;
-    }
-    const TimePoint deadline =
+    if (!inbox_.empty() || has_unreported_confirmation()) return *last_call_time_;
+    TimePoint deadline =
         std::min(consensus_.get_next_deadline(), node_.now + get_max_call_interval() / 2);
+    if (applier_.has_entries_to_apply() && can_apply_entries())
+      deadline = std::min(deadline, get_apply_time());
     return *last_call_time_ + std::max(deadline - node_.now, Duration::zero());
   }
 
@@ -177,6 +181,13 @@ class Driver final : public ReplicatedLog {
     return !consensus_.is_installing_snapshot() && !row_store_.is_overloaded();
   }
 
+  // Applying many entries at once is cheaper, and nothing waits for a follower without readers.
+  TimePoint get_apply_time() const {
+    const bool is_deferred =
+        consensus_.get_role() == Role::follower && !node_.has_readers && !node_.is_recovering;
+    return is_deferred ? deferred_apply_time_ : node_.now;
+  }
+
   bool has_unreported_confirmation() const {
     return acquired_term_ != 0 &&
            consensus_.get_leader()->get_confirmed_sequence() > confirmed_sequence_;
@@ -231,6 +242,7 @@ class Driver final : public ReplicatedLog {
   Consensus consensus_;
   std::vector<std::pair<NodeId, proto::RaftMessage>> inbox_;
   std::optional<TimePoint> last_call_time_;
+  TimePoint deferred_apply_time_;
   LogIndex reader_index_ = UINT64_MAX;
   LogIndex required_index_ = UINT64_MAX;
 

@@ -63,6 +63,30 @@ TEST(Replication, FollowerOutsideTheMajorityGetsFewerBatches) {
   EXPECT_EQ(site.get_status(3).last_index, site.get_status(1).last_index);
 }
 
+TEST(Replication, FollowerAppliesInBatchesUnlessItHasReaders) {
+  for (const bool has_readers : {false, true}) {
+    TestSite site(3);
+    site.has_group_commit = true;
+    site.disk_step_probability = 1;
+    site.wait_for_convergence();
+    for (const NodeId node : {2, 3}) site.get_process(node).log->set_has_readers(has_readers);
+    int batch_count = 0;
+    for (int count = 0; count < 200; ++count) {
+      const auto sum_indexes = [&] {
+        return site.get_status(2).applied_index.get_value() +
+               site.get_status(3).applied_index.get_value();
+      };
+      const std::uint64_t previous_sum = sum_indexes();
+      site.get_process(1).propose("payload");
+      site.run_for(2ms);
+      batch_count += sum_indexes() > previous_sum ? 1 : 0;
+    }
+    EXPECT_TRUE(has_readers ? batch_count >= 190 : batch_count <= 30) << batch_count;
+    site.run_for(site.options.heartbeat_interval + 2 * site.options.deferred_flush_interval);
+    EXPECT_TRUE(site.has_converged());
+  }
+}
+
 TEST(Replication, DeferredFollowerReplacesOneThatStopsAnswering) {
   for (const NodeId paused_node : {2, 3}) {
     TestSite site(3);
