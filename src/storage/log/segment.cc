@@ -73,15 +73,18 @@ std::uint64_t Segment::write_frame(std::uint64_t offset, const proto::LogFrame& 
   FrameHeader header{.body_size = static_cast<std::uint32_t>(body_size),
                      .format_version = format_version};
   std::string bytes(sizeof(header), '\0');
-  bytes.reserve(get_frame_size(header));
+  bytes.reserve(get_frame_size(header) + page_bytes);
   append_measured_message(frame, body_size, bytes);
   bytes.resize(get_frame_size(header));
   header.body_checksum = XXH3_64bits(&bytes[sizeof(header)], body_size);
   header.header_checksum = compute_header_checksum(header, name_.salt + offset);
   std::memcpy(bytes.data(), &header, sizeof(header));
+  const std::uint64_t end_offset = offset + bytes.size();
+  // To change a part of a page that it has evicted, the kernel would first read it from the disk.
+  bytes.resize(bytes.size() + -end_offset % page_bytes);
   file_.write_at(offset, bytes);
   file_.sync_data();
-  return offset + bytes.size();
+  return end_offset;
 }
 
 proto::LogFrame Segment::read_frame(std::uint64_t offset) const {

@@ -11,6 +11,8 @@
 
 namespace interlock::storage {
 
+inline constexpr std::size_t page_bytes = 4096;  // Of the page cache.
+
 // Identifies one use of a segment file. The salt enters every frame's checksum, so neither frames
 // from an earlier use of the file nor payload bytes can pass for a frame.
 struct SegmentName {

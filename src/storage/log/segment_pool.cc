@@ -14,8 +14,6 @@ namespace {
 constexpr std::size_t max_spare_count = 6;
 // A spare file is synced in steps of this size, so that it delays the log's syncs only briefly.
 constexpr std::size_t prewrite_step_bytes = std::size_t{1} << 20;
-// The kernel sizes page cache folios by the write that creates them, and writes back whole folios.
-constexpr std::size_t page_bytes = 4096;
 
 std::uint64_t draw_random_number() {
   std::random_device device;
@@ -48,6 +46,7 @@ Segment SegmentPool::create_segment(std::uint64_t number) {
 void SegmentPool::prepare_spare_file(std::size_t size) {
   if (get_spare_count() > 0) return;
   const File file(make_spare_path(), O_WRONLY | O_CREAT | O_EXCL);
+  // The kernel sizes page cache folios by the write that creates them, and writes back whole folios.
   const std::string zeros(page_bytes, '\0');
   for (std::size_t offset = 0; offset < size; offset += page_bytes) {
     file.write_at(offset, zeros);

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -10,6 +11,7 @@
 #include "base/random.h"
 #include "storage/io/failure.h"
 #include "storage/io/file.h"
+#include "storage/log/segment.h"
 #include "storage/log/segmented_log_store.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -149,6 +151,29 @@ TEST_F(LogStoreTest, TruncationBoundsDiskUse) {
   EXPECT_LE(list_segments().size(), 2);
   const raft::RecoveredLog log = reopen_store();
   EXPECT_EQ(log.first_index + log.terms.size(), 201);
+}
+
+TEST_F(LogStoreTest, AppendToEvictedSegmentReadsNothing) {
+  const auto count_read_blocks = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_inblock;
+  };
+  constexpr std::size_t segment_bytes = 64 * page_bytes;
+  const Segment segment(directory, {1, 1}, O_RDWR | O_CREAT);
+  segment.get_file().write_at(0, std::string(segment_bytes, 'x'));
+  segment.get_file().sync_data();
+  proto::LogFrame frame;
+  frame.add_payloads(std::string(1500, 'y'));
+  segment.write_frame(0, frame);  // It loads the code.
+  const int descriptor = open(segment.get_file().get_path().c_str(), O_RDONLY);
+  ASSERT_EQ(posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED), 0);
+  close(descriptor);
+
+  const auto initial_count = count_read_blocks();
+  for (std::uint64_t offset = 0; offset < segment_bytes;) offset = segment.write_frame(offset, frame);
+  // The file system may read a little of its metadata. A block has 512 bytes.
+  EXPECT_LT(count_read_blocks() - initial_count, segment_bytes / 512 / 4);
 }
 
 TEST_F(LogStoreTest, DiscardsLastFrameWhicheverSectorIsTorn) {
