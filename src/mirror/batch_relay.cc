@@ -44,7 +44,11 @@ void BatchRelay::hold_batch(proto::ChangeBatch& batch, Recipients recipients) {
   held_header_ = batch;
   batch.set_entry(std::move(entry));
   held_recipients_ = std::move(recipients);
-  if (environment_.get_time() >= due_time_ || held_entries_.size() >= max_batch_bytes)
+  // After such a pause of the source, the next batch is a whole interval away too.
+  const TimePoint now = environment_.get_time();
+  const bool follows_pause = held_count_ == 1 && now - sent_time_ >= standby_interval / 2 &&
+                             now + standby_interval / 2 >= due_time_;
+  if (now >= due_time_ || follows_pause || held_entries_.size() >= max_batch_bytes)
     send_held_batches();
 }
 

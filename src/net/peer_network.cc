@@ -197,6 +197,7 @@ LinkCounters PeerNetwork::read_link_counters(NodeAddress destination, std::uint8
 }
 
 TimePoint PeerNetwork::run_timers(TimePoint now) {
+  if (links_.empty() && authenticated_.empty() && unauthenticated_.empty()) return TimePoint::max();
   if (now < next_timer_time_) return next_timer_time_;
   next_timer_time_ = find_next_multiple(now, timer_interval);
   for (const auto& [key, link] : links_) link->run_timers(now);

@@ -280,10 +280,12 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
   const bool lacks_versions = first.shared_urgency == proto::Subscription::STANDBY &&
                               mirror::should_omit_versions(
                                   byte_count, elapsed, resources_.min_unversioned_bytes_per_second);
+  const bool has_transactions = first.position.index < resources_.log.get_last_transaction_index();
   for (const auto& stream : streams) {
     stream->lacks_versions = lacks_versions;
     if (position.index >= witnessed_index && !stream->start_point) {
-      stream->due_time = find_next_multiple(context_.now, get_batch_interval(*stream));
+      stream->due_time =
+          find_next_multiple(context_.now, get_batch_interval(*stream, has_transactions));
     }
   }
   // The margin is for timers that run late.
@@ -310,9 +312,11 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
              });
 }
 
-Duration ChangePublisher::get_batch_interval(const Stream& stream) const {
+Duration ChangePublisher::get_batch_interval(const Stream& stream, bool has_transactions) const {
   if (stream.lacks_versions) return mirror::unversioned_interval;
   if (stream.shared_urgency == proto::Subscription::STANDBY) return standby_interval;
+  if (stream.shared_urgency == proto::Subscription::IDLE && !has_transactions)
+    return standby_interval;
   return scale_interval(
       stream.shared_urgency == proto::Subscription::ACTIVE ? active_interval : idle_interval,
       context_.get_sites());

@@ -112,7 +112,8 @@ class ChangePublisher {
   void publish_prepares(const std::shared_ptr<Stream>& stream);
   // `streams` have one position and one set of key spaces. A relayed one follows its relay.
   void publish_entries(const StreamList& streams);
-  Duration get_batch_interval(const Stream& stream) const;
+  // `has_transactions` describes the last batch.
+  Duration get_batch_interval(const Stream& stream, bool has_transactions) const;
   // Sends `batch` to `streams`, with the entry that `make_entry` returns on the publisher thread.
   void send_batch(const StreamList& streams, const proto::ChangeBatch& batch,
                   std::function<EncodedEntry()> make_entry);

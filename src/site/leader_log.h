@@ -93,6 +93,8 @@ class LeaderLog final : public txn::SiteLog {
   bool may_have_unwitnessed_transactions() const {
     return has_unapplied_records() || get_witnessed_index() < last_transaction_index_;
   }
+  // Returns the index of the last applied entry that may have a vote or a commit.
+  LogIndex get_last_transaction_index() const { return last_transaction_index_; }
   // It is at most the applied index.
   LogIndex get_witnessed_index() const {
     return streamer_ != nullptr ? streamer_->get_witnessed_index()
@@ -135,7 +137,6 @@ class LeaderLog final : public txn::SiteLog {
   std::size_t unapplied_bytes_ = 0;
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
-  // Of the last applied entry that may have a vote or a commit.
   LogIndex last_transaction_index_ = raft_log_.get_status().applied_index;
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.
   std::deque<std::pair<std::uint64_t, LogicalTime>> unapplied_commits_;  // With record numbers.

@@ -46,7 +46,8 @@ Segment SegmentPool::create_segment(std::uint64_t number) {
 void SegmentPool::prepare_spare_file(std::size_t size) {
   if (get_spare_count() > 0) return;
   const File file(make_spare_path(), O_WRONLY | O_CREAT | O_EXCL);
-  // The kernel sizes page cache folios by the write that creates them, and writes back whole folios.
+  // The kernel sizes page cache folios by the write that creates them, and writes back whole
+  // folios.
   const std::string zeros(page_bytes, '\0');
   for (std::size_t offset = 0; offset < size; offset += page_bytes) {
     file.write_at(offset, zeros);

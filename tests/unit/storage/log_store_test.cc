@@ -171,7 +171,8 @@ TEST_F(LogStoreTest, AppendToEvictedSegmentReadsNothing) {
   close(descriptor);
 
   const auto initial_count = count_read_blocks();
-  for (std::uint64_t offset = 0; offset < segment_bytes;) offset = segment.write_frame(offset, frame);
+  for (std::uint64_t offset = 0; offset < segment_bytes;)
+    offset = segment.write_frame(offset, frame);
   // The file system may read a little of its metadata. A block has 512 bytes.
   EXPECT_LT(count_read_blocks() - initial_count, segment_bytes / 512 / 4);
 }
