@@ -18,6 +18,12 @@ A shared lock on the home site's catalog would save the round trip. It was rejec
 all schema changes until it ends. Its lock counts as one rolled back transaction in the site's statistics.
 
 **What remains.** The last step of an online index build does not take the schema lock, so it can still abort such an attempt. A reviewer (a model) found no starvation from that: with a build ending during every attempt, the third attempt
-committed, because it holds locks for which the step waits. `RetriesCommitBesideSuccessiveIndexBuilds` passes. A pool's retries that each begin with another statement are not counted together.
+committed, because it holds locks for which the step waits. `RetriesCommitBesideSuccessiveIndexBuilds` passes.
+
+**Retries that begin with other statements,** each on another connection, starved at first. They share only the statement that fails, and by then it is too late for the lock. So failures that meet a change are also counted by user and later statement.
+If only that count starves, every transaction of the user takes the lock until the statement commits.
+
+**One tracker for all starvation** was not built. With operation hashes that ignore table versions, the coordinator would give such a retry its age. But no rank keeps a plan current, so the gateway would still have to decide on the lock
+before the first statement, from failures that it alone sees.
 
 **Tests.** `tests/unit/simulation/schema_starvation_test.cc`. The tester's two cases on real processes now commit.

@@ -1,4 +1,4 @@
-# BUG-387: a retry with a shorter transaction_timeout lost its age (partly open)
+# BUG-387: a retry with a shorter transaction_timeout lost its age
 
 **Found by** an independent tester (a model). It is a remainder of [BUG-330](bug-330-retries-beside-slow-writers.md).
 
@@ -13,6 +13,7 @@
 **Failed attempt.** The first version did so during an outage too. An independent tester (a model) showed that a timeout of 2 s then brought [BUG-380](bug-380-retry-during-outage-aborts-holders.md) back:
 one holder outlasts it, and the retry's next attempt aborts that holder, and fails at the unreachable site.
 
-**Open.** While a site is unreachable, such a retry keeps its age but aborts nobody, so it starves if its waits exceed its timeout. The coordinator does not know which sites a retry will need.
+**During an outage** the coordinator does not know which sites a retry will need, but it learns that from an attempt that gets so far. So a retry aborts holders only after 23 s of missed deadlines,
+and a failure during the outage resets that time. One that cannot commit, and is behind many slow writers, thus aborts each of them about once in that time.
 
-**Test.** `TransferWithAShorterDeadlineCommits` in `tests/unit/simulation/starvation_test.cc`. Its variant `DuringAnOutage` is expected to fail.
+**Test.** `TransferWithAShorterDeadlineCommits` in `tests/unit/simulation/starvation_test.cc`. It has a variant `DuringAnOutage`.

@@ -66,7 +66,7 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
               std::vector(resources.failure_detector.get_all_sites().get_max().get_value(),
                           resources.state.get_clock_bound()),
       },
-      tuner_(resources.options.tuner, context_.site, context_.get_sites().size(),
+      tuner_(resources.options.tuner, context_.site, context_.get_sites(),
              resources.state.get_tuner_state(), context_.random.draw_bits(), context_.now),
       participant_(context_, resources.row_store, resources.executor),
       delivery_(context_),
@@ -131,12 +131,9 @@ void Leader::follow_topology() {
   const kv::Topology& topology = *resources_.topology.get_known();
   context_.follow_sites(topology.sites.size());
   const SiteSet removed_sites = SiteSet::from_count(topology.sites.size()) - topology.get_sites();
-  for (const SiteId site : removed_sites) {
-    context_.round_trip_times.forget_site(site);
-    tuner_.set_site_reachable(site, true);
-  }
+  for (const SiteId site : removed_sites) context_.round_trip_times.forget_site(site);
   reported_unreachable_sites_ &= ~removed_sites.get_mask();
-  tuner_.set_site_count(topology.get_sites().size());
+  tuner_.set_sites(topology.get_sites());
   delivery_.set_removed_sites(removed_sites.get_mask());
   resolver_.set_sites(topology.get_data_sites(), removed_sites);
 }
@@ -438,6 +435,7 @@ LogicalTime Leader::close_timestamp() {
 void Leader::sweep_timeouts() {
   next_sweep_time_ = find_next_multiple(context_.now, txn::sweep_interval);
   log_.activate_cluster_version(resources_.supported_versions.get_cluster_version());
+  tuner_.set_cluster_version(log_.get_cluster_version());
   for (const SiteId site : context_.get_sites()) {
     // Even an empty message keeps `site` from suspecting this one.
     if (site != context_.site) context_.outbox.get_message(site);
@@ -511,7 +509,8 @@ void Leader::update_site_health() {
 }
 
 void Leader::advance_tuner() {
-  tuner::TunerOutput output = tuner_.advance_time(context_.now);
+  tuner::TunerOutput output = tuner_.advance_time(
+      context_.now, participant_.get_round_executor().get_waits().get_histogram());
   for (const SiteId site : output.broadcast ? context_.get_sites() : SiteSet()) {
     if (site != context_.site) {
       *context_.outbox.get_message(site).add_tuner_messages() = *output.broadcast;

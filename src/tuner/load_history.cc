@@ -3,7 +3,6 @@
 namespace interlock::tuner {
 namespace {
 
-constexpr Duration max_window_age = 20s;
 // What a transaction's work at its home site counts for, in rounds to other sites.
 constexpr double home_round_count = 0.1;
 
@@ -15,6 +14,9 @@ LoadTotals& LoadTotals::operator+=(const LoadTotals& other) {
   lock_timeouts += other.lock_timeouts;
   committed_rounds += other.committed_rounds;
   in_flight_seconds += other.in_flight_seconds;
+  backlog_seconds += other.backlog_seconds;
+  queued_seconds += other.queued_seconds;
+  age_seconds += other.age_seconds;
   return *this;
 }
 
@@ -22,6 +24,12 @@ LoadTotals sum_loads(const SiteLoads& loads) {
   LoadTotals sum;
   for (const auto& [site, totals] : loads) sum += totals;
   return sum;
+}
+
+double count_in_flight(const SiteLoads& loads) {
+  double count = 0;
+  for (const auto& [site, totals] : loads) count += totals.in_flight_seconds / totals.seconds;
+  return count;
 }
 
 void LoadHistory::add_window(TimePoint now, SiteId site, const proto::WindowCounts& counts) {
@@ -33,7 +41,10 @@ void LoadHistory::add_window(TimePoint now, SiteId site, const proto::WindowCoun
                        .commits = commits,
                        .lock_timeouts = static_cast<double>(counts.lock_timeouts()),
                        .committed_rounds = remote_rounds + home_round_count * commits,
-                       .in_flight_seconds = counts.in_flight_seconds()}});
+                       .in_flight_seconds = counts.in_flight_seconds(),
+                       .backlog_seconds = counts.backlog_seconds(),
+                       .queued_seconds = counts.queued_seconds(),
+                       .age_seconds = counts.age_seconds()}});
   while (windows_.front().end_time < now - max_window_age) windows_.pop_front();
 }
 

@@ -13,6 +13,8 @@ namespace interlock::tuner {
 // Each site reports its counts this often.
 inline constexpr Duration window_duration = 500ms;
 
+inline constexpr Duration max_window_age = 20s;
+
 // The sum of the counts of some windows.
 struct LoadTotals {
   LoadTotals& operator+=(const LoadTotals& other);
@@ -26,12 +28,18 @@ struct LoadTotals {
   double lock_timeouts = 0;
   double committed_rounds = 0;
   double in_flight_seconds = 0;
+  // Both are parts of in_flight_seconds.
+  double backlog_seconds = 0;
+  double queued_seconds = 0;
+  double age_seconds = 0;  // As in WindowCounts.
 };
 
 // What each site did in one interval. It has only sites with transactions.
 using SiteLoads = std::map<SiteId, LoadTotals>;
 
 LoadTotals sum_loads(const SiteLoads& loads);
+// Returns the mean number of transactions in flight at all sites together.
+double count_in_flight(const SiteLoads& loads);
 
 // The recent windows of all sites, by the local time at which each was received. Sites need no
 // common clock, and a lost window only shortens the sample.

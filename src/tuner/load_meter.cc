@@ -33,10 +33,17 @@ void LoadMeter::record_end(TimePoint now, AttemptOutcome outcome, std::uint32_t 
   }
 }
 
+void LoadMeter::set_waiting_counts(TimePoint now, WaitingCounts counts) {
+  advance_time(now);
+  waiting_counts_ = counts;
+}
+
 proto::WindowCounts LoadMeter::take_counts(TimePoint now) {
   advance_time(now);
   counts_.set_seconds((now - std::exchange(window_start_time_, now)) / 1.0s);
   counts_.set_in_flight_seconds(std::exchange(in_flight_time_, {}) / 1.0s);
+  counts_.set_backlog_seconds(std::exchange(backlog_time_, {}) / 1.0s);
+  counts_.set_queued_seconds(std::exchange(queued_time_, {}) / 1.0s);
   for (double& count : timeout_counts_) count *= timeout_count_decay;
   return std::exchange(counts_, {});
 }
@@ -49,7 +56,14 @@ std::uint32_t LoadMeter::get_last_used_entry() const {
 }
 
 void LoadMeter::advance_time(TimePoint now) {
-  in_flight_time_ += running_count_ * (now - std::exchange(last_time_, now));
+  const Duration elapsed = now - std::exchange(last_time_, now);
+  const Duration queued_time = static_cast<std::int64_t>(waiting_counts_.queued_count) * elapsed;
+  queued_time_ += queued_time;
+  counts_.set_age_seconds(counts_.age_seconds() +
+                          waiting_counts_.total_age / 1.0s * (elapsed / 1.0s));
+  in_flight_time_ += running_count_ * elapsed + queued_time;
+  backlog_time_ +=
+      std::min(static_cast<std::int64_t>(waiting_counts_.backlog_count), running_count_) * elapsed;
 }
 
 }  // namespace interlock::tuner

@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/random.h"
 #include "base/time.h"
 #include "proto/tuner.pb.h"
 
@@ -21,13 +20,15 @@ class LocalSearch {
     double score;  // Of the table that stays.
     proto::Gain gain;
     Duration duration;
+    bool had_backlog;  // Before the trial.
   };
 
-  explicit LocalSearch(Random& random);
+  LocalSearch();
 
-  // `score` is the table's under the current load. Whole tables precede steps.
+  // `score` is the table's under the current load. Whole tables precede steps. If the load
+  // `has_backlog`, its future is too uncertain to resolve the effect of anything smaller.
   std::optional<proto::TableChange> find_due_change(
-      TimePoint now, double score,
+      TimePoint now, double score, bool has_backlog,
       const std::function<bool(const proto::TableChange&)>& is_useful) const;
   void record_result(TimePoint now, const proto::TableChange& change, const Result& result);
 
@@ -38,6 +39,9 @@ class LocalSearch {
     TimePoint min_due_time;  // Applies instead once `score` is outdated.
     std::optional<double> score;
     Duration interval{};
+    // Of its last trial.
+    bool was_tried_with_backlog = false;
+    bool has_lost_heavily = false;
   };
 
   Candidate& get_candidate(proto::TableChange::Shape shape, double distance);

@@ -14,6 +14,8 @@ constexpr double max_timeout_ms = 5000;
 constexpr double min_first_timeout_ms = 20;
 constexpr double min_offset_ms = 5;
 constexpr double min_distinct_distance = 0.1;
+// In units of the offset. A holder that is not blocked itself mostly commits within this time.
+constexpr double falling_table_level = 1.2;
 
 // The scales give the shapes effects of similar size.
 double get_direction(const Change& change, std::size_t index) {
@@ -23,12 +25,16 @@ double get_direction(const Change& change, std::size_t index) {
   return 3.6 * (std::min(static_cast<double>(index) / change.last_entry(), 1.0) - 0.6);
 }
 
-// Replaces `values` with the nearest sequence that never falls (pool adjacent violators).
+// Replaces `values` with the nearest sequence that is monotone in the direction from its first to
+// its last value (pool adjacent violators).
 void make_monotone(std::span<double> values) {
+  const double sign = values.back() < values.front() ? -1 : 1;
   for (auto end = values.begin(); end != values.end();) {
     auto begin = end++;
     double sum = *begin;
-    while (begin != values.begin() && *(begin - 1) > sum / (end - begin)) sum += *--begin;
+    while (begin != values.begin() && sign * (*(begin - 1) - sum / (end - begin)) > 0) {
+      sum += *--begin;
+    }
     std::fill(begin, end, sum / (end - begin));
   }
 }
@@ -43,6 +49,7 @@ TimeoutsMs SearchSpace::apply_change(const TimeoutsMs& table, const Change& chan
   if (change.shape() == Change::DEFAULT_TABLE) return default_timeouts_ms;
   if (change.shape() == Change::SHORT_TABLE) return short_timeouts_ms;
   if (change.shape() == Change::PEER_TABLE) return peer_table;
+  if (change.shape() == Change::FALLING_TABLE) return make_falling_table(change.last_entry());
   Point point = to_point(table);
   for (std::size_t index = 0; index < point.size(); ++index) {
     point[index] += change.distance() * get_direction(change, index);
@@ -54,6 +61,14 @@ bool SearchSpace::are_distinct(const TimeoutsMs& first, const TimeoutsMs& second
   return !std::ranges::equal(to_point(first), to_point(second), [](double left, double right) {
     return std::abs(left - right) < min_distinct_distance;
   });
+}
+
+TimeoutsMs SearchSpace::make_falling_table(std::size_t last_entry) const {
+  TimeoutsMs table = default_timeouts_ms;
+  for (std::size_t index = 1; index < table.size(); ++index) {
+    table[index] = index < last_entry ? falling_table_level * offset_ms_ : min_timeout_ms;
+  }
+  return table;
 }
 
 SearchSpace::Point SearchSpace::to_point(const TimeoutsMs& table) const {

@@ -10,7 +10,11 @@ namespace interlock::tuner {
 
 // Moves timeout tables in the coordinates log(timeout + RTT/2). The offset matters because an abort
 // costs a round trip anyway: 1 ms and 10 ms behave alike, and a search in log(timeout) stalls
-// there. Every step gives a valid table: within bounds, and never falling from entry 1 on.
+// there. Every step gives a valid table: within bounds, and monotone from entry 1 on.
+//
+// A waiter that holds more locks blocks more transactions. If an abort also loses more rounds with
+// each lock, the best table rises. If it loses one round whatever the locks, the best table can
+// fall. Flat tables lie between the two and are worse than both, so steps alone do not cross over.
 class SearchSpace {
  public:
   explicit SearchSpace(Duration round_trip_time);
@@ -23,6 +27,7 @@ class SearchSpace {
  private:
   using Point = std::array<double, timeout_table_size>;
 
+  TimeoutsMs make_falling_table(std::size_t last_entry) const;
   Point to_point(const TimeoutsMs& table) const;
   TimeoutsMs to_table(Point point) const;
 

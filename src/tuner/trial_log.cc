@@ -47,6 +47,8 @@ std::string describe_change(const Change& change) {
       return "return to the default table";
     case Change::SHORT_TABLE:
       return "short table";
+    case Change::FALLING_TABLE:
+      return "falling table";
     case Change::PEER_TABLE:
       return "return to the peers' table";
     default:
@@ -110,8 +112,8 @@ proto::TextTable TrialLog::get_rows(TimePoint now) const {
     const Trial& trial = *entry.trial;
     kv::add_text_row(
         rows, site_, trial.number(), trial.is_joint() ? "joint" : "solo", entry.proposer,
-        describe_change(trial.change()), format_gain(entry.own_gain),
-        format_gain(entry.neighbour_gain),
+        describe_change(trial.change()) + (trial.has_backlog() ? ", with a backlog" : ""),
+        format_gain(entry.own_gain), format_gain(entry.neighbour_gain),
         get_verdict(trial.outcome(), entry.own_gain.value_or(0), entry.neighbour_gain.value_or(0)),
         age_ms, index, timeout, tried_timeout,
         trial.has_gain() ? format_gain(trial.gain().value()) : "",

@@ -28,6 +28,14 @@ constexpr double min_in_flight_count = 5;
 // With fewer, no table that was measured beats the default one, so trials could only cost.
 constexpr double congested_timeouts_per_commit = 0.03;
 
+// A step that changes fewer of the lock waits has no effect that a trial could measure.
+constexpr double min_affected_wait_share = 0.03;
+
+// The falling table is for transactions of one round that mostly abort. Under lighter contention it
+// gains nothing, and beside a saturated row it loses.
+constexpr double max_falling_rounds_per_commit = 1.5;
+constexpr double min_falling_timeouts_per_commit = 1;
+
 // A trial may cost commits, which a cluster that is catching up after a fault cannot spare, unless
 // timeouts are what holds it back.
 constexpr Duration fault_recovery_duration = 30s;
@@ -41,12 +49,13 @@ constexpr Duration recovery_duration = 8s;
 // step waits until the score is back within this margin, or for this long.
 constexpr double recovery_margin = 0.02;
 constexpr Duration recovery_timeout = 60s;
-// Transactions that began under the previous table are not measured.
-constexpr double min_settle_seconds = 0.4;
-constexpr double max_settle_seconds = 2;
 constexpr Duration min_measure_duration = 2 * window_duration;
 // A trial whose outcome has not arrived by then has lost its proposer.
 constexpr Duration outcome_timeout = max_trial_duration + 3s;
+// A shorter load may end before the trial of the default table does.
+constexpr Duration min_reviewable_load_duration = 30s;
+// Longer than that, so that the start of one lasting load expires no table.
+constexpr Duration max_unreviewed_duration = 40s;
 // In each window. Sites thus take turns.
 constexpr double proposal_probability = 0.5;
 
@@ -56,22 +65,9 @@ TimeoutsMs make_initial_table(const TunerOptions& options) {
   return table;
 }
 
-double count_in_flight(const SiteLoads& loads) {
-  double count = 0;
-  for (const auto& [site, totals] : loads) count += totals.in_flight_seconds / totals.seconds;
-  return count;
-}
-
 // The first third of a table's time shows mostly the queues that the previous table left.
 TimePoint skip_transient(TimePoint start_time, TimePoint now) {
   return start_time + (now - start_time) / 3;
-}
-
-Duration compute_settle_duration(const Baseline& baseline) {
-  const LoadTotals totals = sum_loads(baseline.loads);
-  const double latency_seconds = totals.in_flight_seconds / (totals.commits + 1);
-  return window_duration + from_milliseconds(1000 * std::clamp(latency_seconds, min_settle_seconds,
-                                                               max_settle_seconds));
 }
 
 // Orders the proposals of different sites by their importance.
@@ -82,11 +78,11 @@ Duration get_proposal_delay(const Change& change) {
 
 }  // namespace
 
-Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
+Tuner::Tuner(const TunerOptions& options, SiteId site, SiteSet sites,
              const proto::TunerState& state, std::uint64_t seed, TimePoint now)
     : options_(options),
       site_(site),
-      site_count_(site_count),
+      sites_(sites),
       random_(seed),
       now_(now),
       table_(make_initial_table(options)),
@@ -95,8 +91,8 @@ Tuner::Tuner(const TunerOptions& options, SiteId site, SiteId site_count,
       meter_(now),
       stall_detector_(now),
       window_end_time_(now + window_duration),
-      search_(random_),
       steady_start_time_(now),
+      load_start_time_(now),
       last_trial_number_(last_applied_trial_),
       log_(site) {
   // With the tuner off, the setting takes precedence over what was learned before.
@@ -118,7 +114,7 @@ void Tuner::record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint3
 }
 
 void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message) {
-  if (!message.has_report()) return;
+  if (!message.has_report() || !sites_.contains(source)) return;
   now_ = now;
   record_report(source, message.report());
   if (message.report().has_trial() && is_cooperating()) {
@@ -126,12 +122,22 @@ void Tuner::receive_message(TimePoint now, SiteId source, const proto::TunerMess
   }
 }
 
-void Tuner::set_site_reachable(SiteId site, bool is_reachable) {
-  if (unreachable_sites_[site] == is_reachable) is_window_disturbed_ = true;
-  unreachable_sites_[site] = !is_reachable;
+void Tuner::set_sites(SiteSet sites) {
+  if (std::exchange(sites_, sites) == sites) return;
+  is_window_disturbed_ = true;
+  unreachable_sites_ = unreachable_sites_ & sites;
+  std::erase_if(reports_, [&](const auto& entry) {
+    return entry.first != site_ && !sites.contains(entry.first);
+  });
 }
 
-TunerOutput Tuner::advance_time(TimePoint now) {
+void Tuner::set_site_reachable(SiteId site, bool is_reachable) {
+  if (!sites_.contains(site) || unreachable_sites_.contains(site) != is_reachable) return;
+  is_window_disturbed_ = true;
+  is_reachable ? unreachable_sites_.erase(site) : unreachable_sites_.insert(site);
+}
+
+TunerOutput Tuner::advance_time(TimePoint now, const WaitHistogram& waits) {
   now_ = now;
   TunerOutput output;
   if (now >= window_end_time_) {
@@ -139,7 +145,7 @@ TunerOutput Tuner::advance_time(TimePoint now) {
     if (trial_)
       evaluate_trial(*trial_);
     else if (is_learning())
-      propose_trial();
+      propose_trial(waits);
     describe_table(report);
     if (proposed_trial_) {
       *report.mutable_trial() = *proposed_trial_;
@@ -184,15 +190,16 @@ std::optional<Error> Tuner::pin_timeouts(std::span<const double> timeouts_ms) {
                              min_pinned_timeout_ms, max_pinned_timeout_ms));
   }
   is_pinned_ = true;
-  apply_command(timeouts_ms.empty() ? table_ : make_table(timeouts_ms), "pin");
+  restart_search(timeouts_ms.empty() ? table_ : make_table(timeouts_ms), "operator", "pin");
   return std::nullopt;
 }
 
-void Tuner::reset_timeouts() { apply_command(make_initial_table(options_), "reset"); }
+void Tuner::reset_timeouts() { restart_search(make_initial_table(options_), "operator", "reset"); }
 
 void Tuner::resume_tuning() {
   is_pinned_ = false;
-  apply_command(options_.mode == TunerMode::off ? make_initial_table(options_) : table_, "resume");
+  restart_search(options_.mode == TunerMode::off ? make_initial_table(options_) : table_,
+                 "operator", "resume");
 }
 
 proto::TextTable Tuner::get_timeout_rows() const {
@@ -209,17 +216,26 @@ SiteLoads Tuner::sum_recent_loads() const {
   return history_.sum_windows(now_ - max_baseline_duration, now_);
 }
 
+TimePoint Tuner::get_baseline_start_time() const {
+  return std::max(skip_transient(steady_start_time_, now_), now_ - max_baseline_duration);
+}
+
 Baseline Tuner::measure_table() const {
-  const TimePoint begin =
-      std::max(skip_transient(steady_start_time_, now_), now_ - max_baseline_duration);
-  return measure_baseline(history_, begin, now_,
-                          is_cooperating() ? std::nullopt : std::optional(site_));
+  const TimePoint begin = get_baseline_start_time();
+  if (!is_cooperating()) return measure_baseline(history_, begin, now_, site_);
+  Baseline baseline = measure_baseline(history_, begin, now_, std::nullopt);
+  baseline.decline_rate =
+      measure_decline_rate(history_, std::max(steady_start_time_, now_ - max_window_age), now_);
+  return baseline;
+}
+
+TimePoint Tuner::get_measure_start_time(const RunningTrial& trial) const {
+  return std::max(trial.start_time + compute_settle_duration(trial.baseline),
+                  skip_transient(trial.start_time, now_));
 }
 
 SiteLoads Tuner::measure_candidate(const RunningTrial& trial) const {
-  const TimePoint settle_end_time = trial.start_time + compute_settle_duration(trial.baseline);
-  return history_.sum_windows(std::max(settle_end_time, skip_transient(trial.start_time, now_)),
-                              now_);
+  return history_.sum_windows(get_measure_start_time(trial), now_);
 }
 
 proto::TunerReport Tuner::finish_window() {
@@ -234,7 +250,9 @@ proto::TunerReport Tuner::finish_window() {
   if (count_in_flight(history_.sum_windows(now_ - 3 * window_duration, now_)) <
       min_in_flight_count) {
     restart_measurement();
+    load_start_time_ = now_;
   }
+  expire_unreviewed_table(report);
   timeouts_per_commit_ = sum_loads(history_.sum_windows(now_ - min_steady_duration, now_, site_))
                              .get_timeouts_per_commit();
   return report;
@@ -248,12 +266,12 @@ void Tuner::describe_table(proto::TunerReport& report) const {
 // Clients that fail or wait for a missing site are not the load that the table is for, and a
 // minority of the sites sees little of that load.
 bool Tuner::is_outage(const proto::WindowCounts& counts) const {
-  if (unreachable_sites_.none()) return false;
+  if (unreachable_sites_.empty()) return false;
   const bool are_clients_affected =
       counts.in_flight_seconds() > 0 &&
       static_cast<double>(counts.other_aborts()) >=
           outage_aborts_per_commit * static_cast<double>(counts.commits());
-  return are_clients_affected || 2 * unreachable_sites_.count() > site_count_;
+  return are_clients_affected || 2 * unreachable_sites_.size() > sites_.size();
 }
 
 void Tuner::record_report(SiteId source, const proto::TunerReport& report) {
@@ -287,7 +305,20 @@ void Tuner::restart_measurement() {
   steady_start_time_ = now_;
 }
 
-void Tuner::propose_trial() {
+// A table stays only while it beats the default one, which light or brief loads cannot show. Their
+// clients must not keep the aborts of a table that was learned for another load.
+void Tuner::expire_unreviewed_table(const proto::TunerReport& report) {
+  if (now_ >= load_start_time_ + min_reviewable_load_duration || !is_learning() ||
+      table_ == make_initial_table(options_)) {
+    unreviewed_duration_ = {};
+  } else if (report.counts().lock_timeouts() > 0 && !report.is_disturbed()) {
+    unreviewed_duration_ += window_duration;
+  }
+  if (unreviewed_duration_ < max_unreviewed_duration) return;
+  restart_search(make_initial_table(options_), "expiry", "too little load to confirm the table");
+}
+
+void Tuner::propose_trial(const WaitHistogram& waits) {
   const PeerGroup peers = find_peers();
   // A site that missed a trial has a stale table, which costs the others as a selfish one does.
   if (peers.last_applied_trial > last_applied_trial_ && options_.joint_trials) {
@@ -313,10 +344,10 @@ void Tuner::propose_trial() {
     return change;
   };
   const double score = compute_score(sum_loads(baseline.loads));
-  const std::optional<Change> change = search_.find_due_change(now_, score, [&](const Change& due) {
-    return is_useful(complete_change(due), baseline, peers);
-  });
-  if (!change || now_ < ready_time + get_proposal_delay(*change)) return;
+  const std::optional<Change> change = search_.find_due_change(
+      now_, score, has_backlog(baseline),
+      [&](const Change& due) { return is_useful(complete_change(due), baseline, peers, waits); });
+  if (!change || (is_cooperating() && now_ < ready_time + get_proposal_delay(*change))) return;
   if (is_search_step(*change) && is_cooperating() &&
       score < score_before_trial_ - recovery_margin && now_ < next_trial_time_ + recovery_timeout) {
     return;
@@ -325,12 +356,13 @@ void Tuner::propose_trial() {
   state.set_number(last_trial_number_ + 1);
   *state.mutable_change() = complete_change(*change);
   state.set_is_joint(is_cooperating() && options_.joint_trials && !is_balancing(*change));
+  state.set_has_backlog(has_backlog(baseline));
   start_trial(site_, state);
   if (is_cooperating()) proposed_trial_ = std::move(state);
 }
 
-bool Tuner::is_useful(const Change& change, const Baseline& baseline,
-                      const PeerGroup& peers) const {
+bool Tuner::is_useful(const Change& change, const Baseline& baseline, const PeerGroup& peers,
+                      const WaitHistogram& waits) const {
   // A selfish site searches only where it can gain on the others.
   if (!is_cooperating() && change.shape() != Change::LEVEL) return false;
   const bool shares_table = is_cooperating() && options_.joint_trials;
@@ -345,8 +377,21 @@ bool Tuner::is_useful(const Change& change, const Baseline& baseline,
       load.get_timeouts_per_commit() < congested_timeouts_per_commit) {
     return false;
   }
+  if (change.shape() == Change::FALLING_TABLE &&
+      (cluster_version_ < ClusterVersion::v5 ||
+       load.committed_rounds > max_falling_rounds_per_commit * load.commits ||
+       load.get_timeouts_per_commit() < min_falling_timeouts_per_commit)) {
+    return false;
+  }
   const SearchSpace space(round_trip_time_);
-  return space.are_distinct(table, space.apply_change(table, change, peers.table));
+  const TimeoutsMs candidate = space.apply_change(table, change, peers.table);
+  if (!space.are_distinct(table, candidate)) return false;
+  if (is_review(change) || !is_cooperating()) return true;
+  // More aborts cannot help while the processors limit the rate.
+  if (is_overloaded(baseline) && (!is_search_step(change) || change.distance() < 0)) return false;
+  if (!is_search_step(change)) return true;
+  return can_resolve_step(baseline) &&
+         waits.estimate_affected_share(table, candidate).value_or(1) >= min_affected_wait_share;
 }
 
 void Tuner::start_trial(SiteId proposer, const Trial& state) {
@@ -357,6 +402,7 @@ void Tuner::start_trial(SiteId proposer, const Trial& state) {
       state,
       proposer,
       now_,
+      get_baseline_start_time(),
       measure_table(),
       {.changed_sites = state.is_joint() ? peers.sites : std::set{proposer},
        .balanced_sites = is_balancing(state.change()) ? peers.sites : std::set<SiteId>{}}});
@@ -376,11 +422,15 @@ void Tuner::evaluate_trial(RunningTrial& trial) {
     return;
   }
   const SiteLoads tried = measure_candidate(trial);
-  const std::optional<Evidence> evidence =
-      is_cooperating() ? compare_loads(trial.baseline, tried, trial.objective)
-                       : compare_own_loads(trial.baseline, tried, site_);
+  std::optional<Evidence> evidence = is_cooperating()
+                                         ? compare_loads(trial.baseline, tried, trial.objective)
+                                         : compare_own_loads(trial.baseline, tried, site_);
   if (!evidence) return;
-  const Trial::Outcome outcome = decide_outcome(*evidence, elapsed, trial.state.change());
+  correct_for_backlog(*evidence, trial.baseline, tried,
+                      (get_measure_start_time(trial) - trial.baseline_start_time + elapsed) / 2);
+  const Trial::Outcome outcome = is_cooperating()
+                                     ? decide_outcome(*evidence, elapsed, trial.state.change())
+                                     : decide_own_outcome(*evidence, elapsed, trial.state.change());
   if (outcome == Trial::RUNNING) return;
   *trial.state.mutable_gain() = evidence->score_gain;
   finish_trial(outcome);
@@ -395,7 +445,7 @@ void Tuner::finish_trial(Trial::Outcome outcome) {
   const bool is_changed = changes_table(trial.state);
   steady_start_time_ = now_;
   const bool is_measured = outcome != Trial::DISCARDED;
-  if (is_measured && !is_changed) next_trial_time_ = now_ + recovery_duration;
+  if (is_measured && !is_changed && is_cooperating()) next_trial_time_ = now_ + recovery_duration;
   if (!trial.candidate) return;
 
   const Duration duration = now_ - trial.start_time;
@@ -413,10 +463,11 @@ void Tuner::finish_trial(Trial::Outcome outcome) {
     search_.record_result(
         now_, trial.state.change(),
         {outcome, is_changed ? compute_score(sum_loads(tried)) : score_before_trial_,
-         trial.state.gain(), duration});
+         trial.state.gain(), duration, trial.state.has_backlog()});
   }
   if (is_changed) {
     table_ = *trial.candidate;
+    unreviewed_duration_ = {};
     if (trial.state.is_joint()) last_applied_trial_ = trial.state.number();
     is_state_dirty_ = true;
   }
@@ -430,11 +481,11 @@ void Tuner::replace_table(const TimeoutsMs& table, std::string_view kind, std::s
   update_active_table();
 }
 
-void Tuner::apply_command(const TimeoutsMs& table, std::string_view cause) {
+void Tuner::restart_search(const TimeoutsMs& table, std::string_view kind, std::string_view cause) {
   restart_measurement();
   is_window_disturbed_ = true;
-  search_ = LocalSearch(random_);
-  replace_table(table, "operator", cause);
+  search_ = LocalSearch();
+  replace_table(table, kind, cause);
 }
 
 void Tuner::update_active_table() {

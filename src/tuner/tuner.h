@@ -1,13 +1,14 @@
 #pragma once
 
-#include <bitset>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <span>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/error.h"
+#include "base/id_set.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
@@ -22,6 +23,7 @@
 #include "tuner/trial_log.h"
 #include "tuner/trial_score.h"
 #include "tuner/tuner_options.h"
+#include "tuner/wait_histogram.h"
 
 namespace interlock::tuner {
 
@@ -42,10 +44,8 @@ struct TunerOutput {
 class Tuner {
  public:
   // `state` is the last logged TunerOutput::state, or empty.
-  Tuner(const TunerOptions& options, SiteId site, SiteId site_count, const proto::TunerState& state,
+  Tuner(const TunerOptions& options, SiteId site, SiteSet sites, const proto::TunerState& state,
         std::uint64_t seed, TimePoint now);
-
-  void set_site_count(SiteId site_count) { site_count_ = site_count; }
 
   // Call when an attempt's first round reaches the coordinator, before any backoff. `retry_delay`
   // is the time since the abort of the attempt that it retries, or zero.
@@ -54,8 +54,14 @@ class Tuner {
   // that involved another site, and `lock_count` the number of row locks that it requested.
   void record_attempt_end(TimePoint now, AttemptOutcome outcome, std::uint32_t round_count,
                           std::uint32_t lock_count);
+  // Call a few times a second.
+  void set_waiting_counts(TimePoint now, WaitingCounts counts) {
+    meter_.set_waiting_counts(now, counts);
+  }
 
   void receive_message(TimePoint now, SiteId source, const proto::TunerMessage& message);
+  // Sets the sites that have clients. All others are ignored.
+  void set_sites(SiteSet sites);
   // Every site starts as reachable. Repeating the current value is harmless.
   void set_site_reachable(SiteId site, bool is_reachable);
   // `sync_duration` is the time that this site's disks now take to make an entry durable.
@@ -64,15 +70,18 @@ class Tuner {
   }
   // Sets the typical round trip to another site, the unit of steps and of the backoff.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
+  // Below version 5, it proposes only the candidates that every release knows.
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   // Does the work that is due. Call it at get_next_deadline(); an earlier call is cheap.
-  [[nodiscard]] TunerOutput advance_time(TimePoint now);
+  // `waits` are those in this site's lock table.
+  [[nodiscard]] TunerOutput advance_time(TimePoint now, const WaitHistogram& waits);
   TimePoint get_next_deadline() const;
 
   // Returns the table that a round of an attempt carries.
   const TimeoutTable& get_timeouts() const { return active_table_; }
   // Returns the mean delay before the next attempt of a connection after a retryable abort. The
-  // gateway draws the delay uniformly from zero to twice this value.
+  // coordinator draws the delay uniformly from zero to twice this value.
   Duration get_retry_backoff() const;
 
   // Operator commands. pin_timeouts() fixes the table at `timeouts_ms` (the last value repeats; if
@@ -90,6 +99,7 @@ class Tuner {
     proto::Trial state;
     SiteId proposer;
     TimePoint start_time;
+    TimePoint baseline_start_time;
     Baseline baseline;
     Objective objective;
     std::optional<TimeoutsMs> candidate;  // Set if this site takes part.
@@ -100,6 +110,8 @@ class Tuner {
   SiteLoads sum_recent_loads() const;
   PeerGroup find_peers() const { return find_peer_group(site_, sum_recent_loads(), reports_); }
   Baseline measure_table() const;
+  TimePoint get_baseline_start_time() const;
+  TimePoint get_measure_start_time(const RunningTrial& trial) const;
   SiteLoads measure_candidate(const RunningTrial& trial) const;
 
   proto::TunerReport finish_window();
@@ -108,26 +120,28 @@ class Tuner {
   void record_report(SiteId source, const proto::TunerReport& report);
   void follow_trial(SiteId proposer, const proto::Trial& state);
   void restart_measurement();
+  void expire_unreviewed_table(const proto::TunerReport& report);
 
-  void propose_trial();
-  bool is_useful(const proto::TableChange& change, const Baseline& baseline,
-                 const PeerGroup& peers) const;
+  void propose_trial(const WaitHistogram& waits);
+  bool is_useful(const proto::TableChange& change, const Baseline& baseline, const PeerGroup& peers,
+                 const WaitHistogram& waits) const;
   void start_trial(SiteId proposer, const proto::Trial& state);
   void evaluate_trial(RunningTrial& trial);
   void finish_trial(proto::Trial::Outcome outcome);
 
   // For every change of the table that is not a trial's outcome. `kind` and `cause` are literals.
   void replace_table(const TimeoutsMs& table, std::string_view kind, std::string_view cause);
-  void apply_command(const TimeoutsMs& table, std::string_view cause);
+  void restart_search(const TimeoutsMs& table, std::string_view kind, std::string_view cause);
   void update_active_table();
 
   TunerOptions options_;
   SiteId site_;
-  SiteId site_count_;
+  SiteSet sites_;
   Random random_;
   TimePoint now_;
   Duration round_trip_time_ = 100ms;
-  std::bitset<max_site_count + 1> unreachable_sites_;
+  ClusterVersion cluster_version_ = min_active_cluster_version;
+  SiteSet unreachable_sites_;
 
   TimeoutsMs table_;
   TimeoutTable active_table_;  // table_, or the candidate of the running trial.
@@ -144,7 +158,9 @@ class Tuner {
   std::map<SiteId, proto::TunerReport> reports_;  // The last of each site, this one included.
 
   LocalSearch search_;
-  TimePoint steady_start_time_;  // Since then, the tables have run under load without a fault.
+  TimePoint steady_start_time_;     // Since then, the tables have run under load without a fault.
+  TimePoint load_start_time_;       // Since then, there has been enough load for a trial.
+  Duration unreviewed_duration_{};  // Of windows with timeouts, under loads that allow no review.
   TimePoint next_trial_time_;
   TimePoint fault_recovery_end_time_;
   double score_before_trial_ = 0;  // The last one that this site took part in.

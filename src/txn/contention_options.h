@@ -15,6 +15,9 @@ struct ContentionOptions {
   bool caches_rows = true;
   bool sends_timeout_notices = true;
   bool delays_home_part = true;  // See journal/lock_scheduling.md.
+  // Replaces timeouts: a waiter aborts every younger holder, and waits for the older ones. It has
+  // no setting, and is only the baseline of docs/tuning.md. See journal/tuner_backlog.md.
+  bool uses_wound_wait = false;
 };
 
 }  // namespace interlock::txn

@@ -128,7 +128,7 @@ add_test(NAME simulation_of_forced_recoveries
                  --require "reported: replicated_copy=25" --require "reported: saved_rows=5"
                  --require "reported: invalid_key=2" --require "reported: orphan_row=10"
                  --require "kept rows checked=5000" --require "sequence values checked=1000")
-add_test(NAME simulation_of_overload COMMAND simulate --overload --seeds 1:6)
+add_test(NAME simulation_of_overload COMMAND simulate --overload --seeds 1:8)
 add_test(NAME simulation_of_races COMMAND simulate --races --seeds 1:50)
 # Two processes have different address layouts, and therefore different hash table orders.
 add_test(NAME simulation_is_reproducible

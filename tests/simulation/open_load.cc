@@ -111,8 +111,21 @@ double BookingPool::compute_goodput(TimePoint start_time) const {
 }
 
 Duration BookingPool::compute_latency(TimePoint start_time, double quantile) const {
-  std::vector<Commit> commits(std::ranges::lower_bound(commits_, start_time, {}, &Commit::time),
-                              commits_.end());
+  return compute_quantile(
+      {std::ranges::lower_bound(commits_, start_time, {}, &Commit::time), commits_.end()},
+      quantile);
+}
+
+Duration BookingPool::compute_arrival_latency(TimePoint arrival_time, double quantile) const {
+  std::vector<Commit> commits = commits_;
+  std::erase_if(commits, [&](const Commit& commit) {
+    const Duration offset = commit.time - commit.latency - arrival_time;
+    return offset < 0s || offset >= 1s;
+  });
+  return compute_quantile(std::move(commits), quantile);
+}
+
+Duration BookingPool::compute_quantile(std::vector<Commit> commits, double quantile) {
   if (commits.empty()) return 1h;
   std::ranges::sort(commits, {}, &Commit::latency);
   return commits[static_cast<std::size_t>(quantile * static_cast<double>(commits.size() - 1))]

@@ -33,6 +33,8 @@ class BookingPool {
   // These concern the bookings that have committed since `start_time`.
   double compute_goodput(TimePoint start_time) const;  // Per second.
   Duration compute_latency(TimePoint start_time, double quantile) const;
+  // This concerns those that arrived in the second from `arrival_time` on, and have committed.
+  Duration compute_arrival_latency(TimePoint arrival_time, double quantile) const;
   // Returns the number of errors whose message contains `text`.
   int count_errors(std::string_view text) const;
 
@@ -41,6 +43,8 @@ class BookingPool {
     TimePoint time;
     Duration latency;
   };
+
+  static Duration compute_quantile(std::vector<Commit> commits, double quantile);
 
   Task<> generate_arrivals();
   Task<> run_client(SqlClient& client);

@@ -61,7 +61,6 @@ class OverloadRun {
   static Scenario make_scenario(SiteId site_count, bool is_mirrored) {
     Scenario scenario = make_healthy_scenario(site_count, 1, 80ms);
     scenario.checks_invariants = false;
-    scenario.tuner.mode = tuner::TunerMode::off;  // Its trials would vary the goodput.
     scenario.has_mirrors = is_mirrored;
     return scenario;
   }
@@ -109,6 +108,32 @@ void run_spike(std::uint64_t seed) {
                   run.count_errors("does not answer") + run.count_errors("unreachable"), 0);
   require_at_most("the count of errors that are not retryable", run.count_errors("not retryable"),
                   0);
+}
+
+// The tuner runs its trials during the spike. Afterwards the pools' backlog takes over 5 s to
+// serve.
+template <bool is_mirrored>
+void run_long_spike(std::uint64_t seed) {
+  const double capacity = measure_capacity(seed, is_mirrored);
+  OverloadRun run(seed, 2, is_mirrored);
+  for (const SiteId site : {1, 2}) run.add_pool({site, 1000, {1, 2}, !is_mirrored});
+  run.limit_processors();
+  run.set_rates(5 * capacity);
+  run.run_for(4s);
+  for (int window = 0; window < 8; ++window)
+    require_at_least("the goodput during the spike", run.measure_goodput(6s), 0.9 * capacity);
+  run.set_rates(capacity / 2);
+  const TimePoint end_time = run.run_for(15s);
+  for (const BookingPool& pool : run.pools) {
+    require_at_most("the median latency in ms of arrivals 5 s after the spike",
+                    to_milliseconds(pool.compute_arrival_latency(end_time + 5s, 0.5)), 300);
+    require_at_most("the largest latency in ms", to_milliseconds(pool.compute_latency(end_time, 1)),
+                    10'000);
+  }
+  const Response trials = run.cluster.run_query(
+      run.cluster.add_client(1), "SELECT 1 FROM interlock_trials WHERE score_gain IS NOT NULL");
+  require_at_least("the count of completed trials",
+                   static_cast<double>(trials.results.at(0).rows.size()), 1);
 }
 
 // Site 1's own clients saturate it, while those of site 2 need its rows.
@@ -192,8 +217,9 @@ void run_beside_slow_site(std::uint64_t seed) {
   }
 }
 
-constexpr std::array overload_scripts = {run_beside_slow_site, run_spike<false>, run_spike<true>,
-                                         run_local_spike,      run_remote_spike, run_refusals};
+constexpr std::array overload_scripts = {
+    run_beside_slow_site, run_spike<false>, run_spike<true>,       run_local_spike,
+    run_remote_spike,     run_refusals,     run_long_spike<false>, run_long_spike<true>};
 
 }  // namespace
 

@@ -72,6 +72,12 @@ Setters bind_settings(Scenario& scenario) {
       {"learned_upgrades", bind_number(scenario.contention.learns_upgrades)},
       {"row_cache", bind_number(scenario.contention.caches_rows)},
       {"home_delay", bind_number(scenario.contention.delays_home_part)},
+      {"wound_wait",
+       [&](const std::string& text) {
+         scenario.contention.uses_wound_wait = std::stoi(text) != 0;
+         // Holders are aborted when the timeout passes.
+         if (scenario.contention.uses_wound_wait) apply_setting(scenario, "timeouts=0.1");
+       }},
       {"timeout_notices", bind_number(scenario.contention.sends_timeout_notices)},
   };
 }

@@ -71,9 +71,11 @@ struct Engine {
   SequenceClient sequence_client;
   StatementCache statement_cache;
   SearchPathCache search_path_cache;
-  SchemaStarvationTracker schema_starvation;
+  SchemaStarvationTracker schema_starvation;     // By first statement.
+  SchemaStarvationTracker statement_starvation;  // By user and the later statement that failed.
   std::shared_ptr<NotificationHub> notification_hub;  // See NotificationHub::get_hub().
   std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
+
   StatementStatistics statement_statistics;
   SiteOperations scratch_operations;  // Empty between uses, which share its memory.
 };

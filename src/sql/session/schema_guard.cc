@@ -11,6 +11,13 @@
 #include "sql/session/session.h"
 
 namespace interlock::sql {
+namespace {
+
+std::uint64_t hash_user(Session& session) {
+  return hash_bytes(session.get_authorization().get_user_name());
+}
+
+}  // namespace
 
 bool SchemaGuard::begin_statement(Session& session) {
   Engine& engine = session.get_engine();
@@ -18,8 +25,15 @@ bool SchemaGuard::begin_statement(Session& session) {
   expects_retry_ = false;
   if (tracker_ == nullptr) {
     tracker_ = &engine.schema_starvation;
+    statement_tracker_ = &engine.statement_starvation;
+    if (const auto& catalog = engine.catalog_cache.get_catalog())
+      first_catalog_version_ = catalog->get_version();
     shared_key_ = query_id_;
     session_key_ = combine_hashes(query_id_, session.get_process_id());
+  }
+  if (!statement_tracker_->is_empty()) {
+    const std::uint64_t key = combine_hashes(hash_user(session), query_id_);
+    if (statement_tracker_->has_record(key)) statement_keys_.insert(key);
   }
   // A later request would deadlock with the changes that wait for the transaction's locks.
   const Scheduler& scheduler = session.get_scheduler();
@@ -31,8 +45,11 @@ bool SchemaGuard::begin_statement(Session& session) {
     const TimePoint now = engine.environment.get_time();
     const auto shared = tracker_->find_starvation(shared_key_, now);
     const auto own = tracker_->find_starvation(session_key_, now);
-    starvation_ = {std::max(shared.age, own.age), shared.needs_lock || own.needs_lock,
-                   shared.failed_query_id};
+    const auto user = statement_tracker_->is_empty()
+                          ? SchemaStarvationTracker::Starvation{}
+                          : statement_tracker_->find_group_starvation(hash_user(session), now);
+    starvation_ = {std::max({shared.age, own.age, user.age}),
+                   shared.needs_lock || own.needs_lock || user.needs_lock, shared.failed_query_id};
   }
   has_run_failed_query_ = has_run_failed_query_ || query_id_ == starvation_.failed_query_id;
   return may_lock && starvation_.needs_lock;
@@ -74,12 +91,27 @@ void SchemaGuard::record_error(Session& session, const Error& error) {
       .time = engine.environment.get_time()};
   tracker_->record_failure(shared_key_, failure);
   tracker_->record_failure(session_key_, failure);
+  const bool has_met_change =
+      failure.is_schema_conflict || failure.catalog_version != first_catalog_version_;
+  if (!has_met_change || query_id_ == shared_key_) return;
+  // The lock must precede the first statement. If neither that nor the session identifies the
+  // retries of a starving statement, any transaction of its user may be the next one.
+  const std::uint64_t key = combine_hashes(hash_user(session), query_id_);
+  statement_tracker_->record_failure(key, failure);
+  const auto needs_lock = [&](const SchemaStarvationTracker& tracker, std::uint64_t tracked_key) {
+    return tracker.find_starvation(tracked_key, failure.time).needs_lock;
+  };
+  if (needs_lock(*statement_tracker_, key) && !needs_lock(*tracker_, shared_key_) &&
+      !needs_lock(*tracker_, session_key_)) {
+    statement_tracker_->share_starvation(key, hash_user(session));
+  }
 }
 
 void SchemaGuard::end_transaction(bool is_committed) {
-  if (tracker_ != nullptr && !tracker_->is_empty() && (is_committed || !expects_retry_)) {
+  if (tracker_ != nullptr && (is_committed || !expects_retry_)) {
     tracker_->record_completion(session_key_);
     if (has_run_failed_query_) tracker_->record_completion(shared_key_);
+    for (const std::uint64_t key : statement_keys_) statement_tracker_->record_completion(key);
   }
   *this = {};
 }

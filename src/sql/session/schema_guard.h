@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <memory>
 
@@ -42,7 +44,11 @@ class SchemaGuard {
   // Both are of the first statement, without its constants. A pool retries on another session.
   std::uint64_t shared_key_ = 0;
   std::uint64_t session_key_ = 0;
-  std::uint64_t query_id_ = 0;  // Of the latest statement.
+  SchemaStarvationTracker* statement_tracker_ = nullptr;
+  // Those of its statements in `statement_tracker_`, while that is not empty.
+  absl::flat_hash_set<std::uint64_t> statement_keys_;
+  std::uint64_t first_catalog_version_ = 0;  // Of the gateway, at the first statement.
+  std::uint64_t query_id_ = 0;               // Of the latest statement.
   // True if it has run the statement that last failed under `shared_key_`. Otherwise it may only
   // begin like the starving transaction, so its commit does not count.
   bool has_run_failed_query_ = false;

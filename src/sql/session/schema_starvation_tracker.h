@@ -28,19 +28,28 @@ class SchemaStarvationTracker {
 
   // `key` stands for the transactions that count as attempts of one.
   void record_failure(std::uint64_t key, const Failure& failure);
-  void record_completion(std::uint64_t key) { records_.erase(key); }
+  void record_completion(std::uint64_t key) {
+    if (!is_empty()) records_.erase(key);
+  }
+  bool has_record(std::uint64_t key) const { return records_.contains(key); }
   Starvation find_starvation(std::uint64_t key, TimePoint now) const;
+  // Until the retry of `key` is overdue, find_group_starvation() returns its starvation for
+  // `group`.
+  void share_starvation(std::uint64_t key, std::uint64_t group) { keys_by_group_[group] = key; }
+  Starvation find_group_starvation(std::uint64_t group, TimePoint now) const;
   bool is_empty() const { return records_.empty(); }
 
  private:
   struct Record {
     TimePoint first_failure_time;
     Failure last_failure;
-    int version_count = 0;  // Of the catalog, at its failures.
+    Duration max_interval{};  // Between two failures.
+    int version_count = 0;    // Of the catalog, at its failures.
     int score = 0;
   };
 
   absl::flat_hash_map<std::uint64_t, Record> records_;
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> keys_by_group_;
   TimePoint next_sweep_time_;
 };
 

@@ -21,6 +21,13 @@ constexpr double harmless_conflict_share = 0.03;
 constexpr double high_conflict_share = 0.15;
 constexpr double min_target_share = 0.25;
 
+// The queue drains while it shrinks by these shares of the starts. The lower one thus is the least
+// that the earlier waiters get.
+constexpr double drain_start_share = 0.2;
+constexpr double drain_end_share = 0.1;
+// A waiter that is this close to its refusal goes first in any case.
+constexpr Duration urgent_wait_margin = 2s;
+
 constexpr Duration unneeded_limit_lifetime = 1s;
 constexpr Duration start_rate_window = 2s;
 // A client retries at once, so an immediate refusal would cost more than the wait.
@@ -49,6 +56,21 @@ Duration AdmissionQueue::compute_target_delay() const {
                            std::lerp(1.0, min_target_share, std::clamp(excess, 0.0, 1.0)));
 }
 
+// In order of age, every arrival would wait until the backlog is gone. That takes equally long in
+// any order, but this one delays only the transactions of the spike itself.
+void AdmissionQueue::update_drain(TimePoint now) {
+  recent_drained_count_ =
+      conflict_count_decay * recent_drained_count_ +
+      static_cast<double>(std::exchange(earlier_waiting_count_, waiters_.size())) -
+      static_cast<double>(waiters_.size());
+  const double min_share = drain_start_time_ ? drain_end_share : drain_start_share;
+  if (recent_drained_count_ <= min_share * recent_start_count_ || waiters_.empty()) {
+    drain_start_time_.reset();
+  } else if (!drain_start_time_) {
+    drain_start_time_ = now;
+  }
+}
+
 void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
   const Duration elapsed = now - std::exchange(last_update_time_, now);
   next_update_time_ = now + admission_interval;
@@ -58,6 +80,7 @@ void AdmissionQueue::adjust_limit(Duration queue_delay, TimePoint now) {
   recent_start_count_ = conflict_count_decay * recent_start_count_ + started_count;
   recent_conflict_count_ = conflict_count_decay * recent_conflict_count_ +
                            static_cast<double>(std::exchange(conflict_count_, 0));
+  update_drain(now);
   const Duration target_delay = compute_target_delay();
   const bool is_delayed = queue_delay > target_delay;
   const bool was_delayed = last_delayed_time_ == now - elapsed;
@@ -95,9 +118,14 @@ void AdmissionQueue::add_waiter(Key key, TimePoint now, TimePoint refusal_time) 
   waiters_.emplace(key, Waiter{now, refusal_time});
 }
 
-std::uint64_t AdmissionQueue::take_oldest_waiter() {
-  const std::uint64_t id = waiters_.begin()->first.second;
-  waiters_.erase(waiters_.begin());
+std::uint64_t AdmissionQueue::take_next_waiter() {
+  auto next = waiters_.begin();
+  if (drain_start_time_ && last_update_time_ + urgent_wait_margin < next->second.refusal_time) {
+    const auto later = waiters_.lower_bound({*drain_start_time_, 0});
+    if (later != waiters_.end()) next = later;
+  }
+  const std::uint64_t id = next->first.second;
+  waiters_.erase(next);
   return id;
 }
 
@@ -118,6 +146,7 @@ std::vector<std::uint64_t> AdmissionQueue::take_refused_waiters(TimePoint now) {
     is_refused ? ids.push_back(key.second) : void(++earlier_count);
     return is_refused;
   });
+  earlier_waiting_count_ -= std::min(earlier_waiting_count_, ids.size());
   return ids;
 }
 

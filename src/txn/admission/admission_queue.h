@@ -21,7 +21,8 @@ inline constexpr Duration admission_interval = 50ms;
 Error make_overload_error(SiteId site);
 
 // Limits the running transactions that use a resource, while that has a standing queue. The others
-// wait, oldest first. See docs/overload.md. Not thread-safe. Reads no clock.
+// wait, oldest first, except that the backlog of a spike that has ended delays no later arrival.
+// See docs/overload.md. Not thread-safe. Reads no clock.
 class AdmissionQueue {
  public:
   // The start of the transaction's first attempt, and an id.
@@ -58,8 +59,8 @@ class AdmissionQueue {
   void add_waiter(Key key, TimePoint now, TimePoint refusal_time);
   void remove_waiter(Key key) { waiters_.erase(key); }
   bool can_start_waiter() const { return !waiters_.empty() && (!limit_ || has_free_slot()); }
-  // Requires can_start_waiter(). Removes the oldest waiter, and returns its id.
-  std::uint64_t take_oldest_waiter();
+  // Requires can_start_waiter(). Removes the waiter that is to start, and returns its id.
+  std::uint64_t take_next_waiter();
   // Removes the waiters that must be refused, and returns their ids.
   std::vector<std::uint64_t> take_refused_waiters(TimePoint now);
 
@@ -74,6 +75,7 @@ class AdmissionQueue {
 
   bool has_free_slot() const { return static_cast<double>(running_count_) + 1 <= *limit_; }
   Duration compute_target_delay() const;
+  void update_drain(TimePoint now);
   void adjust_limit(Duration queue_delay, TimePoint now);
 
   Duration target_delay_;
@@ -85,15 +87,19 @@ class AdmissionQueue {
   TimePoint next_update_time_;
   TimePoint next_refusal_time_;
   TimePoint limit_start_time_;
-  TimePoint last_delayed_time_;         // Of an update with more than the target delay.
-  TimePoint last_needed_time_;          // Of an update with such a delay, or with waiters.
-  std::size_t started_count_ = 0;       // Since the last update.
-  bool has_ended_transaction_ = false;  // Likewise.
-  std::size_t conflict_count_ = 0;      // Likewise.
+  TimePoint last_delayed_time_;            // Of an update with more than the target delay.
+  TimePoint last_needed_time_;             // Of an update with such a delay, or with waiters.
+  std::size_t started_count_ = 0;          // Since the last update.
+  bool has_ended_transaction_ = false;     // Likewise.
+  std::size_t conflict_count_ = 0;         // Likewise.
+  std::size_t earlier_waiting_count_ = 0;  // At the last update.
+  // Set while the queue shrinks steadily. Transactions that began before it use the spare capacity.
+  std::optional<TimePoint> drain_start_time_;
   // These decay by conflict_count_decay at each update.
   double recent_conflict_count_ = 0;
   double recent_start_count_ = 0;
-  double start_rate_ = 0;  // Per second, while there is a limit.
+  double recent_drained_count_ = 0;  // The fall of the number of waiters, refusals excepted.
+  double start_rate_ = 0;            // Per second, while there is a limit.
 };
 
 }  // namespace interlock::txn

@@ -93,7 +93,7 @@ void GatewayAdmission::run_timers(TimePoint now) {
   update_limit(now);
   for (const std::uint64_t id : std::exchange(canceled_ids_, {}))
     end_wait(id, make_canceled_error(), now);
-  while (queue_.can_start_waiter()) end_wait(queue_.take_oldest_waiter(), std::nullopt, now);
+  while (queue_.can_start_waiter()) end_wait(queue_.take_next_waiter(), std::nullopt, now);
   for (const std::uint64_t id : queue_.take_refused_waiters(now)) {
     ++refusal_count_;
     end_wait(id, make_overload_error(site_), now);

@@ -51,7 +51,7 @@ void RemoteAdmission::remove_waiter(TransactionId id) {
 std::optional<TransactionId> RemoteAdmission::take_ready_waiter() {
   if (waiters_.empty()) return std::nullopt;
   for (AdmissionQueue& queue : queues_) {
-    if (queue.can_start_waiter()) return TransactionId{queue.take_oldest_waiter()};
+    if (queue.can_start_waiter()) return TransactionId{queue.take_next_waiter()};
   }
   return std::nullopt;
 }

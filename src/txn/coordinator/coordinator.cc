@@ -16,6 +16,9 @@ namespace {
 
 using tuner::AttemptOutcome;
 
+// The gateway's deadline is earlier than the coordinator's by the delay of the first round.
+constexpr Duration deadline_margin = 2s;
+
 // A lease with less than this left is renewed in the background, so that no round waits for it.
 constexpr Duration lease_renewal_margin = 1s;
 // Below it, delaying the home part is not worth a wake-up of the thread.
@@ -182,10 +185,8 @@ void Coordinator::abandon_transaction(TransactionId id, bool expects_retry) {
   ids_.claim_id(id);
   Transaction* transaction = find_transaction(id);
   if (transaction != nullptr && !transaction->has_outcome()) {
-    // Only a shorter transaction_timeout gives a retryable error during a round. One holder can
-    // outlast it, so during an outage it does not show that aborting holders would help.
-    if (expects_retry && transaction->phase == Phase::executing &&
-        !context_.has_site(SiteHealth::unreachable))
+    // Only a shorter transaction_timeout gives a retryable error during a round.
+    if (expects_retry && transaction->phase == Phase::executing)
       transaction->deadline = context_.now;
     // The gateway enforces the deadline too, and may do so first.
     const bool is_late = context_.now + sweep_interval >= transaction->deadline;
@@ -363,6 +364,7 @@ void Coordinator::update_rank(Transaction& transaction) {
       serial_time = std::max<std::int64_t>(
           static_cast<std::int64_t>(serial_time.get_value()) + shift.count(), 0);
     }
+    if (context_.contention.uses_wound_wait) rank_class = RankClass::old_retry;
     if (transaction.request.is_schema_change()) rank_class = RankClass::schema_change;
   }
   if (rank_class == RankClass::schema_change) {
@@ -524,7 +526,12 @@ void Coordinator::send_execute(Transaction& transaction, SiteState& site) {
     Duration age = round.is_schema_change() ? 0us : context_.now - start_time;
     // A greater age aborts holders, which only helps a retry whose waits exceed its deadline. One
     // that fails for another reason, such as an unreachable site, would abort them for ever.
-    if (age > kv::transaction_timeout && !retries_.follows_missed_deadline(transaction.attempt))
+    // One holder can outlast a short deadline, so during an outage only a series of misses counts.
+    const Duration min_missed_time = context_.has_site(SiteHealth::unreachable)
+                                         ? kv::transaction_timeout - deadline_margin
+                                         : 0us;
+    if (age > kv::transaction_timeout &&
+        !retries_.follows_missed_deadlines(transaction.attempt, min_missed_time))
       age = kv::transaction_timeout;
     execute.set_priority_timeout_us(std::max(age, max_priority_timeout_with_locks).count());
   }
@@ -808,10 +815,11 @@ Backoff Coordinator::draw_backoff(const Transaction& transaction, AbortCause cau
 }
 
 void Coordinator::expect_retry(const Transaction& transaction, AbortCause cause) {
-  // The gateway's deadline is earlier by the delay of the first round.
-  constexpr Duration deadline_margin = 2s;
-  if (context_.now + deadline_margin >= transaction.deadline)
+  if (context_.now + deadline_margin >= transaction.deadline) {
     retries_.record_missed_deadline(transaction.attempt, context_.now);
+  } else if (cause == AbortCause::failure && context_.has_site(SiteHealth::unreachable)) {
+    retries_.forget_missed_deadlines(transaction.attempt, context_.now);
+  }
   const Backoff backoff = draw_backoff(transaction, cause);
   RememberedLocks* locks = retries_.record_abort(transaction.attempt, context_.now, backoff);
   if (locks == nullptr) return;
@@ -929,7 +937,14 @@ void Coordinator::sweep_timeouts() {
   const LogicalTime renewal_time = context_.read_clock() + lease_renewal_margin.count();
   std::vector<std::pair<Transaction*, Error>> aborts;
   std::vector<TransactionId> covered_ids;
+  // Those that wait in remote_admission_ have started, as far as the tuner is concerned.
+  tuner::WaitingCounts waiting_counts{.queued_count = count_admission_waiters() -
+                                                      remote_admission_.get_waiting_count()};
   for (const auto& [id, transaction] : transactions_) {
+    const Attempt& attempt = transaction->attempt;
+    if (attempt.has_client)
+      waiting_counts.add_attempt(context_.now - attempt.get_reported_start_time(),
+                                 attempt.is_retry());
     if (transaction->has_outcome()) continue;
     if (std::optional<Error> error = find_abort_cause(*transaction)) {
       aborts.emplace_back(transaction.get(), std::move(*error));
@@ -946,6 +961,7 @@ void Coordinator::sweep_timeouts() {
       }
     }
   }
+  tuner_.set_waiting_counts(context_.now, waiting_counts);
   for (const auto& [transaction, error] : aborts) {
     abort_transaction(*transaction, kv::encode_error(error));
   }

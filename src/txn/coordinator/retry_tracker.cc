@@ -313,19 +313,20 @@ void RetryTracker::record_first_attempt(const Attempt& attempt) {
   }
 }
 
-// After an uncertain match the transaction stays for a while, in case its real retry follows.
 void RetryTracker::record_missed_deadline(const Attempt& attempt, TimePoint now) {
   missed_deadlines_.record_abort(attempt.operation_hashes, attempt.first_serial_time,
                                  attempt.start_time, now);
 }
 
-bool RetryTracker::follows_missed_deadline(const Attempt& attempt) const {
-  return missed_deadlines_.find_age(attempt.operation_hashes, 0, attempt.start_time).has_value();
+bool RetryTracker::follows_missed_deadlines(const Attempt& attempt, Duration min_duration) const {
+  return missed_deadlines_.find_age(attempt.operation_hashes, 0, attempt.start_time) >=
+         min_duration;
 }
 
+// After an uncertain match the transaction stays for a while, in case its real retry follows.
 void RetryTracker::record_completion(const Attempt& attempt, TimePoint now) {
   record_first_attempt(attempt);
-  missed_deadlines_.record_completion(attempt.operation_hashes, now);
+  forget_missed_deadlines(attempt, now);
   if (!is_own_retry(attempt)) {
     starvation_.record_completion(attempt.operation_hashes, now);
   }

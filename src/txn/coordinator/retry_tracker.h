@@ -93,8 +93,14 @@ class RetryTracker {
   RememberedLocks* record_abort(const Attempt& attempt, TimePoint now, Backoff backoff);
   // Call it in addition if `attempt` has reached its deadline.
   void record_missed_deadline(const Attempt& attempt, TimePoint now);
-  // True if `attempt` repeats one that has just reached its deadline.
-  bool follows_missed_deadline(const Attempt& attempt) const;
+  // Call it in addition if `attempt` has failed for a reason that no abort of a holder would
+  // remove.
+  void forget_missed_deadlines(const Attempt& attempt, TimePoint now) {
+    missed_deadlines_.record_completion(attempt.operation_hashes, now);
+  }
+  // True if `attempt` repeats others that have just reached their deadlines, and that took at least
+  // `min_duration` together.
+  bool follows_missed_deadlines(const Attempt& attempt, Duration min_duration) const;
   // For every other end of an attempt, which ends its transaction.
   void record_completion(const Attempt& attempt, TimePoint now);
 

@@ -121,10 +121,11 @@ void LockWaits::begin_wait(Branch& branch, std::size_t held_lock_count) {
   if (break_local_deadlocks(branch.id) && has_unhealthy_site()) handle_stalled_holders(branch);
 }
 
-void LockWaits::end_wait(Branch& branch) {
+void LockWaits::end_wait(Branch& branch, bool is_granted) {
   const std::optional<LockWait> wait = std::exchange(branch.round->wait, std::nullopt);
   if (!wait) return;
   timers_.erase({wait->timer_time, branch.id});
+  histogram_.record_wait(wait->held_lock_count, context_.now - wait->start_time, is_granted);
   proto::PartResult& result = branch.round->result;
   result.set_lock_wait_count(result.lock_wait_count() + 1);
   result.set_lock_wait_us(result.lock_wait_us() +
@@ -217,6 +218,7 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
   RoundProgress& round = *branch.round;
   LockWait& wait = *round.wait;
   if (has_fixed_timeout(branch)) return {};
+  if (context_.contention.uses_wound_wait) return wound_holders(branch);
   // A table locker also outlasts the retries of the older transactions that it has made abort.
   if (table_lockers_.contains(branch.id) ||
       (has_priority(branch.rank) && outranks_blockers(branch))) {
@@ -254,6 +256,15 @@ TimePoint LockWaits::extend_wait(Branch& branch) {
     release_time = std::max(release_time, holder.expected_abort_time);
   }
   return release_time;
+}
+
+// Returns when to look for new holders.
+TimePoint LockWaits::wound_holders(const Branch& branch) {
+  for (const TransactionId id : lock_table_.get_blocking_holders(branch.id)) {
+    if (outranks(branch, *find_branch(branches_, id)))
+      send_preemption(branch, id, /*is_forced=*/true);
+  }
+  return context_.now + rank_check_interval;
 }
 
 Duration LockWaits::get_min_age_difference(const Branch& branch) const {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "kv/operation_executor.h"
 #include "lock/lock_table.h"
+#include "tuner/wait_histogram.h"
 #include "txn/leader_context.h"
 #include "txn/participant/branch.h"
 #include "txn/participant/contention_statistics.h"
@@ -40,7 +41,7 @@ class LockWaits {
   // The lock table has queued the next step of `branch.round`. May abort this branch, or others.
   void begin_wait(Branch& branch, std::size_t held_lock_count);
   // Does nothing if `branch.round` does not wait.
-  void end_wait(Branch& branch);
+  void end_wait(Branch& branch, bool is_granted = false);
 
   void receive_timeout_notice(const proto::TimeoutNotice& notice);
   void receive_rank_notice(const proto::RankNotice& notice);
@@ -54,6 +55,7 @@ class LockWaits {
   void sweep_timeouts();
 
   const ContentionStatistics& get_statistics() const { return statistics_; }
+  const tuner::WaitHistogram& get_histogram() const { return histogram_; }
   proto::TextTable get_lock_wait_rows() const;
   // Answers kv::site_call::list_locks or list_waiting_locks.
   proto::TextTable get_lock_rows(bool includes_granted) const;
@@ -69,6 +71,7 @@ class LockWaits {
   void send_timeout_notice(const Branch& branch);
   // Returns the time until which `branch`, whose timeout has passed, still waits.
   TimePoint extend_wait(Branch& branch);
+  TimePoint wound_holders(const Branch& branch);
   // Returns true if `branch`, whose extended timeout has passed, waits on for a lock on the
   // catalog.
   bool extend_catalog_wait(Branch& branch);
@@ -98,6 +101,7 @@ class LockWaits {
   absl::btree_set<std::pair<TimePoint, TransactionId>> timers_;  // One for each wait.
   absl::btree_set<TransactionId> table_lockers_;                 // Some may have ended.
   ContentionStatistics statistics_;
+  tuner::WaitHistogram histogram_;
 };
 
 }  // namespace interlock::txn

@@ -765,7 +765,7 @@ bool RoundExecutor::accept_run(Branch& branch, OperationRun&& run) {
 void RoundExecutor::add_wakeups(const std::vector<lock::Wakeup>& wakeups) {
   for (const lock::Wakeup& wakeup : wakeups) {
     Branch& branch = *resume_round(wakeup.transaction, Suspension::lock_wait);
-    waits_.end_wait(branch);
+    waits_.end_wait(branch, /*is_granted=*/true);
     suspend_round(branch, Suspension::lock_wakeup);
     wakeups_.push_back(wakeup);
   }

@@ -256,9 +256,7 @@ def test_slow_query_completes_beside_schema_changes(start_cluster):
     assert query.result().fetchone()[1] in (1, 2)
 
 
-@pytest.mark.parametrize("has_varying_start", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception,
-    reason="BUG-331: retries on other connections are recognized by their first statement"))])
+@pytest.mark.parametrize("has_varying_start", [False, True])
 def test_retry_on_new_connections_commits_beside_schema_changes(start_cluster, has_varying_start):
     cluster = start_cluster(2, settings=["node.gateway_threads=1"])
     migrator = create_tables(cluster, 2)

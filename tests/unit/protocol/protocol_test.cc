@@ -85,7 +85,7 @@ struct Roles {
                 .round_trip_times = RoundTripTimes(term),
                 .now = now,
                 .vote_times = std::vector<LogicalTime>(site_count)},
-        tuner({}, own_site, site_count, {}, 1, now),
+        tuner({}, own_site, SiteSet::from_count(site_count), {}, 1, now),
         participant(context, log.store, executor),
         delivery(context),
         coordinator(context, participant, delivery, tuner, std::move(send_to_gateway)) {

@@ -145,6 +145,22 @@ TEST_P(SchemaStarvationTest, RetriesCommitBesideChangesThatFirstWrite) {
   expect_all_commits();
 }
 
+TEST_P(SchemaStarvationTest, RetriesWithOtherFirstStatementsDelayChangesOnlyUntilTheyCommit) {
+  SqlClient& migrator = connect_client(2);
+  cluster.run_query(migrator, "SET lock_timeout = '1s'");
+  std::string query = "SELECT min(amount) FROM counters WHERE true";
+  for (int attempt = 0;; ++attempt, query += " AND site > 0") {
+    ASSERT_LT(attempt, 15);
+    SqlClient& client = connect_client(3);
+    ASSERT_TRUE(run_attempt(client, {"BEGIN", query}));
+    run_attempt(migrator, {fmt::format("ALTER TABLE counters ADD note{} integer", attempt)});
+    if (run_attempt(client, {"UPDATE counters SET amount = 5", "COMMIT"})) break;
+    context.loop.run_for(1s);
+  }
+  ASSERT_TRUE(run_attempt(*pool.front(), {"BEGIN", first_statement}));
+  EXPECT_TRUE(run_attempt(migrator, {"CREATE TABLE fares (id integer)"}));
+}
+
 // Any user can make its transactions fail like that, so it must not keep changes out.
 TEST_P(SchemaStarvationTest, ChangeCommitsBesideTransactionsThatAlwaysFail) {
   fail_with_new_catalogs(*pool.front());

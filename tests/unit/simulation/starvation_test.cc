@@ -1,6 +1,5 @@
 // Retries on new connections and random nodes, which no key identifies, in virtual time.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdint>
@@ -252,13 +251,10 @@ TEST_P(StarvationTest, TransferWithAShorterDeadlineCommits) {
   expect_commit({.make_statements = make_short_transfer, .reconnects = false}, 200s);
 }
 
-// Expected to fail, as the remainder of BUG-387.
 TEST_P(StarvationTest, TransferWithAShorterDeadlineCommitsDuringAnOutage) {
   cluster.isolate_site(1, 400s);
   start_slow_writers(16, 2);
-  EXPECT_NONFATAL_FAILURE(
-      expect_commit({.site = 2, .make_statements = make_short_transfer, .reconnects = false}, 200s),
-      "has_committed");
+  expect_commit({.site = 2, .make_statements = make_short_transfer, .reconnects = false}, 200s);
 }
 
 // They age for the whole outage, but no abort of a holder would let them commit. The second one

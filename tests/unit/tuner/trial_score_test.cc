@@ -92,6 +92,34 @@ TEST(BaselineTest, ChangeOfLoadIsNotSteady) {
   EXPECT_FALSE(measure_windows([](int index) { return index < 14 ? 1000 : 400; }).is_steady);
 }
 
+TEST(DeclineTest, TrendCountsEquallyInBothDirections) {
+  const auto measure_rate = [](double first_backlog_count, double second_backlog_count) {
+    LoadHistory history;
+    TimePoint now;
+    for (int index = 0; index < 40; ++index) {
+      proto::WindowCounts counts;
+      counts.set_seconds(0.5);
+      counts.set_in_flight_seconds(50);
+      counts.set_backlog_seconds(0.5 * (index < 20 ? first_backlog_count : second_backlog_count));
+      history.add_window(now += window_duration, 1, counts);
+    }
+    return measure_decline_rate(history, {}, now);
+  };
+  EXPECT_NEAR(measure_rate(20, 60).value(), std::log(2) / 10, 1e-9);
+  EXPECT_NEAR(measure_rate(60, 20).value(), -std::log(2) / 10, 1e-9);
+  EXPECT_GT(measure_rate(20, 60).value(), 2 * measure_rate(20, 60).noise());
+  EXPECT_LT(measure_rate(50, 54).value(), measure_rate(50, 54).noise());
+}
+
+TEST(DeclineTest, BacklogThatVanishesIsNoGainOfTheCandidate) {
+  Evidence evidence;
+  Baseline baseline{{{1, make_load(1000)}}};
+  baseline.loads.at(1).backlog_seconds = baseline.loads.at(1).in_flight_seconds / 2;
+  baseline.decline_rate.set_value(0.05);
+  correct_for_backlog(evidence, baseline, {{1, make_load(1000)}}, 20s);
+  EXPECT_EQ(evidence.score_gain.value(), 0);
+}
+
 TEST(DisadvantageTest, NeedsBothSlowdownAndMoreTimeouts) {
   const LoadTotals peers = make_load(5000, 5000);
   EXPECT_TRUE(is_disadvantaged(make_load(3000, 9000), peers));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 #include <functional>
 #include <memory>
@@ -31,8 +32,22 @@ class TunerTest : public ::testing::Test {
   }
 
   void start_site(int site, const TunerOptions& options) {
-    tuners[site] = std::make_unique<Tuner>(options, site + 1, site_count, states[site], site, now);
-    for (int client = 0; client < 100; ++client) tuners[site]->record_attempt_start(now, 0s);
+    tuners[site] = std::make_unique<Tuner>(options, site + 1, SiteSet::from_count(site_count),
+                                           states[site], site, now);
+    tuners[site]->set_cluster_version(cluster_version);
+    for (int client = 0; client < client_count; ++client)
+      tuners[site]->record_attempt_start(now, 0s);
+  }
+
+  void set_client_count(int count) {
+    for (const auto& tuner : tuners) {
+      for (int client = client_count; client < count; ++client)
+        tuner->record_attempt_start(now, 0s);
+      for (int client = count; client < client_count; ++client) {
+        tuner->record_attempt_end(now, AttemptOutcome::other_abort, round_count, lock_count);
+      }
+    }
+    client_count = count;
   }
 
   void run_for(Duration duration) {
@@ -44,6 +59,9 @@ class TunerTest : public ::testing::Test {
           const bool is_timeout = index % 2 == 0 && site < contended_site_count;
           run_attempt(site, is_timeout ? AttemptOutcome::lock_timeout : AttemptOutcome::committed);
         }
+        for (int index = 0; index < extra_timeouts_per_step; ++index) {
+          run_attempt(site, AttemptOutcome::lock_timeout);
+        }
         for (int index = 0; index < failures_per_step; ++index) {
           run_attempt(site, AttemptOutcome::other_abort);
         }
@@ -54,7 +72,7 @@ class TunerTest : public ::testing::Test {
 
   void run_attempt(int site, AttemptOutcome outcome) {
     tuners[site]->record_attempt_start(now, 0s);
-    tuners[site]->record_attempt_end(now, outcome, 1, 10);
+    tuners[site]->record_attempt_end(now, outcome, round_count, lock_count);
     total_commit_count += outcome == AttemptOutcome::committed;
   }
 
@@ -77,7 +95,7 @@ class TunerTest : public ::testing::Test {
 
   void advance_site(int site) {
     tuners[site]->record_sync_duration(now, site == 0 ? first_site_sync_duration : 1ms);
-    const TunerOutput output = tuners[site]->advance_time(now);
+    const TunerOutput output = tuners[site]->advance_time(now, waits);
     EXPECT_GT(tuners[site]->get_next_deadline(), now);
     if (output.state) states[site] = *output.state;
     for (int peer = 0; output.broadcast && peer < site_count; ++peer) {
@@ -103,6 +121,11 @@ class TunerTest : public ::testing::Test {
     return verdicts;
   }
 
+  std::ptrdiff_t count_trials(const std::string& change) const {
+    const proto::TextTable table = tuners[0]->get_trial_rows(now);
+    return std::ranges::count(table.rows(), change, [](const auto& row) { return row.values(4); });
+  }
+
   // A longer timeout gains its site less than it costs the others.
   void use_competing_load() {
     get_commits_per_step = [this](int site) {
@@ -120,9 +143,15 @@ class TunerTest : public ::testing::Test {
     return 100 / (1 + std::pow(get_level(site), 2));
   };
   int contended_site_count = site_count;  // The others have no timeouts.
+  int client_count = 100;                 // Of each site.
+  int extra_timeouts_per_step = 0;
+  std::uint32_t round_count = 1;  // Of every attempt.
+  std::uint32_t lock_count = 10;
   int isolated_site = -1;
   Duration first_site_sync_duration = 1ms;
   int failures_per_step = 0;  // Attempts that need an unreachable site.
+  WaitHistogram waits;
+  ClusterVersion cluster_version = latest_cluster_version;
 };
 
 TEST_F(TunerTest, FindsTheOptimumFromEitherSide) {
@@ -144,19 +173,15 @@ TEST_F(TunerTest, BiasRejectsSelfishChangesAndAcceptsHelpfulOnes) {
   run_for(120s);
   EXPECT_LT(get_learned_timeout_ms(0), 50);
   EXPECT_THAT(get_verdicts(0), Contains("accepted as helpful"));
-  run_for(300s);  // The sites take turns, and a step back is tried last.
   EXPECT_THAT(get_verdicts(0), Contains("rejected as selfish"));
-  EXPECT_LT(get_learned_timeout_ms(0), 50);
 }
 
 TEST_F(TunerTest, SelfishSitesLengthenTheirTimeouts) {
   use_competing_load();
   start_sites({.mode = TunerMode::selfish, .initial_timeout_ms = 100});
   run_for(120s);
-  // Each site's gain is mostly its neighbours' changes, so one table alone is a random walk.
-  double product = 1;
-  for (int site = 0; site < site_count; ++site) product *= get_learned_timeout_ms(site);
-  EXPECT_GT(std::pow(product, 1.0 / site_count), 300);
+  for (int site = 0; site < site_count; ++site)
+    EXPECT_GT(get_learned_timeout_ms(site), 300) << site;
   EXPECT_THAT(get_verdicts(0), Not(Contains(AnyOf("accepted as helpful", "rejected as selfish"))));
 }
 
@@ -170,6 +195,33 @@ TEST_F(TunerTest, TableStaysWithoutTimeoutsOrLoad) {
   EXPECT_THAT(get_verdicts(0), IsEmpty());
 }
 
+TEST_F(TunerTest, LearnedTableOutlastsIdleTimeButExpiresUnderALoadTooLightForATrial) {
+  for (proto::TunerState& state : states) state.add_timeouts_ms(1);
+  client_count = 1;
+  get_commits_per_step = [](int) { return 0; };
+  start_sites({});
+  run_for(600s);
+  EXPECT_EQ(get_learned_timeout_ms(0), 1);
+  get_commits_per_step = [](int) { return 1; };
+  run_for(45s);
+  EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
+  EXPECT_EQ(states[0].timeouts_ms(5), default_timeouts_ms[5]);
+  EXPECT_EQ(tuners[0]->get_trial_rows(now).rows().rbegin()->values(2), "expiry");
+}
+
+TEST_F(TunerTest, LearnedTableExpiresUnderLoadsTooBriefForATrial) {
+  for (proto::TunerState& state : states) state.add_timeouts_ms(1);
+  get_commits_per_step = [this](int) { return client_count; };
+  start_sites({});
+  for (int burst = 0; burst < 6; ++burst) {
+    set_client_count(100);
+    run_for(10s);
+    set_client_count(0);
+    run_for(10s);
+  }
+  EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
+}
+
 TEST_F(TunerTest, LearnsTheFirstEntry) {
   get_commits_per_step = [this](int site) {
     const double first_timeout_ms = to_milliseconds(tuners[site]->get_timeouts()[0]);
@@ -178,6 +230,28 @@ TEST_F(TunerTest, LearnsTheFirstEntry) {
   start_sites({});
   run_for(200s);
   EXPECT_NEAR(std::stod(tuners[0]->get_timeout_rows().rows(0).values(2)), 150, 100);
+}
+
+// Only a table in which the largest transactions give up at once is better, and no step leads to
+// it.
+TEST_F(TunerTest, FindsAFallingTableOnlyForTransactionsOfOneRound) {
+  lock_count = 6;
+  extra_timeouts_per_step = 100;
+  get_commits_per_step = [this](int site) {
+    const TimeoutTable& table = tuners[site]->get_timeouts();
+    return table[4] > 50ms && table[5] < 2ms ? 120 : 100;
+  };
+  start_sites({});
+  run_for(60s);
+  EXPECT_EQ(get_learned_timeout_ms(0), 1);
+  EXPECT_GT(measure_commits(300s), 118);
+
+  states = {};
+  round_count = 6;
+  start_sites({});
+  run_for(300s);
+  EXPECT_GT(count_trials("short table"), 0);
+  EXPECT_EQ(count_trials("falling table"), 0);
 }
 
 TEST_F(TunerTest, ContentionAtOneSiteLeavesTheOtherTables) {
@@ -219,6 +293,111 @@ TEST_F(TunerTest, TableWithSlowHarmDoesNotStay) {
   for (int period = 0; period < 3; ++period) EXPECT_GT(measure_commits(600s), 95) << period;
 }
 
+// Clients join the queue of a saturated row under every table, but more slowly under short
+// timeouts. So every candidate commits less than the table did before it.
+TEST_F(TunerTest, AcceptsTheTableUnderWhichTheBacklogGrowsLess) {
+  double backlog_count = 0;
+  get_commits_per_step = [&](int site) {
+    if (site == 0) backlog_count += (get_level(site) < -0.3 ? 0.3 : 1.5) * (step / 1.0s);
+    tuners[site]->set_waiting_counts(now, {static_cast<std::size_t>(std::lround(backlog_count))});
+    return 100 - backlog_count;
+  };
+  start_sites({});
+  run_for(40s);
+  EXPECT_EQ(get_learned_timeout_ms(0), short_timeouts_ms[5]);
+  EXPECT_EQ(count_trials("short table, with a backlog"), 1);
+}
+
+TEST_F(TunerTest, RejectsTheTableUnderWhichTheBacklogGrowsMore) {
+  double backlog_count = 0;
+  get_commits_per_step = [&](int site) {
+    if (site == 0) {
+      backlog_count += (100 - backlog_count) * (step / (get_level(site) < -0.3 ? 30.0s : 60.0s));
+    }
+    tuners[site]->set_waiting_counts(now, {static_cast<std::size_t>(std::lround(backlog_count))});
+    return 100 - backlog_count;
+  };
+  start_sites({});
+  run_for(60s);
+  EXPECT_GT(count_trials("short table, with a backlog"), 0);
+  EXPECT_THAT(get_verdicts(0), Each(Not(HasSubstr("accepted"))));
+}
+
+// Only the short table has no old transactions. Its score is the same.
+TEST_F(TunerTest, PrefersTheTableWithTheShorterTail) {
+  get_commits_per_step = [this](int site) {
+    const bool is_short = tuners[site]->get_timeouts()[5] < 30ms;
+    tuners[site]->set_waiting_counts(now, {.total_age = is_short ? 20s : 60s});
+    return 100;
+  };
+  start_sites({});
+  run_for(120s);
+  EXPECT_LT(get_learned_timeout_ms(0), 30);
+  EXPECT_EQ(count_trials("return to the default table"), 1);
+}
+
+// Each site has 500 clients. Admission runs fewer of them under a longer table, and then more under
+// every table, which changes neither rate.
+TEST_F(TunerTest, TakesNoChangeOfTheAdmissionLimitForAGain) {
+  int limit = 100;
+  get_commits_per_step = [&](int site) {
+    set_client_count(get_level(0) > 0.9 ? limit / 2 : limit);
+    tuners[site]->set_waiting_counts(
+        now, {.queued_count = static_cast<std::size_t>(500 - client_count)});
+    return 100;
+  };
+  start_sites({});
+  run_for(100s);
+  limit = 200;
+  run_for(100s);
+  EXPECT_GT(count_trials("level +0.50"), 0);
+  EXPECT_EQ(count_trials("short table"), 0);
+  EXPECT_THAT(get_verdicts(0), Each(Not(HasSubstr("accepted"))));
+}
+
+TEST_F(TunerTest, LearnsDuringOverload) {
+  get_commits_per_step = [this](int site) {
+    tuners[site]->set_waiting_counts(now, {.queued_count = 400});
+    return 100 / (1 + std::pow(get_level(site) - 2, 2) / 4);
+  };
+  start_sites({});
+  run_for(120s);
+  EXPECT_GT(measure_commits(60s), 95);
+}
+
+TEST_F(TunerTest, TriesNoStepThatWouldChangeNoWait) {
+  // No waiter is without locks, and every long wait is a deadlock.
+  for (int index = 0; index < 100; ++index) waits.record_wait(5, 230ms, /*is_granted=*/false);
+  get_commits_per_step = [](int) { return 100; };
+  start_sites({});
+  run_for(300s);
+  EXPECT_GT(count_trials("level -0.50"), 0);
+  EXPECT_EQ(
+      count_trials("level +0.50") + count_trials("entry 0 -0.50") + count_trials("entry 0 +0.50"),
+      0);
+}
+
+// A node of that version cannot follow such a trial.
+TEST_F(TunerTest, ProposesNoFallingTableInClusterVersion4) {
+  cluster_version = ClusterVersion::v4;
+  extra_timeouts_per_step = 100;
+  start_sites({});
+  run_for(120s);
+  EXPECT_GT(count_trials("short table"), 0);
+  EXPECT_EQ(count_trials("falling table"), 0);
+}
+
+TEST_F(TunerTest, SmallStepsDoNotRepeatTheTrialOfAFarWorseDefaultTable) {
+  get_commits_per_step = [this](int site) {
+    if (get_level(site) > 0) return 50;
+    return tuners[site]->get_timeouts()[0] > 2s ? 105 : 100;
+  };
+  start_sites({});
+  run_for(240s);
+  EXPECT_GT(std::stod(tuners[0]->get_timeout_rows().rows(0).values(2)), 2000);
+  EXPECT_EQ(count_trials("return to the default table"), 1);
+}
+
 TEST_F(TunerTest, TableThatOnlyEqualsTheDefaultDoesNotStay) {
   get_commits_per_step = [](int) { return 100; };
   start_sites({.initial_timeout_ms = 20});
@@ -235,6 +414,7 @@ TEST_F(TunerTest, ExplorationCostsLittleIfEveryCandidateIsFarWorse) {
   };
   start_sites({});
   EXPECT_GT(measure_commits(600s), 97);
+  EXPECT_GT(measure_commits(3600s), 99.3);
   EXPECT_EQ(get_learned_timeout_ms(0), default_timeouts_ms[5]);
 }
 

@@ -87,8 +87,7 @@ TEST(TuningTest, ShortTimeoutsCollapseIfAllRowsShareOneTableUnlessRetriesHavePri
 
 TEST(TuningTest, BiasPreventsTheCollapseOfSelfishSites) {
   const std::string settings = "initial_timeout_ms=100 seconds=80";
-  const double selfish_rate =
-      simulate(settings + " mode=selfish seconds=400").get_commit_rate(300, 400);
+  const double selfish_rate = simulate(settings + " mode=selfish").get_commit_rate(40, 80);
   EXPECT_LT(selfish_rate, 0.5 * simulate(settings).get_commit_rate(40, 80));
   EXPECT_LT(selfish_rate, 0.5 * simulate(settings + " joint_trials=0").get_commit_rate(40, 80));
 }
@@ -124,6 +123,22 @@ TEST(TuningTest, HotRowsKeepTheirThroughputWithoutStarvation) {
 TEST(TuningTest, HubSiteKeepsItsShare) {
   const SimulationResult result = simulate("hub_share=0.4 seconds=100");
   EXPECT_GT(result.get_commit_rate(40, 100, 0), 0.8 * result.get_commit_rate(40, 100) / 8);
+}
+
+TEST(TuningTest, LightSitesKeepTheirRateBesideTwentyTimesTheLoad) {
+  const std::string settings =
+      "sites=4 scale=0.2 site.1-2.clients=20 site.3-4.clients=400 seconds=70";
+  const SimulationResult tuned = simulate(settings);
+  const SimulationResult fixed = simulate(settings + " mode=off");
+  for (std::size_t index = 0; index < 4; ++index)
+    EXPECT_GT(tuned.get_commit_rate(20, 70, index), 0.9 * fixed.get_commit_rate(20, 70, index))
+        << index;
+}
+
+TEST(TuningTest, WoundWaitBreaksDeadlocksWithoutTimeouts) {
+  const SimulationResult result = simulate("wound_wait=1 seconds=10 warmup=0");
+  EXPECT_GT(result.get_commit_rate(5, 10), 1000);
+  EXPECT_LT(result.get_latency_ms(1), 5000);
 }
 
 TEST(TuningTest, LocalContentionLeavesTheOtherSitesTables) {
