@@ -16,6 +16,7 @@ SHORT = "workload=interactive initial_timeout_ms=1 seconds=120"
 LONG = "workload=contended initial_timeout_ms=5000 seconds=120"
 SOLO = "workload=contended initial_timeout_ms=100 seconds=200 warmup=120"
 STORM = "mode=off retry_backoff=0 seconds=30 warmup=10"
+WOUND_WAIT = "wound_wait=1 seconds=60 warmup=20"
 # By column: the title, and the label, colour and settings of each line.
 FAILURES = {
     "Too short: interactive, from 1 ms": [
@@ -23,10 +24,12 @@ FAILURES = {
         ("fixed, no backoff", "tab:red", f"{SHORT} {STORM}"),
         ("the same, no priority", "tab:orange", f"{SHORT} {STORM} priority=0 remembered_locks=0"),
         ("tuned", "tab:blue", f"{SHORT} warmup=80"),
+        ("wound-wait", "tab:gray", f"workload=interactive {WOUND_WAIT}"),
     ],
     "Too long: contended, from 5 s": [
         ("fixed", "tab:red", f"{LONG} mode=off warmup=80"),
         ("tuned", "tab:blue", f"{LONG} warmup=80"),
+        ("wound-wait", "tab:gray", f"workload=contended {WOUND_WAIT}"),
     ],
     "Selfish: contended, from 100 ms": [
         ("all selfish", "tab:red", f"{SOLO} mode=selfish"),
@@ -52,7 +55,8 @@ def print_figures(label: str, run: Run) -> None:
 def draw_run(column: list[Axes], label: str, colour: str, run: Run) -> None:
     curves = [run.get_series("commits"), run.get_series("aborts"), run.get_series("waiters"),
               run.get_timeouts(1, SHOWN_LOCK_COUNT)]
-    for axes, curve in zip(column, curves):
+    # Wound-wait has no timeouts.
+    for axes, curve in zip(column, curves[:3] if label == "wound-wait" else curves):
         axes.plot(smooth_series(curve), color=colour, label=label, linewidth=1.3)
 
 
