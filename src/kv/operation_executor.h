@@ -131,6 +131,9 @@ class OperationExecutor {
     return execute_operation(operation, view);
   }
 
+  // A declared reservation has changed the row at `key`, so its operation's program does not run.
+  virtual void record_reservation(std::string_view /*key*/) {}
+
   // Returns a column of `row` in units of its last digit, or nullopt if it is NULL or exceeds 64
   // bits.
   virtual std::optional<std::int64_t> get_counter(std::string_view row,

@@ -34,8 +34,10 @@ void MaintenanceService::poll_replica() {
   }
   replica_.read_local_rows([this](const kv::RowReader& store) {
     scan_changed_jobs(store);
-    loop_.post([this, rows = job_rows_] {
-      if (maintenance_) maintenance_->observe_jobs(rows);
+    loop_.post([this, rows = job_rows_, has_expiry = expiry_detector_.has_expiring_table(store)] {
+      if (!maintenance_) return;
+      maintenance_->observe_jobs(rows);
+      if (has_expiry) maintenance_->expire_rows();
     });
   });
 }

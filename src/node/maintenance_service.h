@@ -34,6 +34,7 @@ class MaintenanceService {
   // These belong to the replica thread.
   std::optional<std::uint64_t> scanned_batch_count_;
   std::vector<sql::KeyValue> job_rows_;
+  sql::ExpiryDetector expiry_detector_;
 };
 
 }  // namespace interlock::node

@@ -254,6 +254,7 @@ class CommandProcessor final : private sql::SessionClient {
   Task<std::shared_ptr<const sql::Statement>> plan_copy(
       const sql::ParsedStatement& parsed, std::shared_ptr<const sql::Catalog> catalog);
   Task<> copy_from_client(const sql::ParsedStatement& parsed, std::span<const Message> unread);
+  Task<> write_copied_rows(std::shared_ptr<const sql::Statement> plan, sql::Row values);
   Task<> copy_to_client(const sql::ParsedStatement& parsed);
 
   ClientStream& stream_;

@@ -48,6 +48,8 @@ class CopyReader {
 
  private:
   std::optional<std::string_view> read_line();
+  // Removes one field from `line`. The result is nullopt for NULL, and valid until the next call.
+  std::optional<std::string_view> read_field(std::string_view& line);
   // Remove one field from `line` into field_, and return false if it is NULL.
   bool read_text_field(std::string_view& line);
   bool read_csv_field(std::string_view& line);
@@ -56,6 +58,9 @@ class CopyReader {
 
   CopyOptions options_;
   std::span<const sql::ResultColumn> columns_;
+  // The characters that may end a line or a field, or change the meaning of others.
+  const std::string line_specials_;
+  const std::string field_specials_;
   std::string input_;
   std::size_t row_offset_ = 0;   // The start of the next row.
   std::size_t scan_offset_ = 0;  // No line ends in [row_offset_, scan_offset_).

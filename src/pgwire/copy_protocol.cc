@@ -12,6 +12,7 @@
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/schema_guard.h"
+#include "sql/session/session_load.h"
 #include "sql/session/system_catalog.h"
 
 namespace interlock::pgwire {
@@ -20,6 +21,9 @@ namespace {
 // Each chunk is one round.
 constexpr std::size_t max_chunk_bytes = std::size_t{2} << 20;
 constexpr std::size_t max_chunk_value_count = 200'000;
+// A COPY with this many chunks, or with the rows of this many steps of a job, is a staged load.
+constexpr std::size_t min_staged_chunk_count = 4;
+constexpr std::size_t min_staged_step_count = 40;
 
 void write_copy_response(std::string& output, Backend type, const CopyOptions& options,
                          std::size_t column_count) {
@@ -34,15 +38,9 @@ void write_copy_complete(std::string& output, std::uint64_t row_count) {
 }
 
 // True if the end of a chunk, which completes its write, could tell that later rows are missing.
-bool needs_single_chunk(const sql::Catalog& catalog, const PgQuery__RangeVar& relation) {
-  const std::shared_ptr<const sql::Table> table = catalog.find_table(
-      catalog.resolve_name(sql::NameKind::relation, sql::get_qualified_name(relation)));
-  const auto runs_after_insert = [](const sql::Trigger& trigger) {
-    return (trigger.type & (sql::Trigger::on_insert | sql::Trigger::before)) ==
-           sql::Trigger::on_insert;
-  };
-  return std::ranges::any_of(table->triggers, runs_after_insert) ||
-         std::ranges::count(table->foreign_keys, table->id, &sql::ForeignKey::parent_id) != 0;
+bool needs_single_chunk(const sql::Table& table) {
+  return std::ranges::any_of(table.triggers, &sql::Trigger::runs_after_insert) ||
+         std::ranges::count(table.foreign_keys, table.id, &sql::ForeignKey::parent_id) != 0;
 }
 
 void reserve_row_memory(MemoryReservation& memory, std::span<const sql::Value> row) {
@@ -132,9 +130,20 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   write_copy_response(stream_.get_output(), Backend::copy_in_response, options,
                       description.columns.size());
 
+  const std::shared_ptr<const sql::Table> table = catalog->find_table(catalog->resolve_name(
+      sql::NameKind::relation, sql::get_qualified_name(*parsed.node->copy_stmt->relation)));
+  const bool ends_query = next_step_ >= std::max(query_.cached.size(), query_.original.size());
+  // While this is true, the rows stay in `values`, until they are enough for a staged load.
+  bool may_stage = sql::SessionLoad::may_stage_copy(session_, *table, ends_query);
+  const std::size_t row_value_count = std::max<std::size_t>(description.columns.size(), 1);
+  const std::size_t min_staged_value_count = std::min(
+      min_staged_chunk_count * max_chunk_value_count,
+      min_staged_step_count * session_.get_settings().get_job_step_row_count() * row_value_count);
+  sql::SessionLoad* load = nullptr;
+  const bool has_row_dependencies = needs_single_chunk(*table);
+
   CopyReader reader(options, description.columns);
   sql::Row values;
-  const bool is_single_chunk = needs_single_chunk(*catalog, *parsed.node->copy_stmt->relation);
   MemoryReservation memory(
       session_.get_engine().environment.get_query_resources().get_cursor_memory());
   MemoryReservation buffer_memory(stream_.get_memory_budget());
@@ -150,33 +159,55 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
     stream_.check_message(unread.front());
     has_more_data = pass_message_to_reader(unread.front(), reader);
     chunk_bytes += unread.front().body.size();
+    const auto is_single_chunk = [&] { return has_row_dependencies && load == nullptr; };
     reserve_buffer_memory(
         buffer_memory, stream_.get_memory_budget(),
         reader.get_buffer_bytes() +
-            (is_single_chunk ? 0 : chunk_bytes + values.capacity() * sizeof(sql::Value)));
+            (is_single_chunk() ? 0 : chunk_bytes + values.capacity() * sizeof(sql::Value)));
     while (reader.read_row(values, session_.get_environment())) {
-      if (is_single_chunk) {
+      if (is_single_chunk())
         reserve_row_memory(memory, std::span(values).last(description.columns.size()));
+      if (may_stage) {
+        if (chunk_bytes < min_staged_chunk_count * max_chunk_bytes &&
+            values.size() < min_staged_value_count) {
+          continue;
+        }
+        may_stage = false;
+        Task<sql::SessionLoad*> start = sql::SessionLoad::start_load(session_, parsed, catalog);
+        load = co_await start;
+      } else if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) {
         continue;
       }
-      if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) continue;
-      expect_result([this](const ResultPage& page) {
-        copied_row_count_ += page.result.row_count;
-        sql::SessionActivity::add_result(call_, page.result);
-      });
-      call_ = std::move(pending_results_.back().call);  // It ends with the last chunk.
-      Task<> execution = session_.execute_part(plan, std::exchange(values, {}));
-      co_await execution;
-      co_await session_.flush_results();
+      if (is_single_chunk()) continue;
+      const std::size_t value_count = std::min(values.size(), max_chunk_value_count);
+      Task<> write = load != nullptr ? load->stage_rows(std::exchange(values, {}))
+                                     : write_copied_rows(plan, std::exchange(values, {}));
+      co_await write;
+      values.reserve(value_count + row_value_count);
+      memory.resize(0);
       chunk_bytes = 0;
     }
   }
+  if (load != nullptr) co_await load->stage_rows(std::exchange(values, {}));
   // The last chunk, even if empty, stays pending so that it can share a round with the commit.
   expect_result([this](const ResultPage& page) {
     write_copy_complete(stream_.get_output(), copied_row_count_ + page.result.row_count);
   });
-  Task<> execution = session_.execute_part(plan, std::move(values));
+  Task<> execution =
+      load != nullptr ? load->publish_rows() : session_.execute_part(plan, std::move(values));
   co_await execution;
+}
+
+Task<> CommandProcessor::write_copied_rows(std::shared_ptr<const sql::Statement> plan,
+                                           sql::Row values) {
+  expect_result([this](const ResultPage& page) {
+    copied_row_count_ += page.result.row_count;
+    sql::SessionActivity::add_result(call_, page.result);
+  });
+  call_ = std::move(pending_results_.back().call);  // It ends with the last chunk.
+  Task<> execution = session_.execute_part(std::move(plan), std::move(values));
+  co_await execution;
+  co_await session_.flush_results();
 }
 
 Task<> CommandProcessor::copy_to_client(const sql::ParsedStatement& parsed) {

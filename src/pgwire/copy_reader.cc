@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <utility>
 
 #include "pgwire/client_stream.h"
@@ -48,7 +49,12 @@ bool may_start_with_byte_order_mark(sql::Type type) {
 }  // namespace
 
 CopyReader::CopyReader(CopyOptions options, std::span<const sql::ResultColumn> columns)
-    : options_(std::move(options)), columns_(columns) {}
+    : options_(std::move(options)),
+      columns_(columns),
+      line_specials_(options_.format == CopyFormat::csv
+                         ? std::string{'\n', '\r', options_.quote, options_.escape}
+                         : "\n\r\\"),
+      field_specials_(line_specials_ + options_.delimiter) {}
 
 void CopyReader::append_input(std::string_view bytes) {
   if (has_end_marker_ && options_.format != CopyFormat::binary) return;
@@ -99,6 +105,8 @@ std::optional<std::string_view> CopyReader::read_line() {
     return line;
   };
   for (; scan_offset_ < input_.size(); ++scan_offset_) {
+    scan_offset_ += std::strcspn(&input_[scan_offset_], line_specials_.c_str());
+    if (scan_offset_ == input_.size()) break;
     const char character = input_[scan_offset_];
     const bool is_escape =
         is_csv ? is_in_quotes_ && character == options_.escape && character != options_.quote
@@ -130,14 +138,26 @@ void CopyReader::parse_line(std::string_view line, sql::Row& values,
       }
       line.remove_prefix(1);
     }
-    field_.clear();
-    const bool has_value =
-        options_.format == CopyFormat::csv ? read_csv_field(line) : read_text_field(line);
-    values.push_back(has_value ? sql::parse_text(field_, columns_[column_index_].type, environment)
-                               : sql::Value());
+    const std::optional<std::string_view> field = read_field(line);
+    values.push_back(field ? sql::parse_text(*field, columns_[column_index_].type, environment)
+                           : sql::Value());
   }
   if (!line.empty()) throw_bad_format("extra data after last expected column");
   if (columns_.empty()) values.emplace_back();  // See prepare_copy_from().
+}
+
+// The line is followed by its end or by the NUL of `input_`, so the search stops there.
+std::optional<std::string_view> CopyReader::read_field(std::string_view& line) {
+  const std::size_t plain_size = std::strcspn(line.data(), field_specials_.c_str());
+  if (plain_size >= line.size() || line[plain_size] == options_.delimiter) {
+    const std::string_view field = line.substr(0, plain_size);
+    line.remove_prefix(field.size());
+    return field != options_.null_text ? std::optional(field) : std::nullopt;
+  }
+  field_.clear();
+  const bool has_value =
+      options_.format == CopyFormat::csv ? read_csv_field(line) : read_text_field(line);
+  return has_value ? std::optional<std::string_view>(field_) : std::nullopt;
 }
 
 bool CopyReader::read_text_field(std::string_view& line) {

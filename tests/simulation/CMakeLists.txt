@@ -73,6 +73,11 @@ add_test(NAME simulation_with_online_changes
                  --require "partitioned writes=60")
 add_test(NAME simulation_with_mirrors_and_online_changes
          COMMAND simulate --online-changes --mirrors --seeds 1:20 --require "online changes succeeded=40")
+add_test(NAME simulation_with_load_clients
+         COMMAND simulate --load-clients --seeds 1:30 --require "loads succeeded=120" --require "loads rolled back=60"
+                 --require "loads after a truncation=10" --require "procedures with commits=200" --require "holds renewed=500")
+add_test(NAME simulation_with_mirrors_and_load_clients
+         COMMAND simulate --load-clients --mirrors --seeds 1:12 --require "loads succeeded=30")
 add_test(NAME simulation_with_integrity_clients
          COMMAND simulate --integrity-clients --seeds 1:50 --require "constrained writes committed=400"
                  --require "constraint violations=200" --require "wagons moved=130" --require "integrity audits=180"

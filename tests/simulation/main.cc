@@ -143,6 +143,8 @@ int main(int argument_count, char** arguments) {
                        "Add migrations, and clients that check their reads of the catalog");
   application.add_flag("--job-clients", options.has_job_clients,
                        "Add the job runner, and clients that check jobs");
+  application.add_flag("--load-clients", options.has_load_clients,
+                       "Add staged loads, procedures that commit, and row expiry");
   application.add_flag("--online-changes", options.has_online_changes,
                        "Add online schema changes, and clients that write to their table");
   application.add_flag("--site-changes", options.has_site_changes,

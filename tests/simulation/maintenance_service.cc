@@ -61,6 +61,7 @@ void MaintenanceService::poll_replica() {
                                        return true;
                                      });
   maintenance_->observe_jobs(rows);
+  if (expiry_detector_.has_expiring_table(process_.get_row_store())) maintenance_->expire_rows();
 }
 
 }  // namespace interlock::simulation

@@ -34,6 +34,7 @@ class MaintenanceService final : private txn::GatewayEnvironment {
   Process& process_;
   const std::unique_ptr<txn::Gateway> gateway_;
   std::optional<sql::SchemaMaintenance> maintenance_;
+  sql::ExpiryDetector expiry_detector_;
   Term term_{};  // Of `maintenance_`.
   TimePoint next_poll_time_;
 };

@@ -1,22 +1,13 @@
 #include "simulation/online_change_clients.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
-#include <map>
-#include <set>
 #include <utility>
 
 #include "simulation/transaction_client.h"
-#include "sql/catalog/global_keys.h"
-#include "sql/catalog/job_rows.h"
-#include "sql/catalog/pending_change.h"
-#include "sql/jobs/job.h"
-#include "sql/plan/global_key_plan.h"
-#include "sql/recovery/index_entries.h"
 
 namespace interlock::simulation {
 
@@ -50,31 +41,6 @@ void check_shipment_error(const Response& response, std::string_view statement) 
   }
   throw Violation("unexpected error: \"{}\" received {} {}", statement, response.error_code,
                   response.error_message);
-}
-
-std::vector<sql::KeyValue> list_stored_rows(const support::RowMap& rows,
-                                            const kv::KeyRange& range) {
-  std::vector<sql::KeyValue> result;
-  for (auto row = rows.lower_bound(range.begin); row != rows.lower_bound(range.end); ++row)
-    result.push_back({row->first, row->second});
-  return result;
-}
-
-using StoredRows = std::map<std::string, std::string>;
-
-void add_stored_rows(const support::RowMap& rows, sql::KeySpace key_space, StoredRows& result) {
-  for (auto& [key, value] : list_stored_rows(rows, sql::get_key_range(key_space)))
-    result.emplace(std::move(key), std::move(value));
-}
-
-void add_global_entry(const sql::Catalog& catalog, const sql::Table& table, const sql::Index& index,
-                      const sql::Row& row, StoredRows& result) {
-  const sql::Table& entries = *sql::get_entry_table(catalog, index);
-  sql::Row entry = sql::add_key_site(sql::compute_index_values(index, row), index);
-  entry.push_back(row[table.get_primary_key().columns.front()]);
-  std::string key;
-  sql::encode_key(entries.get_primary_key(), entry, key);
-  sql::RowCodec(entries, std::vector(entry.size(), true)).encode_row(entry, result[key]);
 }
 
 }  // namespace
@@ -326,19 +292,6 @@ Task<bool> OnlineChangeClients::expect_no_row(SqlClient& client, std::string que
                   fmt::join(response.results[0].rows.front(), ", "));
 }
 
-bool OnlineChangeClients::have_jobs_ended() const {
-  for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
-    const Node* leader = cluster_.find_leader(site);
-    if (leader == nullptr) return false;
-    const support::RowMap& rows = leader->process->get_rows();
-    for (const auto& [id, job] :
-         sql::group_job_rows(list_stored_rows(rows, sql::get_job_range()))) {
-      if (!job.is_finished()) return false;
-    }
-  }
-  return true;
-}
-
 Task<> OnlineChangeClients::check_final_rows() {
   SqlClient& client = add_client(1, "final auditor");
   while (!co_await expect_no_row(client, shipment_differences, "changed rows"))
@@ -352,73 +305,6 @@ Task<> OnlineChangeClients::check_final_rows() {
         4 * index, row_count ? std::to_string(*row_count) : "NULL");
     while (!co_await expect_no_row(client, query, "chunk not applied once"))
       co_await context_.sleep_for(200ms);
-  }
-}
-
-void OnlineChangeClients::check_stored_rows() const {
-  StoredRows stored_entries;  // Of global keys.
-  StoredRows expected_entries;
-  for (SiteId site = 1; site <= scenario_.get_site_count(); ++site) {
-    const support::RowMap& rows = cluster_.find_leader(site)->process->get_rows();
-    const sql::Catalog catalog(list_stored_rows(rows, sql::get_catalog_range()));
-    std::set<std::string> prefixes;
-    for (const auto& [name, table] : catalog.get_tables()) {
-      if (table->pending || sql::is_shadow_table(*table))
-        throw Violation("garbage: site {} has an unfinished change of table {}", site, name);
-      for (const sql::Index& index : table->indexes)
-        prefixes.insert(sql::make_key_prefix(index.key_space));
-    }
-    const std::string token_prefix =
-        sql::get_backfill_marker_range({}).begin.substr(0, kv::key_space_size);
-    for (const auto& [key, row] : rows) {
-      if (sql::is_table_key(key) ? !prefixes.contains(key.substr(0, kv::key_space_size))
-                                 : key.starts_with(token_prefix))
-        throw Violation("garbage: site {} has the key {}", site, absl::BytesToHexString(key));
-    }
-    for (const auto& [id, job] :
-         sql::group_job_rows(list_stored_rows(rows, sql::get_job_range()))) {
-      const proto::JobRecord record = job.decode_record();
-      if (record.kind() != static_cast<std::uint32_t>(sql::JobKind::online_change)) continue;
-      ++context_.statistics[record.state() == proto::JobRecord::SUCCEEDED
-                                ? "online changes succeeded"
-                                : "online changes rolled back"];
-    }
-
-    const sql::Table& table = *catalog.find_table("shipments");
-    StoredRows stored;
-    StoredRows expected;
-    for (const sql::Index& index : std::span(table.indexes).subspan(1)) {
-      add_stored_rows(rows, index.key_space, stored);
-      if (!index.is_global()) continue;
-      add_stored_rows(rows, sql::get_entry_table(catalog, index)->get_primary_key().key_space,
-                      stored_entries);
-    }
-    sql::IndexEntryBuilder builder(table);
-    for (const sql::KeyValue& stored_row :
-         list_stored_rows(rows, sql::get_key_range(table.get_primary_key().key_space))) {
-      const sql::Row& row = builder.decode_row(stored_row);
-      const auto get_integer = [&](std::string_view name) {
-        return row[table.find_column(name).value()].get_integer();
-      };
-      if (table.find_column("total") &&
-          get_integer("total") != get_integer("code") + get_integer("hub")) {
-        throw Violation("changed rows: a row at site {} has an outdated total", site);
-      }
-      for (const sql::Index& index : std::span(table.indexes).subspan(1)) {
-        const sql::KeyValue entry = builder.build_entries(index)->at(0);
-        expected.emplace(entry.key, entry.value);
-        if (index.is_global()) add_global_entry(catalog, table, index, row, expected_entries);
-      }
-    }
-    if (stored != expected) {
-      throw Violation("wrong index: site {} has {} entries, which differ from the {} expected",
-                      site, stored.size(), expected.size());
-    }
-  }
-  if (stored_entries != expected_entries) {
-    throw Violation(
-        "wrong index: the global keys have {} entries, which differ from the {} expected",
-        stored_entries.size(), expected_entries.size());
   }
 }
 

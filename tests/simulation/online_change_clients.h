@@ -19,11 +19,8 @@ class OnlineChangeClients {
   std::vector<std::string> get_setup_statements() const;
   std::vector<Task<>> create_tasks(TimePoint end_time);
 
-  // Call these in order, after all faults.
-  bool have_jobs_ended() const;
+  // Call it after all faults and jobs.
   Task<> check_final_rows();
-  // Requires that the replicas have converged.
-  void check_stored_rows() const;
 
  private:
   struct Constraint;

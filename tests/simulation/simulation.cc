@@ -16,6 +16,7 @@
 #include "simulation/integrity_clients.h"
 #include "simulation/job_clients.h"
 #include "simulation/limit_client.h"
+#include "simulation/load_clients.h"
 #include "simulation/mirror_checker.h"
 #include "simulation/node_operator.h"
 #include "simulation/online_change_clients.h"
@@ -26,6 +27,7 @@
 #include "simulation/sequence_clients.h"
 #include "simulation/site_clients.h"
 #include "simulation/statement_clients.h"
+#include "simulation/stored_tables.h"
 #include "simulation/transaction_client.h"
 
 namespace interlock::simulation {
@@ -49,7 +51,7 @@ Scenario draw_scenario(Random& random, const SimulationOptions& options,
     scenario.clients_per_site = 1;
     scenario.mean_think_time = scenario.load_duration / 10;
   }
-  if (options.has_online_changes) {
+  if (options.has_online_changes || options.has_load_clients) {
     scenario.has_job_runner = true;
     scenario.load_duration = std::max<Duration>(scenario.load_duration, 20s);
     scenario.clients_per_site = 1;
@@ -94,6 +96,7 @@ class Simulation {
     if (options.has_catalog_clients) catalog_clients_.emplace(context, scenario_, cluster_);
     if (options.has_job_clients) job_clients_.emplace(context, scenario_, cluster_, counting_jobs_);
     if (options.has_online_changes) online_change_clients_.emplace(context, scenario_, cluster_);
+    if (options.has_load_clients) load_clients_.emplace(context, scenario_, cluster_);
     if (options.has_sequence_clients) sequence_clients_.emplace(context, scenario_, cluster_);
     if (options.has_integrity_clients) integrity_clients_.emplace(context, scenario_, cluster_);
     if (options.has_progress_clients) progress_clients_.emplace(context, scenario_, cluster_);
@@ -158,6 +161,9 @@ class Simulation {
       for (Task<>& task : online_change_clients_->create_tasks(end_time))
         start_task(std::move(task));
     }
+    if (load_clients_) {
+      for (Task<>& task : load_clients_->create_tasks(end_time)) start_task(std::move(task));
+    }
     if (sequence_clients_) {
       for (Task<>& task : sequence_clients_->create_tasks(end_time)) start_task(std::move(task));
     }
@@ -194,7 +200,14 @@ class Simulation {
     wait_until("not upgraded: the latest cluster version is not active", 10s,
                [this] { return cluster_.is_version_active(latest_cluster_version); });
     if (job_clients_) check_jobs();
-    if (online_change_clients_) check_online_changes();
+    if (online_change_clients_) {
+      check_changed_table("shipments", online_change_clients_->check_final_rows(), 30s);
+      count_finished_jobs(context_, cluster_, sql::JobKind::online_change, "online changes");
+    }
+    if (load_clients_) {
+      check_changed_table("cargo", load_clients_->check_final_rows(), 90s);
+      count_finished_jobs(context_, cluster_, sql::JobKind::staged_load, "loads");
+    }
     start_task(wait_for_idle_sites());
     wait_for_tasks("locks left: a site still has locks or transactions", 10s);
     for (TransactionClient& client : clients_) start_task(client.resolve_outcomes());
@@ -244,14 +257,14 @@ class Simulation {
     job_clients_->check_stored_rows();
   }
 
-  void check_online_changes() {
-    wait_until("stuck job: an online change is still unfinished", 120s,
-               [this] { return online_change_clients_->have_jobs_ended(); });
-    start_task(online_change_clients_->check_final_rows());
-    wait_for_tasks("unavailable: the changed table cannot be read", 30s);
+  void check_changed_table(std::string_view table_name, Task<> final_check, Duration timeout) {
+    wait_until("stuck job: a job on a table is still unfinished", 120s,
+               [this] { return have_jobs_ended(cluster_); });
+    start_task(std::move(final_check));
+    wait_for_tasks("unavailable: the changed table cannot be read", timeout);
     context_.loop.run_for(2s);  // Each site learns the decisions of the last steps.
     wait_for_convergence();
-    online_change_clients_->check_stored_rows();
+    check_stored_tables(cluster_, table_name);
   }
 
   // Rethrows the first exception of a task.
@@ -302,6 +315,8 @@ class Simulation {
     }
     if (search_clients_)
       std::ranges::move(search_clients_->get_setup_statements(), std::back_inserter(statements));
+    if (load_clients_)
+      std::ranges::move(load_clients_->get_setup_statements(), std::back_inserter(statements));
     if (statement_clients_)
       std::ranges::move(statement_clients_->get_setup_statements(), std::back_inserter(statements));
     if (sequence_clients_) {
@@ -381,6 +396,7 @@ class Simulation {
   std::optional<CatalogClients> catalog_clients_;
   std::optional<JobClients> job_clients_;
   std::optional<OnlineChangeClients> online_change_clients_;
+  std::optional<LoadClients> load_clients_;
   std::optional<SequenceClients> sequence_clients_;
   std::optional<IntegrityClients> integrity_clients_;
   std::optional<NodeOperator> node_operator_;

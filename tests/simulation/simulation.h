@@ -19,6 +19,7 @@ struct SimulationOptions {
   bool has_catalog_clients = false;    // Likewise for CatalogClients.
   bool has_job_clients = false;        // Likewise for JobClients.
   bool has_online_changes = false;     // Likewise for OnlineChangeClients.
+  bool has_load_clients = false;       // Likewise for LoadClients.
   bool has_sequence_clients = false;   // Likewise for SequenceClients.
   bool has_integrity_clients = false;  // Likewise for IntegrityClients.
   bool has_mirrors = false;            // So does mirroring the tables.

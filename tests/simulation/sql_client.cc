@@ -141,6 +141,15 @@ Task<Response> SqlClient::execute_batch(std::vector<Statement> statements) {
   co_return response;
 }
 
+Task<Response> SqlClient::copy_rows(std::string text, std::string rows) {
+  context_.trace_event("{} > {}", name_, text);
+  std::string bytes =
+      "Q" + prepend_length(text + '\0') + "d" + prepend_length(rows) + "c" + prepend_length("");
+  Response response = co_await exchange_messages(std::move(bytes));
+  context_.trace_event("{} < {}", name_, format_response(response));
+  co_return response;
+}
+
 Task<Response> SqlClient::prepare_statement(std::string text) {
   std::string bytes = "P" + prepend_length("\0"s + text + "\0\0\0"s) + "S" + prepend_length("");
   co_return co_await exchange_messages(std::move(bytes));

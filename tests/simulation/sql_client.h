@@ -62,6 +62,8 @@ class SqlClient {
   Task<Response> execute_batch(std::vector<Statement> statements);
   // Connects if necessary, and runs `text` outside any transaction.
   Task<Response> execute_query(std::string text);
+  // Sends a COPY FROM STDIN in the simple protocol, with all its `rows`.
+  Task<Response> copy_rows(std::string text, std::string rows);
   // Sends a Parse of the unnamed statement alone, as PQprepare() does.
   Task<Response> prepare_statement(std::string text);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <iterator>
 #include <utility>
 
@@ -79,10 +80,18 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
 void ChangeEncoder::apply_table_write(const kv::Write& write) {
   const std::uint64_t id = load_big_endian(sql::get_catalog_key_suffix(write.key));
   if (const auto old = feed_ids_.extract(id)) {
-    for (const std::uint64_t feed_id : old.mapped()) tables_.erase(feed_id);
+    for (const std::uint64_t feed_id : old.mapped()) {
+      // The same transaction may have given the rows of a staging table to their target.
+      const auto has_feed_id = [&](const auto& entry) { return entry.second.front() == feed_id; };
+      if (std::ranges::none_of(feed_ids_, has_feed_id)) tables_.erase(feed_id);
+    }
   }
   if (write.kind != kv::WriteKind::put) return;
   sql::Table table = sql::decode_table(write.value);
+  if (sql::is_staging_table(table)) {
+    table.name = sql::make_shadow_name(id, false);
+    table.indexed_table_name.clear();
+  }
   if (sql::is_shadow_table(table)) return;
   const std::shared_ptr<const sql::PendingChange> pending = table.pending;
   const auto add_table = [&](sql::Table shown) {

@@ -178,6 +178,7 @@ Json describe_table(const sql::Table& table, const sql::Table* previous,
     result["site_column"] = table.columns[table.get_primary_key().columns.front()].name;
   }
   result["mirrored"] = table.is_mirrored;
+  if (table.expiry) result["ttl_expression"] = table.expiry->text;
   return result;
 }
 

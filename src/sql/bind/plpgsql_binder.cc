@@ -226,6 +226,9 @@ class ProcedureBinder {
           return builder_.defer_errors(steps, [&] { builder_.bind_raise(statement, steps); });
         return steps.push_back(
             {StepKind::raise_error, {}, get_current_error("RAISE without parameters")});
+      case StatementKind::transaction_end:
+        return steps.push_back(
+            {statement.word == "commit" ? StepKind::commit : StepKind::rollback});
       case StatementKind::diagnostics:
         return builder_.defer_errors(steps, [&] { bind_diagnostics(statement, steps); });
       default:

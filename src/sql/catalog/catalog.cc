@@ -41,9 +41,13 @@ void CatalogChange::put_table(const Table& table) {
   writes[make_table_version_key(table.id)] = encode_version(table.version);
 }
 
+void CatalogChange::erase_descriptor(std::uint64_t table_id) {
+  writes[make_table_key(table_id)] = std::nullopt;
+  writes[make_table_version_key(table_id)] = std::nullopt;
+}
+
 void CatalogChange::drop_table(const Table& table) {
-  writes[make_table_key(table.id)] = std::nullopt;
-  writes[make_table_version_key(table.id)] = std::nullopt;
+  erase_descriptor(table.id);
   for (const KeySpace key_space : list_key_spaces(table)) drop_key_space(key_space);
   dropped_ranges.push_back(get_sequence_range(table.id));
 }

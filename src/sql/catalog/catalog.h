@@ -36,6 +36,8 @@ struct CatalogChange {
   void put_table(const Table& table);
   // Also drops its rows and indexes.
   void drop_table(const Table& table);
+  // Keeps its rows, whose key spaces another table takes.
+  void erase_descriptor(std::uint64_t table_id);
   // For an index that is dropped, or a key space that TRUNCATE replaces.
   void drop_key_space(KeySpace key_space);
   // Erases the rows of the job that builds the index `key_space`.

@@ -325,6 +325,7 @@ void visit_expressions(Table& table, absl::FunctionRef<void(Expression&, std::st
   for (Trigger& trigger : table.triggers) {
     if (trigger.condition) visitor(trigger.condition->value, trigger.condition->text);
   }
+  if (table.expiry) visitor(table.expiry->value, table.expiry->text);
 }
 
 std::vector<Expression> Index::list_keys(const Table& table) const {
@@ -367,6 +368,14 @@ bool Index::uses_column(std::uint32_t column) const {
   return std::ranges::count(list_used_columns(), column) != 0;
 }
 
+void remove_default(Column& column) {
+  column.identity = Identity::none;
+  column.sequence_id = 0;
+  column.default_value.reset();
+  column.domain_name.clear();
+  if (!column.generated_value) column.default_text.clear();
+}
+
 Column make_hidden_key_column() {
   return {.name = "row_id",
           .type = TypeId::uuid,
@@ -395,6 +404,7 @@ std::string encode_table(const Table& table) {
   encoded.set_original_key_space(static_cast<std::uint64_t>(table.original_key_space));
   if (table.pending) encode_pending_change(*table.pending, *encoded.mutable_pending());
   encoded.set_feed_id(table.feed_id);
+  if (table.expiry) encode_stored_expression(*table.expiry, *encoded.mutable_expiry());
   return serialize_descriptor(encoded);
 }
 
@@ -422,6 +432,7 @@ Table decode_table(std::string_view row) {
   if (encoded.has_pending())
     table.pending = std::make_shared<const PendingChange>(decode_pending_change(encoded.pending()));
   table.feed_id = encoded.feed_id();
+  if (encoded.has_expiry()) table.expiry = decode_stored_expression(encoded.expiry());
   check_column_positions(table);
   return table;
 }

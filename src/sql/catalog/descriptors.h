@@ -151,6 +151,7 @@ struct Trigger {
   static constexpr std::uint32_t on_update = 16;
 
   bool uses_column(std::uint32_t column) const;
+  bool runs_after_insert() const { return (type & (on_insert | before)) == on_insert; }
 
   std::string name;
   std::string function_name;
@@ -206,6 +207,8 @@ struct Table {
       indexed_table_name;  // Set for an entry table or a shadow table, which clients do not see.
   std::shared_ptr<const PendingChange> pending;  // Null unless an online change is in progress.
   std::uint64_t feed_id = 0;  // If not 0, the change feed shows it instead of `id`.
+  // The option ttl_expression: the timestamptz at which a row is deleted. Cluster version 5.
+  std::optional<StoredExpression> expiry;
 };
 
 // Visits each expression that `table` stores, with its SQL.
@@ -213,6 +216,10 @@ void visit_expressions(Table& table, absl::FunctionRef<void(Expression&, std::st
 
 // Returns the columns that `expression` uses, each once.
 std::vector<std::uint32_t> get_used_columns(const Expression& expression);
+
+// Removes what only a gateway needs to supply the values of `column`: its default, identity and
+// domain.
+void remove_default(Column& column);
 
 // Returns the key column of a table without a primary key. Its default generates unique values.
 Column make_hidden_key_column();

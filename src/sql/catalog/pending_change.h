@@ -78,6 +78,8 @@ inline const ShadowTable* find_shadow_table(const Table& table, bool moves_rows)
 // Returns the name of a shadow table, in the catalog and in the change feed.
 std::string make_shadow_name(std::uint64_t shadow_id, bool is_internal);
 bool is_shadow_table(const Table& table);
+// True for the shadow table of a staged load (ddl/staging_table.h), which no other table names.
+inline bool is_staging_table(const Table& table) { return table.is_internal() && table.pending; }
 
 // Includes those of a pending change.
 std::vector<KeySpace> list_key_spaces(const Table& table);

@@ -180,6 +180,10 @@ void TableEditor::finish_type_changes() {
     }
     check.condition = make_condition(std::move(check.condition), "CHECK");
   }
+  if (table.expiry) {
+    rebind_expression(table.expiry->value, table.expiry->text);
+    check_expiry();
+  }
   for (Index& index : table.indexes) {
     bool is_stale = false;
     for (auto& [value, text] : index.expressions) is_stale |= rebind_expression(value, text);

@@ -9,6 +9,14 @@ namespace interlock::sql {
 // In create_commands.cc.
 Task<> create_table(SchemaContext& context);
 Task<> create_table_as(SchemaContext& context);
+// The two halves of create_table_as(). The first returns nullopt if the statement is skipped.
+std::optional<Table> define_table_as(SchemaContext& context);
+struct TableQuery {
+  std::string text;        // An INSERT.
+  std::string table_name;  // That of the new table in `catalog`.
+  std::shared_ptr<const Catalog> catalog;
+};
+TableQuery make_table_query(const SchemaContext& context, Table table);
 Task<> create_index(SchemaContext& context);
 Task<> create_view(SchemaContext& context);
 Task<> create_routine(SchemaContext& context);

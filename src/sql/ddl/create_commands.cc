@@ -14,6 +14,7 @@
 #include "sql/ddl/index_definition.h"
 #include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/sequence_options.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/expression/expression_builder.h"
@@ -38,7 +39,9 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
       context.get_session().add_notice("fillfactor has no effect: rows are not stored in pages");
       continue;
     }
-    if (name == mirrored_option_name || name == replicated_option_name) continue;
+    if (name == mirrored_option_name || name == replicated_option_name ||
+        name == expiry_option_name)
+      continue;
     refuse_if(name != "site_column", fmt::format("the table option \"{}\"", name));
     if (!site_column.empty())
       throw_error(error_code::invalid_parameter_value, "site_column must name one column");
@@ -130,6 +133,8 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   }
   if (!site_column.empty()) editor.set_site_column(site_column);
   for (const auto& [constraint, column] : others) editor.add_constraint(constraint, column);
+  if (const auto* option = find_option({node.options, node.n_options}, expiry_option_name))
+    editor.set_expiry(*option);
   return editor.take_edit().table;
 }
 
@@ -164,7 +169,7 @@ Task<> create_table(SchemaContext& context) {
   co_await context.apply_change(context.get_session(), std::move(change));
 }
 
-Task<> create_table_as(SchemaContext& context) {
+std::optional<Table> define_table_as(SchemaContext& context) {
   const PgQuery__CreateTableAsStmt& node = *context.get_node().create_table_as_stmt;
   const PgQuery__IntoClause& target = *node.into;
   refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
@@ -172,10 +177,7 @@ Task<> create_table_as(SchemaContext& context) {
   refuse_if(target.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(target.table_space_name) || is_set(target.access_method), "TABLESPACE or USING");
   const std::string name = context.make_relation_name(*target.rel);
-  if (!context.check_new_relation(name, node.if_not_exists != 0)) {
-    context.tag = "CREATE TABLE AS";
-    co_return;
-  }
+  if (!context.check_new_relation(name, node.if_not_exists != 0)) return std::nullopt;
 
   BindContext& bind_context = context.get_bind_context();
   bind_context.shared->traces_types = true;
@@ -188,22 +190,33 @@ Task<> create_table_as(SchemaContext& context) {
   definition.relation = target.rel;
   definition.options = target.options;
   definition.n_options = target.n_options;
-  CatalogChange change;
-  change.put_table(build_table(context, definition, &query));
-  co_await context.apply_change(context.get_session(), std::move(change));
-  if (target.skip_data != 0) co_return;
+  return build_table(context, definition, &query);
+}
 
+TableQuery make_table_query(const SchemaContext& context, Table table) {
+  const Catalog& catalog = context.get_catalog();
   // Under its own name, the new table could hide one that the query reads.
-  Table table = context.get_current_table(name);
-  table.name =
-      context.get_catalog().make_sibling_name(name, fmt::format("pg_create_{:x}", table.id));
+  table.name = catalog.make_sibling_name(table.name, fmt::format("pg_create_{:x}", table.id));
   CatalogChange renaming;
   renaming.put_table(table);
-  Task<StatementResult> insert = context.run_query(
+  return {
       fmt::format("INSERT INTO {} SELECT * FROM ({}\n) query",
-                  context.get_catalog().format_qualified_name(table.name),
-                  get_query_text(context.get_text())),
-      {table.name}, std::make_shared<const Catalog>(context.get_catalog().apply_change(renaming)));
+                  catalog.format_qualified_name(table.name), get_query_text(context.get_text())),
+      table.name, std::make_shared<const Catalog>(catalog.apply_change(renaming))};
+}
+
+Task<> create_table_as(SchemaContext& context) {
+  const std::optional<Table> table = define_table_as(context);
+  if (!table) {
+    context.tag = "CREATE TABLE AS";
+    co_return;
+  }
+  CatalogChange change;
+  change.put_table(*table);
+  co_await context.apply_change(context.get_session(), std::move(change));
+  if (context.get_node().create_table_as_stmt->into->skip_data != 0) co_return;
+  const TableQuery query = make_table_query(context, context.get_current_table(table->name));
+  Task<StatementResult> insert = context.run_query(query.text, {query.table_name}, query.catalog);
   context.row_count = (co_await insert).row_count;
 }
 

@@ -48,6 +48,7 @@ void update_entry_tables(SchemaContext& context, CatalogChange& change) {
   for (const auto& [name, table] : after.get_tables()) {
     if (const ShadowTable* shadow = find_shadow_table(*table, /*moves_rows=*/true))
       used_ids.insert(shadow->table.id);
+    if (is_staging_table(*table)) used_ids.insert(table->id);
   }
   for (const auto& [name, table] : after.get_tables()) {
     if (table->is_internal() && !used_ids.contains(table->id)) continue;

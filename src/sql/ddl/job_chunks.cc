@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/big_endian.h"
@@ -22,6 +23,11 @@ constexpr std::uint64_t max_chunk_byte_count = std::uint64_t{2} << 20;
 constexpr std::size_t max_query_chunk_count = 32;  // In one step, at all sites together.
 constexpr std::size_t max_description_bytes = 200;
 constexpr std::string_view null_literal = "NULL";
+
+std::string format_key_literal(const Column& column, const Value& value) {
+  return value.is_null() ? std::string(null_literal)
+                         : quote_literal(format_text(value, column.type));
+}
 
 // Compares `column` with `literal` in the order of keys, in which NULL follows every value. A row
 // key can hold NULL in a former site column.
@@ -106,10 +112,7 @@ std::string format_chunk_condition(const Table& table, const SiteSpan& chunk) {
     Literals literals;
     key.remove_prefix(kv::key_space_size);
     for (const std::uint32_t column : columns) {
-      const Value value = consume_key_value(key);
-      literals.push_back(value.is_null()
-                             ? std::string(null_literal)
-                             : quote_literal(format_text(value, table.columns[column].type)));
+      literals.push_back(format_key_literal(table.columns[column], consume_key_value(key)));
     }
     return literals;
   };
@@ -140,6 +143,28 @@ std::string format_chunk_condition(const Table& table, const SiteSpan& chunk) {
       terms.push_back(equalities +
                       compare(index, bound == &begin ? get_lower_comparison(index) : "<", *bound));
     }
+  }
+  return fmt::format("({})", fmt::join(terms, " OR "));
+}
+
+std::string format_key_condition(const Table& table, std::span<const Row> keys) {
+  const std::vector<std::uint32_t>& columns = table.get_primary_key().columns;
+  const Column& last_column = table.columns[columns.back()];
+  std::map<std::string, std::vector<std::string>> last_values;  // By the condition on the others.
+  for (const Row& key : keys) {
+    std::string prefix = "true";
+    for (std::size_t index = 0; index + 1 < columns.size(); ++index) {
+      const Column& column = table.columns[columns[index]];
+      prefix +=
+          " AND " + format_key_comparison(column, "=", format_key_literal(column, key[index]));
+    }
+    last_values[prefix].push_back(format_key_literal(last_column, key.back()));
+  }
+  std::vector<std::string> terms;
+  terms.reserve(last_values.size());
+  for (const auto& [prefix, values] : last_values) {
+    terms.push_back(fmt::format("{} AND {} IN ({})", prefix, quote_identifier(last_column.name),
+                                fmt::join(values, ", ")));
   }
   return fmt::format("({})", fmt::join(terms, " OR "));
 }

@@ -37,6 +37,8 @@ Table reveal_hidden_columns(Table table);
 std::string format_column_names(const Table& table, std::span<const std::uint32_t> columns);
 // Returns the SQL condition for the rows of `chunk`. `table` has no hidden columns.
 std::string format_chunk_condition(const Table& table, const SiteSpan& chunk);
+// Likewise, for the rows with `keys`, which are values of its primary key.
+std::string format_key_condition(const Table& table, std::span<const Row> keys);
 
 proto::JobStatement make_job_statement(std::string_view text, const std::string& role,
                                        const SearchPath& search_path, Environment& environment);

@@ -67,6 +67,12 @@ void alter_table_options(TableEditor& editor, const PgQuery__AlterTableCmd& comm
                                  : "");
       continue;
     }
+    if (name == expiry_option_name) {
+      editor.get_table().expiry.reset();
+      if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions)
+        editor.set_expiry(*node->def_elem);
+      continue;
+    }
     refuse_if(name != mirrored_option_name, fmt::format("changing the table option \"{}\"", name));
   }
   if (find_option(options, mirrored_option_name) == nullptr) return;

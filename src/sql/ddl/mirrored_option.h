@@ -12,6 +12,8 @@ namespace interlock::sql {
 inline constexpr std::string_view mirrored_option_name = "mirrored";
 inline constexpr std::string_view replicated_option_name = "replicated";
 
+inline constexpr std::string_view expiry_option_name = "ttl_expression";
+
 // Returns the option's value, if `options` has it.
 std::optional<bool> read_mirrored_option(NodeList options);
 

@@ -23,9 +23,6 @@
 namespace interlock::sql {
 namespace {
 
-// A larger insert locks the range from its least to its greatest key, which for scattered keys
-// would exclude all other chunks and writers.
-constexpr std::uint32_t max_scattered_row_count = 1000;
 constexpr Duration table_lease_poll_interval = 500ms;
 
 [[noreturn]] void fail_online_change(std::string message) {
@@ -129,8 +126,8 @@ class OnlineChangeJob final : public Job {
     if (pass.kind == OnlinePass::Kind::local)
       row_count = limit_chunk_rows(row_count, list_filled_indexes(*table_));
     if (pass.kind == OnlinePass::Kind::global_key || pass.kind == OnlinePass::Kind::moved_rows) {
-      chunk_count *= std::max(row_count / max_scattered_row_count / 2, 1U);
-      row_count = std::min(row_count, max_scattered_row_count);
+      chunk_count *= std::max(row_count / max_point_insert_count / 2, 1U);
+      row_count = std::min(row_count, max_point_insert_count);
     }
     std::vector<std::pair<SiteSpan, Task<SpanList>>> work;  // A span without a task waits.
     for (const auto& [site, spans] : spans_by_site) {
@@ -282,6 +279,12 @@ JobType make_online_change_type(LeaderJobContext& context, const SystemObjects& 
           .list_required_jobs = [&context] { return list_missing_online_changes(context); }};
 }
 
+Task<> roll_back_pending_change(LeaderJobContext& context, const SystemObjects& system_objects,
+                                JobSteps& steps) {
+  OnlineChangeJob job(context, system_objects);
+  co_await job.roll_back(steps);
+}
+
 std::shared_ptr<const Table> find_changing_table(const Catalog& catalog, JobId id) {
   for (const auto& [name, table] : catalog.get_tables()) {
     if (table->pending && table->pending->job_id == id) return table;
@@ -298,7 +301,8 @@ Task<std::optional<JobDefinition>> find_missing_online_change(JobContext& contex
       .id = table.pending->job_id,
       .kind = JobKind::online_change,
       .site = *site,
-      .description = fmt::format(R"(undo a lost change of table "{}")", table.name)};
+      .description = fmt::format(R"(undo a lost change of table "{}")",
+                                 table.is_internal() ? table.indexed_table_name : table.name)};
 }
 
 }  // namespace interlock::sql

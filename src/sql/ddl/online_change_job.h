@@ -19,4 +19,8 @@ std::shared_ptr<const Table> find_changing_table(const Catalog& catalog, JobId i
 Task<std::optional<JobDefinition>> find_missing_online_change(JobContext& context,
                                                               const Table& table);
 
+// Job::roll_back() for any job that a pending change names.
+Task<> roll_back_pending_change(LeaderJobContext& context, const SystemObjects& system_objects,
+                                JobSteps& steps);
+
 }  // namespace interlock::sql

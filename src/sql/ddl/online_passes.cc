@@ -82,13 +82,14 @@ PassRunner::PassRunner(LeaderJobContext& context, const Catalog& catalog,
 
 Task<std::vector<KeySpan>> PassRunner::run_chunk(SiteSpan chunk) {
   if (pass_.kind == OnlinePass::Kind::local) co_return co_await run_local_chunk(std::move(chunk));
-  const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction();
+  const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment_);
   std::string condition = format_chunk_condition(*table_, chunk);
-  Task<> work = pass_.kind == OnlinePass::Kind::moved_rows
-                    ? copy_rows(*transaction, std::move(condition))
-                : pass_.kind == OnlinePass::Kind::global_key
-                    ? add_entries(*transaction, std::move(condition))
-                    : check_parents(*transaction, std::move(condition));
+  Task<> work =
+      pass_.kind == OnlinePass::Kind::moved_rows ? copy_rows(*transaction, std::move(condition))
+      : pass_.kind == OnlinePass::Kind::global_key
+          ? add_entries(*transaction, std::move(condition))
+          : check_chunk_parents(*transaction, catalog_, *table_,
+                                table_->foreign_keys[pass_.position], std::move(condition));
   co_await work;
   co_await transaction->commit_writes();
   co_return std::vector<KeySpan>();
@@ -143,13 +144,14 @@ Task<> PassRunner::add_entries(JobTransaction& transaction, std::string conditio
   throw std::move(error);
 }
 
-Task<> PassRunner::check_parents(JobTransaction& transaction, std::string condition) {
-  const ForeignKey& key = table_->foreign_keys[pass_.position];
+Task<> check_chunk_parents(JobTransaction& transaction, std::shared_ptr<const Catalog> catalog,
+                           const Table& child, const ForeignKey& key, std::string condition) {
   Task<StatementResult> search =
-      transaction.run_query(format_orphan_search(*catalog_, *table_, key, condition), catalog_);
+      transaction.run_query(format_orphan_search(*catalog, child, key, condition), catalog);
   const StatementResult result = co_await search;
-  if (result.row_count != 0)
-    throw make_orphan_error(*catalog_, *table_, key, get_first_row(result), environment_.time_zone);
+  if (result.row_count == 0) co_return;
+  throw make_orphan_error(*catalog, child, key, get_first_row(result),
+                          transaction.get_environment().time_zone);
 }
 
 }  // namespace interlock::sql

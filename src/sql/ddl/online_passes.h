@@ -39,7 +39,6 @@ class PassRunner {
   Task<std::vector<KeySpan>> run_local_chunk(SiteSpan chunk);
   Task<> copy_rows(JobTransaction& transaction, std::string condition);
   Task<> add_entries(JobTransaction& transaction, std::string condition);
-  Task<> check_parents(JobTransaction& transaction, std::string condition);
 
   LeaderJobContext& context_;
   const OnlinePass pass_;
@@ -49,5 +48,9 @@ class PassRunner {
   std::shared_ptr<const Catalog> catalog_;
   std::shared_ptr<const Table> table_;
 };
+
+// Throws 23503 if a row of `child` that satisfies `condition` has no parent.
+Task<> check_chunk_parents(JobTransaction& transaction, std::shared_ptr<const Catalog> catalog,
+                           const Table& child, const ForeignKey& key, std::string condition);
 
 }  // namespace interlock::sql

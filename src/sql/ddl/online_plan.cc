@@ -10,6 +10,7 @@
 #include "sql/catalog/global_keys.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/global_keys.h"
+#include "sql/ddl/staging_table.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
@@ -38,11 +39,6 @@ PendingCheck make_pending_check(const RowValidation& validation, Expression viol
           validation.error.message};
 }
 
-void erase_descriptor(std::uint64_t table_id, CatalogChange& change) {
-  change.writes[make_table_key(table_id)] = std::nullopt;
-  change.writes[make_table_version_key(table_id)] = std::nullopt;
-}
-
 // Makes `change` replace `stored` with `table`, and drop the key spaces that only `stored` has.
 void replace_table(const Table& stored, const Table& table, CatalogChange& change) {
   change.put_table(table);
@@ -51,7 +47,7 @@ void replace_table(const Table& stored, const Table& table, CatalogChange& chang
     if (std::ranges::count(kept, key_space) == 0) change.drop_key_space(key_space);
   }
   if (const ShadowTable* shadow = find_shadow_table(stored, /*moves_rows=*/true))
-    erase_descriptor(shadow->table.id, change);
+    change.erase_descriptor(shadow->table.id);
 }
 
 class OnlinePlanner {
@@ -182,11 +178,7 @@ class OnlinePlanner {
     for (std::uint32_t position = 0; position < target_.columns.size(); ++position) {
       Column& column = shadow.table.columns[position];
       if (!has_new_value(position)) column.generated_value.reset();
-      column.identity = Identity::none;
-      column.sequence_id = 0;
-      column.default_value.reset();
-      column.domain_name.clear();
-      if (!column.generated_value) column.default_text.clear();
+      remove_default(column);
     }
     return shadow;
   }
@@ -373,25 +365,31 @@ CatalogChange make_switch_change(SchemaContext& context, const OnlinePlan& plan)
         get_entry_table(catalog, Index{.key_space = old_key_space});
     if (stored == nullptr) continue;  // The job has not started.
     Table entries = *stored;
-    erase_descriptor(entries.id, change);
+    change.erase_descriptor(entries.id);
     entries.id = get_entry_table_id(Index{.key_space = key_space});
     change.put_table(entries);
   }
-  if (!plan.pending_table.pending->shadow) return change;
-  // The change feed defines the children again, with the new id of their parent.
-  for (const auto& [name, stored] : catalog.get_tables()) {
-    if (stored->id == table.id ||
-        std::ranges::count(stored->foreign_keys, table.id, &ForeignKey::parent_id) == 0)
+  if (plan.pending_table.pending->shadow) redefine_children(context, table.id, change);
+  return change;
+}
+
+void redefine_children(SchemaContext& context, std::uint64_t parent_id, CatalogChange& change) {
+  for (const auto& [name, stored] : context.get_catalog().get_tables()) {
+    if (stored->id == parent_id ||
+        std::ranges::count(stored->foreign_keys, parent_id, &ForeignKey::parent_id) == 0)
       continue;
     Table child = *stored;
     child.version = context.draw_id();
     change.put_table(child);
   }
-  return change;
 }
 
 CatalogChange make_rollback_change(SchemaContext& context, const Table& table) {
   CatalogChange change;
+  if (is_staging_table(table)) {
+    drop_staging_table(context, table, change);
+    return change;
+  }
   Table original = remove_pending_change(table);
   original.version = context.draw_id();
   replace_table(table, original, change);

@@ -34,4 +34,7 @@ CatalogChange make_switch_change(SchemaContext& context, const OnlinePlan& plan)
 // Returns the whole change that ends the pending change of `table`, except for its version.
 CatalogChange make_rollback_change(SchemaContext& context, const Table& table);
 
+// Makes the change feed define the table's children again, with its new Table::feed_id.
+void redefine_children(SchemaContext& context, std::uint64_t parent_id, CatalogChange& change);
+
 }  // namespace interlock::sql

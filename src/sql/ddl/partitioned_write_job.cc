@@ -104,18 +104,13 @@ class PartitionedWriteJob final : public Job {
 
   std::shared_ptr<const Statement> prepare_chunk(const SiteSpan& chunk) const {
     const Table table = reveal_hidden_columns(*table_);
-    BindBudget budget;
-    BindContext bind_context{*catalog_, system_objects_, budget};
-    const Scope scope = make_scope(make_table_range(table, "chunk"));
-    const ParsedStatement condition = parse_stored_text(format_chunk_condition(table, chunk));
     const PrepareEnvironment environment{
         .catalog = catalog_,
         .system_objects = &system_objects_,
         .role = job_.statement().role(),
         .is_nested = true,
-        .target_range = TargetRange{
-            table.id,
-            ExpressionBinder(bind_context, scope, {"WHERE"}).bind_condition(*condition.node)}};
+        .target_range = bind_target_range(*catalog_, system_objects_, table,
+                                          format_chunk_condition(table, chunk))};
     std::vector<Type> types;
     for (const proto::Type& type : job_.parameter_types()) types.push_back(decode_type(type));
     ParsedStatement parsed = parse_query(job_.statement().text()).front();
@@ -128,7 +123,6 @@ class PartitionedWriteJob final : public Job {
   Task<std::uint64_t> write_chunk(JobId job_id, PlannedChunk chunk) {
     Environment environment = make_job_environment(context_, job_.statement());
     const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment);
-    transaction->set_transaction_catalog(catalog_);
     const std::string key = make_token_key(job_id, chunk);
     Task<proto::OperationResult> read =
         transaction->run_operation(context_.get_home_site(), make_get_operation(key));
@@ -139,24 +133,13 @@ class PartitionedWriteJob final : public Job {
     std::string_view encoded = job_.parameters();
     consume_row(encoded, parameters);
     const std::shared_ptr<const Statement> statement = prepare_chunk(decode_span(chunk.span()));
-    Task<StatementResult> execution = statement->execute(*transaction, std::move(parameters));
-    const StatementResult result = co_await execution;
-    const std::shared_ptr<const Statement> checks =
-        transaction->get_deferred_checks().prepare_checks(*catalog_, /*is_commit=*/true);
-    if (checks) {
-      execution = checks->execute(*transaction, {});
-      co_await execution;
-    }
-    // The plan may depend on any definition or privilege.
-    SiteOperations operations;
-    operations.push_back(
-        {context_.get_home_site(), make_check_operation(make_catalog_version_key(),
-                                                        encode_version(catalog_->get_version()))});
-    operations.push_back({context_.get_home_site(),
-                          make_put_operation({{key, encode_version(result.row_count + 1)}})});
-    co_await transaction->run_operations(std::move(operations), Continuation::more_rounds);
+    const std::uint64_t row_count =
+        co_await run_chunk_statement(*transaction, catalog_, statement, std::move(parameters));
+    Task<proto::OperationResult> write = transaction->run_operation(
+        context_.get_home_site(), make_put_operation({{key, encode_version(row_count + 1)}}));
+    co_await write;
     co_await transaction->commit_writes();
-    co_return result.row_count;
+    co_return row_count;
   }
 
   // Runs the planned chunks, and meanwhile plans those of the next step.
@@ -253,6 +236,36 @@ std::shared_ptr<const Statement> prepare_chunk_statement(const ParsedStatement& 
         .check_privilege(required);
   }
   return statement;
+}
+
+TargetRange bind_target_range(const Catalog& catalog, const SystemObjects& system_objects,
+                              const Table& table, std::string_view condition) {
+  BindBudget budget;
+  BindContext bind_context{catalog, system_objects, budget};
+  const Scope scope = make_scope(make_table_range(table, catalog.split_name(table.name).name));
+  const ParsedStatement parsed = parse_stored_text(condition);
+  return {table.id, ExpressionBinder(bind_context, scope, {"WHERE"}).bind_condition(*parsed.node)};
+}
+
+Task<std::uint64_t> run_chunk_statement(JobTransaction& transaction,
+                                        std::shared_ptr<const Catalog> catalog,
+                                        std::shared_ptr<const Statement> statement,
+                                        Row parameters) {
+  transaction.set_transaction_catalog(catalog);
+  Task<StatementResult> execution = statement->execute(transaction, std::move(parameters));
+  const StatementResult result = co_await execution;
+  const std::shared_ptr<const Statement> checks =
+      transaction.get_deferred_checks().prepare_checks(*catalog, /*is_commit=*/true);
+  if (checks) {
+    execution = checks->execute(transaction, {});
+    co_await execution;
+  }
+  // The plan may depend on any definition or privilege.
+  Task<proto::OperationResult> check = transaction.run_operation(
+      transaction.get_home_site(),
+      make_check_operation(make_catalog_version_key(), encode_version(catalog->get_version())));
+  co_await check;
+  co_return result.row_count;
 }
 
 JobType make_partitioned_write_type(LeaderJobContext& context,

@@ -19,6 +19,15 @@ std::shared_ptr<const Statement> prepare_chunk_statement(const ParsedStatement& 
                                                          const PrepareEnvironment& environment,
                                                          std::span<const Type> parameter_types);
 
+// `condition` is SQL over `table`, which has no hidden columns. Throws Error.
+TargetRange bind_target_range(const Catalog& catalog, const SystemObjects& system_objects,
+                              const Table& table, std::string_view condition);
+// Runs `statement` and its deferred checks, and returns its row count. Fails with stale_catalog
+// unless `catalog` is current. Throws Error.
+Task<std::uint64_t> run_chunk_statement(JobTransaction& transaction,
+                                        std::shared_ptr<const Catalog> catalog,
+                                        std::shared_ptr<const Statement> statement, Row parameters);
+
 // The arguments must outlive the result.
 JobType make_partitioned_write_type(LeaderJobContext& context, const SystemObjects& system_objects);
 

@@ -168,12 +168,16 @@ Task<StatementResult> SchemaContext::run_query(std::string text,
   const std::shared_ptr<const Statement> statement = prepare_text(text, environment);
   if (const std::size_t count = statement->get_description().parameter_types.size(); count != 0)
     throw_error(error_code::undefined_parameter, "there is no parameter ${}", count);
-  if (const std::shared_ptr<PlanPrivileges>& privileges = statement->get_description().privileges)
-    check_privileges(*environment.catalog, role_, *privileges, exempt_tables);
+  check_plan_privileges(statement->get_description(), *environment.catalog, exempt_tables);
   has_side_effects |= statement->get_description().effect != StatementEffect::read ||
                       statement->get_description().pauses_before_rows;
   Task<StatementResult> execution = statement->execute(session_, {});
   co_return co_await execution;
+}
+
+void SchemaContext::check_plan_privileges(const StatementDescription& plan, const Catalog& catalog,
+                                          const std::vector<std::string>& exempt_tables) const {
+  if (plan.privileges) check_privileges(catalog, role_, *plan.privileges, exempt_tables);
 }
 
 Task<> SchemaContext::run_access_statement(ParsedStatement parsed) {
@@ -193,7 +197,7 @@ PrepareEnvironment SchemaContext::make_environment() const {
 }
 
 void SchemaContext::complete_change(CatalogChange& change) {
-  check_change_permitted(*this, change);
+  if (!is_load) check_change_permitted(*this, change);
   update_sequences(*this, change);
   update_foreign_keys(*this, change);
   update_entry_tables(*this, change);

@@ -77,6 +77,9 @@ class SchemaContext {
   // on `exempt_tables` (stored names), to which the statement's own checks have given it access.
   Task<StatementResult> run_query(std::string text, std::vector<std::string> exempt_tables = {},
                                   std::shared_ptr<const Catalog> catalog = nullptr);
+  // The check of run_query(), for a plan that was prepared against `catalog`.
+  void check_plan_privileges(const StatementDescription& plan, const Catalog& catalog,
+                             const std::vector<std::string>& exempt_tables) const;
   Task<> run_access_statement(ParsedStatement parsed);
   PrepareEnvironment make_environment() const;
   // Adds to `change` what it implies for other objects, and checks that it is permitted.
@@ -90,6 +93,7 @@ class SchemaContext {
 
   // It has run a query, or sent a warning, that planning it again would repeat.
   bool has_side_effects = false;
+  bool is_load = false;         // It only publishes rows, so its role need not own the table.
   std::uint64_t row_count = 0;  // For the command tag.
   std::string_view tag;         // See StatementResult::tag.
   // The foreign keys whose values the statement converts. A deferred check has the old values, so

@@ -17,10 +17,25 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/parse/deparser.h"
+#include "sql/parse/lexer.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::sql {
 namespace {
+
+// Balanced parentheses keep `text` from ending the expression.
+ParsedStatement parse_client_expression(std::string_view text) {
+  Lexer lexer(text);
+  int depth = 0;
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end && depth >= 0;
+       token = lexer.read_token()) {
+    depth += token.text == "(" ? 1 : token.text == ")" ? -1 : 0;
+  }
+  if (depth != 0) throw_error(error_code::syntax_error, "unbalanced parentheses in \"{}\"", text);
+  ParsedStatement parsed = parse_query(fmt::format("SELECT ({}\n)", text)).front();
+  parsed.node = parsed.node->select_stmt->target_list[0]->res_target->val;
+  return parsed;
+}
 
 constexpr std::size_t max_column_count = 1600;
 constexpr std::size_t max_index_column_count = 32;
@@ -167,6 +182,36 @@ StoredExpression TableEditor::bind_immutable(const Node& node, std::string_view 
                 construct);
   }
   return {std::move(value), deparse_expression(node)};
+}
+
+void TableEditor::set_expiry(const PgQuery__DefElem& option) {
+  refuse_if(context_.get_session().get_cluster_version() < ClusterVersion::v5,
+            "ttl_expression before every node is upgraded");
+  if (option.arg == nullptr || option.arg->node_case != PG_QUERY__NODE__NODE_STRING)
+    throw Error(error_code::invalid_parameter_value, "ttl_expression must be a string");
+  try {
+    const ParsedStatement parsed = parse_client_expression(option.arg->string->sval);
+    edit_.table.expiry = {bind_row_expression(edit_.table, *parsed.node, "ttl_expression"),
+                          deparse_expression(*parsed.node)};
+  } catch (Error& error) {
+    error.position = 0;  // It is relative to the string.
+    throw;
+  }
+  check_expiry();
+}
+
+void TableEditor::check_expiry() const {
+  const Expression& value = edit_.table.expiry->value;
+  const TypeId type = value.type.id;
+  if (type != TypeId::timestamptz && type != TypeId::timestamp && type != TypeId::date) {
+    throw_error(error_code::datatype_mismatch,
+                "ttl_expression has type {}, but must be a timestamp or a date",
+                format_type(value.type));
+  }
+  if (is_volatile(value) || get_used_columns(value).empty()) {
+    throw Error(error_code::invalid_parameter_value,
+                "ttl_expression must use a column, and no volatile function");
+  }
 }
 
 std::uint32_t TableEditor::add_column(const PgQuery__ColumnDef& definition) {
@@ -556,6 +601,10 @@ void TableEditor::drop_column(std::uint32_t position) {
     if (is_dependent) report_cascade(context_, "trigger " + trigger.name, description);
     return is_dependent;
   });
+  if (table.expiry && std::ranges::count(get_used_columns(table.expiry->value), position) != 0) {
+    report_cascade(context_, "ttl_expression", description);
+    table.expiry.reset();
+  }
   refuse_if(table.fixed_site == 0 && position == table.get_primary_key().columns.front(),
             "dropping the site column");
   const auto has_column = [&](const Index& index) {

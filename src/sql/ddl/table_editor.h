@@ -73,6 +73,8 @@ class TableEditor {
   void finish_type_changes();
   // An empty `name` puts all rows at the statement's home site.
   void set_site_column(std::string_view name);
+  // Applies the option ttl_expression.
+  void set_expiry(const PgQuery__DefElem& option);
   void request_rewrite() { edit_.needs_rewrite = true; }
   // Binds an expression whose value depends only on the table's columns.
   StoredExpression bind_immutable(const Node& node, std::string_view construct);
@@ -97,6 +99,7 @@ class TableEditor {
   // Returns a default or a generation expression as it was before its conversion to the column's
   // type.
   Expression find_unconverted_value(const Expression& stored, const std::string& text);
+  void check_expiry() const;
   void check_key_types(const Index& index) const;
   void place_unique_key(Index& index);
   void check_new_constraint(std::string_view name) const;

@@ -266,6 +266,8 @@ void drop_enum_expressions(SchemaContext& context, TableEditor& editor, const Us
   std::erase_if(table.checks, [&](const CheckConstraint& check) {
     return report_if_used(check.condition, "constraint", check.name);
   });
+  if (table.expiry && report_if_used(table.expiry->value, "option", "ttl_expression"))
+    table.expiry.reset();
   std::erase_if(table.triggers, [&](const Trigger& trigger) {
     return trigger.condition && report_if_used(trigger.condition->value, "trigger", trigger.name);
   });

@@ -24,6 +24,7 @@ class CompiledFragment {
   proto::OperationResult run(const kv::OperationView& operation, kv::TransactionView& view,
                              kv::QueryResources& resources, SiteId storing_site,
                              const Clock* clock) const;
+  const std::optional<DecodedProgram>& get_write() const { return write_; }
 
  private:
   proto::OperationResult run_plan(const kv::OperationView& operation, kv::TransactionView& view,

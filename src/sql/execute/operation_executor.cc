@@ -25,6 +25,7 @@
 #include "sql/execute/program_run.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/execute/sequence_counters.h"
+#include "sql/execute/table_watch.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -115,6 +116,8 @@ class Executor final : public kv::OperationExecutor {
     }
     if (!operation.program.starts_with(static_cast<char>(Opcode::run_program)) &&
         !operation.program.starts_with(static_cast<char>(Opcode::run_fragment))) {
+      if (operation.program.starts_with(static_cast<char>(Opcode::watch_table)))
+        return table_watches_.run_operation(operation.arguments, view);
       return run_raw_operation(operation, view);
     }
     view.charge_work(base_work + decoding_work_per_byte *
@@ -124,8 +127,12 @@ class Executor final : public kv::OperationExecutor {
     const kv::QueryMeter::Scope scope(&meter);
     const Clock* clock = operation.samples_clock && clock_ ? &clock_ : nullptr;
     const auto* program = std::get_if<DecodedProgram>(cached.get());
-    if (program == nullptr)
-      return std::get<CompiledFragment>(*cached).run(operation, view, resources_, site, clock);
+    if (program == nullptr) {
+      const auto& fragment = std::get<CompiledFragment>(*cached);
+      proto::OperationResult result = fragment.run(operation, view, resources_, site, clock);
+      if (fragment.get_write()) record_write(*fragment.get_write(), result, view);
+      return result;
+    }
     DecodedArguments arguments =
         decode_arguments(operation.arguments, program->used_parameters, clock);
     arguments.environment.work_meter = &view;
@@ -144,8 +151,13 @@ class Executor final : public kv::OperationExecutor {
                    view,
                    site};
     run_program(run);
+    record_write(*program, run.result, view);
     record_clock_time(arguments.environment, run.result);
     return std::move(run.result);
+  }
+
+  void record_reservation(std::string_view key) override {
+    if (!table_watches_.is_empty()) table_watches_.record_reservation(key);
   }
 
   std::optional<std::int64_t> get_counter(std::string_view row,
@@ -222,6 +234,12 @@ class Executor final : public kv::OperationExecutor {
   }
 
  private:
+  void record_write(const DecodedProgram& write, const proto::OperationResult& result,
+                    kv::TransactionView& view) {
+    if (!table_watches_.is_empty() && result.row_count() != 0)
+      table_watches_.record_write(*write.table, write.definition, view);
+  }
+
   template <typename Map, typename Key>
   typename Map::mapped_type find_cached(const Map& cache, const Key& key) {
     const std::lock_guard lock(mutex_);
@@ -291,6 +309,7 @@ class Executor final : public kv::OperationExecutor {
   }
 
   SequenceCounters sequence_counters_;
+  TableWatches table_watches_;
   kv::QueryResources& resources_;
   const SiteId site_;
   const Clock clock_;

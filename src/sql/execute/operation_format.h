@@ -27,6 +27,7 @@ enum class Opcode : char {
   scan_unlocked = 17,
   advisory_lock = 40,
   split_range = 50,
+  watch_table = 51,
 };
 
 // The result of a backfill is empty, or the key at which its remainder starts, or this tag and a

@@ -26,8 +26,6 @@ namespace {
 
 // An operation on more keys runs on a worker thread.
 constexpr std::size_t max_inline_key_count = 32;
-// An insert of more rows locks the range from its least to its greatest key.
-constexpr std::size_t max_point_insert_count = 1000;
 // A site would escalate more locks to one range, after parsing them on its replica thread.
 constexpr std::size_t max_declared_lock_count = 10'000;
 constexpr std::uint64_t max_series_size = kv::max_transaction_bytes / kv::key_space_size;

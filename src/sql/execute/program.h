@@ -45,6 +45,10 @@ struct Arguments {
   bool allows_reservation = false;
 };
 
+// An insert of more rows locks the range from its least to its greatest key. If those are
+// scattered, that excludes all other writers.
+inline constexpr std::uint32_t max_point_insert_count = 1000;
+
 // A ProgramDefinition compiled for one version of a table. Build it once for each plan. Immutable
 // and thread-safe.
 class Program {

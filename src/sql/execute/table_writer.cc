@@ -355,7 +355,8 @@ std::string TableWriter::describe_key(const Index& index, std::span<const Value>
   const std::vector<Expression> keys = index.list_keys(table);
   const Row key_values = compute_index_values(index, row);
   // The first column of an entry table is no part of its global key.
-  for (std::size_t position = table.is_internal() ? 1 : 0; position < keys.size(); ++position) {
+  const bool is_entry_table = table.is_internal() && !is_shadow_table(table);
+  for (std::size_t position = is_entry_table ? 1 : 0; position < keys.size(); ++position) {
     const std::uint32_t column = index.columns[position];
     names.push_back(column < first_expression_column
                         ? table.columns[column].name

@@ -28,6 +28,7 @@ enum class JobKind : std::uint32_t {
   topology_change = 4,
   online_change = 10,
   partitioned_write = 11,
+  staged_load = 12,
   definition_check = 20,  // It only writes to the log, so no job of this kind is stored.
 };
 

@@ -26,6 +26,9 @@ class JobTransaction : public StatementContext {
   virtual Task<> commit_writes() = 0;
   // Gives it the rank of a schema change. Call it before the first round.
   virtual void raise_priority() = 0;
+  // Makes it read a snapshot, without locks. It then runs one query, and needs no commit. Call it
+  // before the first round.
+  virtual void use_snapshot() = 0;
 
   Task<proto::OperationResult> run_operation(SiteId site, proto::Operation operation);
 };

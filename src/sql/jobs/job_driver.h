@@ -53,6 +53,7 @@ class JobDriver final : private JobSteps {
   Error get_error() const;
   // Returns nullopt unless the job has ended.
   std::optional<std::uint64_t> get_changed_row_count() const;
+  const std::string& get_record() const { return rows_.record; }  // As last read or written.
   bool has_claimed_job() const { return has_claimed_job_; }
 
  private:

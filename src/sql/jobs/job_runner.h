@@ -28,6 +28,8 @@ class JobRunner {
   // Call it periodically with the rows of get_job_range() in this node's store. They are read
   // without a transaction, so an idle cluster runs none, and they may be stale.
   void observe_jobs(const std::vector<KeyValue>& rows, TimePoint now);
+  // True while a recovery must precede all other work.
+  bool is_blocked() const { return is_blocked_; }
 
  private:
   struct ObservedJob {

@@ -68,6 +68,23 @@ proto::Operation make_job_update_operation(JobId id, const JobRows& before, cons
   return operation;
 }
 
+proto::Operation make_job_success_operation(JobId id, const std::string& record,
+                                            std::int64_t end_time,
+                                            std::uint64_t changed_row_count) {
+  proto::JobRecord final_record = JobRows{.record = record}.decode_record();
+  final_record.set_state(proto::JobRecord::SUCCEEDED);
+  final_record.set_fraction_completed(1);
+  final_record.set_changed_row_count(changed_row_count);
+  final_record.set_end_time(end_time);
+  const std::string erased_keys[] = {make_job_owner_key(id), make_job_progress_key(id)};
+  proto::Operation operation =
+      make_put_operation({{make_job_record_key(id), serialize_message(final_record)}}, erased_keys);
+  add_row_check(operation, make_job_record_key(id), record);
+  if (final_record.has_recovery_epoch())
+    add_row_check(operation, make_recovery_epoch_key(), final_record.recovery_epoch());
+  return operation;
+}
+
 Task<JobRows> read_job_rows(JobContext& context, SiteId site, JobId id) {
   SiteOperations reads;
   reads.push_back({site, make_get_operation(make_job_record_key(id))});

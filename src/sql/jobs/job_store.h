@@ -23,6 +23,11 @@ JobRows make_job_rows(const JobDefinition& definition, std::uint64_t driver_id,
 // If `before` is running under a recovery epoch, it also requires that.
 proto::Operation make_job_update_operation(JobId id, const JobRows& before, const JobRows& after);
 
+// Ends the job as succeeded, whoever drives it. Fails with stale_catalog unless it still has
+// `record`, which is that of a running job, and its recovery epoch.
+proto::Operation make_job_success_operation(JobId id, const std::string& record,
+                                            std::int64_t end_time, std::uint64_t changed_row_count);
+
 // Reads the rows under locks, so it waits for a transaction that has prepared a change of them.
 Task<JobRows> read_job_rows(JobContext& context, SiteId site, JobId id);
 

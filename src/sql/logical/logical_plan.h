@@ -379,6 +379,7 @@ struct LogicalPlan {
   bool reads_after_write = false;
   std::uint32_t statement_index_count = 1;  // Every statement_index is below it.
   bool is_nested = false;                   // See PrepareEnvironment.
+  bool is_staged = false;                   // Likewise.
   std::string_view version_5_feature;  // If not empty, a type or function that needs that version.
 };
 

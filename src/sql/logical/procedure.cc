@@ -266,6 +266,14 @@ bool has_side_effects(const Procedure& procedure) {
     is_found |= step.kind == StepKind::send_notice || step.kind == StepKind::send_warning ||
                 !step.conditions.empty();
   });
+  return is_found || ends_transactions(procedure);
+}
+
+bool ends_transactions(const Procedure& procedure) {
+  bool is_found = false;
+  visit_steps(procedure.block, [&](const Step& step) {
+    is_found |= step.kind == StepKind::commit || step.kind == StepKind::rollback;
+  });
   return is_found;
 }
 

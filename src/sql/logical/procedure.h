@@ -40,6 +40,8 @@ enum class StepKind {
   raise_error,  // `values` are the error_fields.
   send_notice,
   send_warning,
+  commit,
+  rollback,
 };
 
 struct Step {
@@ -78,8 +80,12 @@ void visit_steps(StepType& step, const Visitor& visitor) {
   for (StepType& inner : step.alternatives) visit_steps(inner, visitor);
 }
 
-// True if it sends a notice or sets a savepoint, so that it must run exactly when it is called.
+// True if it sends a notice, sets a savepoint or ends a transaction, so that it must run exactly
+// when it is called.
 bool has_side_effects(const Procedure& procedure);
+
+// True if it has COMMIT or ROLLBACK.
+bool ends_transactions(const Procedure& procedure);
 
 // Returns the SQLSTATE that `text` is, or whose condition name it is.
 std::optional<std::string> find_sqlstate(std::string_view text);

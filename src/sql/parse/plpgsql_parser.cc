@@ -330,7 +330,13 @@ class Parser {
       return {.kind = Kind::query, .word = "perform", .sql = {read_expression({";"})}};
     refuse_dynamic_sql();
     if (is_at({"commit", "rollback"})) {
-      throw_unsupported(absl::AsciiStrToUpper(read_identifier()) + " in PL/pgSQL");
+      Statement end{.kind = Kind::transaction_end, .word = read_identifier()};
+      // Every transaction is serializable, so a chained one differs in nothing.
+      if (accept("and")) {
+        accept("no");
+        expect("chain");
+      }
+      return end;
     }
     return read_query();
   }

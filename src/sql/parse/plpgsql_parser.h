@@ -35,7 +35,8 @@ enum class StatementKind {
   // `word` is the level, or empty to raise the current error again. sql[i] is the option words[i].
   // The option "format" is followed by its arguments, which have no word. `label` is a condition.
   raise,
-  diagnostics,  // targets[i] = words[i]
+  diagnostics,      // targets[i] = words[i]
+  transaction_end,  // `word` is "commit" or "rollback".
 };
 
 struct Statement {

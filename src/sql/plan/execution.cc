@@ -8,6 +8,8 @@ namespace interlock::sql {
 namespace {
 
 constexpr kv::Work max_gateway_work = std::chrono::milliseconds(1);
+// The gateway's thread parses the next rows of a COPY, and leaves these to a worker.
+constexpr std::size_t max_gateway_value_count = 2000;
 constexpr kv::Work worker_slice = std::chrono::milliseconds(10);
 
 // Operations that nothing waits for are sent once there are this many.
@@ -25,6 +27,11 @@ constexpr Duration admission_timeout = 10s;
 Row extend_row(Row row, std::size_t size) {
   row.resize(size);
   return row;
+}
+
+Task<> restart_in_context(StatementContext& context, bool should_commit, Environment& environment) {
+  co_await context.restart_transaction(should_commit);
+  environment.transaction_timestamp = context.get_environment().transaction_timestamp;
 }
 
 // Errs on the high side, or a statement with many rounds would seem to grow.
@@ -126,7 +133,8 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     word = context.get_environment().draw_random_bits();
   }
   if (self.has_cursor) self.cursor_state = context.get_cursor_state();
-  kv::Work gateway_work = max_gateway_work;
+  kv::Work gateway_work =
+      self.copied_values.size() > max_gateway_value_count ? kv::Work() : max_gateway_work;
   while (true) {
     if (gateway_work > kv::Work::zero()) {
       self.resume_fiber(gateway_work);
@@ -229,6 +237,17 @@ void Execution::end_savepoint(std::uint64_t savepoint, bool rolls_back) {
   use_context(
       [&](StatementContext& context) { return context.end_savepoint(savepoint, rolls_back); });
   if (scope_tracker) scope_tracker->end_savepoint(rolls_back);
+}
+
+void Execution::restart_transaction(bool should_commit) {
+  const auto scope = add_later_work(*this, Continuation::more_rounds);
+  wait_for_queue();
+  check_changes_consumed();
+  use_context([&](StatementContext& context) {
+    return restart_in_context(context, should_commit, own_environment);
+  });
+  clear_read_memos();
+  if (definition_check != nullptr) submit({{home_site, *definition_check}});
 }
 
 bool Execution::can_defer_error(const Error& error) const {

@@ -113,6 +113,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   // intact. It need not be reported unless the value is used.
   bool can_defer_error(const Error& error) const;
 
+  // Runs the queue, and continues in a new transaction. No lazy cursor may be open.
+  void restart_transaction(bool should_commit);
+
   // Returns null unless a probe has made the read with `key`.
   RequestPointer find_read(const std::string& key) const;
   // Returns the clock_timestamp() for the spans of `owner`. It is that of the first probe, so that
@@ -158,8 +161,10 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   Row copied_values;                        // The rows of COPY FROM, concatenated.
   std::string changed_rows;                 // Those that write_completion.h has yet to consume.
   CompletionRun* completion_run = nullptr;  // Of the innermost statement that is incomplete.
+  const kv::Operation* definition_check = nullptr;  // See Statement::get_definition_check().
   bool returns_rows = false;
   bool is_nested = false;  // Its rows are not for the client.
+  bool is_staged = false;  // See staged_insert.h.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
   int clock_observer_count = 0;  // While it is not 0, wait_for_sent_locks() follows each round.

@@ -37,6 +37,7 @@ struct ExecutablePlan : CompiledPlan {
   bool has_locked_row_check = false;
   bool reads_clock = false;
   bool is_nested = false;
+  bool is_staged = false;
   LateReads late_reads{};
   std::shared_ptr<const ScopeChanges> scope_changes;
   const SingleRoundOperator* single_round = nullptr;  // Set if the plan needs no Execution.
@@ -113,7 +114,10 @@ void wait_for_first_fetch(const ExecutablePlan& plan, Execution& execution) {
 void run_plan(const ExecutablePlan& plan, Execution& execution) {
   if (plan.only_site != 0 && execution.sites.find_only_site() != plan.only_site)
     throw Error(error_code::stale_catalog, "a site was added after the statement was planned");
-  if (plan.definition_check) execution.submit({{execution.home_site, *plan.definition_check}});
+  if (plan.definition_check) {
+    execution.definition_check = &*plan.definition_check;
+    execution.submit({{execution.home_site, *plan.definition_check}});
+  }
   StatementResult& result = execution.result;
   execution.returns_rows = plan.returns_rows && !execution.trace;
   ResultSender sender(execution, plan.late_reads);
@@ -217,8 +221,9 @@ class PlannedStatement final : public Statement {
     execution->is_write = plan->is_write && !context.get_environment().is_read_only;
     execution->reads_clock = plan->reads_clock;
     execution->is_nested = plan->is_nested;
+    execution->is_staged = plan->is_staged;
     if (plan->has_locked_row_check) execution->write_footprint = std::make_unique<WriteFootprint>();
-    if (plan->is_nested) execution->continuation = Continuation::more_rounds;
+    if (plan->is_nested || plan->is_staged) execution->continuation = Continuation::more_rounds;
     if (!plan->scope_changes || explain_mode_ == ExplainMode::plan)
       return run_execution(execution, context);
     SessionScope scope = context.get_session_scope();
@@ -300,6 +305,7 @@ class PlannedStatement final : public Statement {
     plan->late_reads = predict_late_reads(logical);
     plan->returns_rows = description_.returns_rows;
     plan->is_nested = logical.is_nested;
+    plan->is_staged = logical.is_staged;
     plan->is_write = description_.effect != StatementEffect::read;
     visit_tree(logical.root, [&](const LogicalNode& node) {
       const auto* scan = node.get_if<logical::ExternalScan>();

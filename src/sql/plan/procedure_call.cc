@@ -60,12 +60,14 @@ Task<> send_message(StatementContext& context, bool is_warning, std::string mess
 class ProcedureRun {
  public:
   ProcedureRun(Frame& frame, const logical::Call& call,
-               std::span<const ProcedureStatement> statements, const ClockSteps& clock_steps)
+               std::span<const ProcedureStatement> statements, const ClockSteps& clock_steps,
+               bool is_whole_statement)
       : execution_(Execution::from(frame)),
         call_(call),
         procedure_(*call.procedure),
         statements_(statements),
         clock_steps_(clock_steps),
+        is_whole_statement_(is_whole_statement),
         rows_(frame) {}
 
   // Runs all steps, but leaves the last statements pending. Returns what finish_call() then does.
@@ -179,6 +181,10 @@ class ProcedureRun {
         rows_.add_record(record);
         return nullptr;
       }
+      case StepKind::commit:
+      case StepKind::rollback:
+        if (!execution_.is_dry_run) end_transaction(step.kind == StepKind::commit);
+        return nullptr;
       case StepKind::exit:
       case StepKind::next:
         return &step;
@@ -256,6 +262,28 @@ class ProcedureRun {
       execution_.values[block.targets[index]] = Value((*error).*error_members[index]);
     }
     return run_steps(handler->body);
+  }
+
+  void end_transaction(bool should_commit) {
+    if (protected_depth_ > 0) {
+      throw_error(error_code::invalid_transaction_termination,
+                  "cannot {} while a subtransaction is active",
+                  should_commit ? "commit" : "roll back");
+    }
+    if (!is_whole_statement_ || execution_.scope_tracker) {
+      Error error(error_code::invalid_transaction_termination, "invalid transaction termination");
+      error.hint =
+          "Only the procedure or DO block that the client has called can end a transaction, and "
+          "only if it changes neither its role nor its search path.";
+      throw std::move(error);
+    }
+    if (writing_loop_depth_ > 0) {
+      throw Error(error_code::object_not_in_prerequisite_state,
+                  "cannot perform transaction commands inside a cursor loop that is not read-only");
+    }
+    while (!pending_.empty()) finish_pending(pending_.begin());
+    cursors_.clear();
+    execution_.restart_transaction(should_commit);
   }
 
   Error make_error(const Step& step) {
@@ -558,6 +586,9 @@ class ProcedureRun {
 
   const Step* run_query_loop(const Step& loop) {
     const std::size_t previous_count = execution_.get_submitted_count();
+    const ProcedureStatement& statement = statements_[loop.index];
+    const ScopedValue depth(writing_loop_depth_,
+                            writing_loop_depth_ + (statement.is_write || statement.locked_rows));
     const std::unique_ptr<RoutineCursor> rows = open_cursor(loop);
     std::string_view record;
     const bool has_row = rows->fetch_row(record);
@@ -588,12 +619,14 @@ class ProcedureRun {
   const procedure::Procedure& procedure_;
   std::span<const ProcedureStatement> statements_;
   const ClockSteps& clock_steps_;
+  const bool is_whole_statement_;
   std::vector<PendingQuery> pending_;
   absl::flat_hash_map<Variable, OpenCursor> cursors_;
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
   Continuation last_work_{};               // Of last_assignment_.
   Spool rows_;                             // Of a routine that returns a set.
   int protected_depth_ = 0;                // The number of enclosing blocks with handlers.
+  int writing_loop_depth_ = 0;  // The number of enclosing loops whose queries write or lock.
 
   // Only for the dry run.
   absl::flat_hash_set<Variable> unknown_variables_;
@@ -604,8 +637,10 @@ class ProcedureRun {
 class ProcedureCall final : public Operator {
  public:
   ProcedureCall(logical::Call call, std::vector<ProcedureStatement> statements,
-                ClockStepPredicate is_clock_step)
-      : call_(std::move(call)), statements_(std::move(statements)) {
+                ClockStepPredicate is_clock_step, bool is_whole_statement)
+      : call_(std::move(call)),
+        statements_(std::move(statements)),
+        is_whole_statement_(is_whole_statement) {
     procedure::visit_steps(call_.procedure->block, [&](const Step& step) {
       if (is_clock_step(step)) clock_steps_.insert(&step);
     });
@@ -613,7 +648,8 @@ class ProcedureCall final : public Operator {
 
  private:
   ProcedureRun& get_run(Frame& frame) const {
-    return frame.get_state<ProcedureRun>(this, frame, call_, statements_, clock_steps_);
+    return frame.get_state<ProcedureRun>(this, frame, call_, statements_, clock_steps_,
+                                         is_whole_statement_);
   }
 
   Continuation start_inputs(Frame& frame) const override { return get_run(frame).start_call(); }
@@ -624,14 +660,16 @@ class ProcedureCall final : public Operator {
 
   logical::Call call_;
   std::vector<ProcedureStatement> statements_;
+  bool is_whole_statement_;
   ClockSteps clock_steps_;
 };
 
 }  // namespace
 
 OperatorPointer make_procedure_call(logical::Call call, std::vector<ProcedureStatement> statements,
-                                    ClockStepPredicate is_clock_step) {
-  return std::make_unique<ProcedureCall>(std::move(call), std::move(statements), is_clock_step);
+                                    ClockStepPredicate is_clock_step, bool is_whole_statement) {
+  return std::make_unique<ProcedureCall>(std::move(call), std::move(statements), is_clock_step,
+                                         is_whole_statement);
 }
 
 }  // namespace interlock::sql

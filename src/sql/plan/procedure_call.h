@@ -37,8 +37,9 @@ using ClockStepPredicate = absl::FunctionRef<bool(const procedure::Step&)>;
 // Runs the procedure of `call`. A statement only queues its operations, and the routine waits for
 // them when it first reads a variable that they set. So statements share a round until one depends
 // on another. STRICT, and a following IF NOT FOUND THEN RAISE, are checked at the statement's site
-// and need no wait, so COMMIT can join that round too.
+// and need no wait, so COMMIT can join that round too. Only if `is_whole_statement`, the procedure
+// may end its transaction.
 OperatorPointer make_procedure_call(logical::Call call, std::vector<ProcedureStatement> statements,
-                                    ClockStepPredicate is_clock_step);
+                                    ClockStepPredicate is_clock_step, bool is_whole_statement);
 
 }  // namespace interlock::sql

@@ -55,6 +55,11 @@ bool is_plain_read(const LogicalNode& statement) {
 OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
   const auto& call = *node.get_if<logical::Call>();
   std::vector<ProcedureStatement> statements(node.inputs.size());
+  const bool is_whole_statement = &find_pipeline_source(get_plan().root, false) == &node &&
+                                  (!call.routine || call.routine->is_procedure);
+  // A loop's rows outlast the transaction.
+  const bool allows_lazy_cursors =
+      version_ >= ClusterVersion::v5 && !procedure::ends_transactions(*call.procedure);
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
     if (!has_statement(step)) return;
     const bool is_loop = step.kind != procedure::StepKind::query;
@@ -65,7 +70,7 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
       demand.columns.insert(column);
     const bool needs_all_rows = is_loop || step.targets.empty() || must_run_to_end(input);
     const logical::RoutineStatement& source = call.statements[step.index];
-    const bool is_lazy = source.is_lazy_cursor && version_ >= ClusterVersion::v5;
+    const bool is_lazy = source.is_lazy_cursor && allows_lazy_cursors;
     if (is_lazy) statements_[&input].reset();  // OPEN takes the number, before the start.
     const ScopedValue for_cursor(is_for_cursor_, is_for_cursor_ || is_lazy);
     refuse_if(step.kind == procedure::StepKind::open_cursor && summary.has_side_effects && !is_lazy,
@@ -102,9 +107,10 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
     OperatorPointer& root = statements[step.index].root;
     if (summary.observes_clock) root = add_lock_wait(std::move(root));
   });
-  return make_procedure_call(call, std::move(statements), [&](const procedure::Step& step) {
+  const auto is_clock_step = [&](const procedure::Step& step) {
     return summarize(LogicalNode{logical::Filter{step.values}}).observes_clock;
-  });
+  };
+  return make_procedure_call(call, std::move(statements), is_clock_step, is_whole_statement);
 }
 
 }  // namespace interlock::sql

@@ -13,6 +13,7 @@
 #include "sql/plan/execution.h"
 #include "sql/plan/gateway_operators.h"
 #include "sql/plan/site_read.h"
+#include "sql/plan/staged_insert.h"
 #include "sql/plan/upsert_batches.h"
 #include "sql/types/cast.h"
 
@@ -268,6 +269,7 @@ class RowInsert final : public ProgramWrite, public SingleRoundOperator {
 
   void submit_writes(Execution& execution, Submissions& submissions,
                      RowCallback end_row) const override {
+    if (execution.is_staged) return stage_rows(execution);
     if (mode_ == WriteMode::batch) return submit_all_rows(execution, submissions);
     UpsertBatches batches(execution, upsert_);
     std::vector<Row> rows;
@@ -287,6 +289,37 @@ class RowInsert final : public ProgramWrite, public SingleRoundOperator {
     });
     // An operation without rows still checks the table's version.
     if (rows.empty()) submit_chunk(execution, encode_chunk(execution, rows), submissions);
+  }
+
+  void stage_rows(Execution& execution) const {
+    constexpr std::size_t max_batch_bytes = std::size_t{1} << 20;
+    ChunkBuilder chunks(execution, table_);
+    std::vector<Row> rows;  // They get their identity values together.
+    std::size_t row_bytes = 0;
+    const auto add_batch = [&] {
+      assign_identities(execution, rows);
+      for (const Row& row : rows) chunks.add_row(row);
+      rows.clear();
+      row_bytes = 0;
+    };
+    Row values(table_.columns.size());
+    visit_rows(execution, [&](const logical::RowTemplate& row) {
+      if (has_volatile_call_) values = evaluate_in_order(row, execution);
+      for (std::size_t column = 0; column < values.size() && !has_volatile_call_; ++column)
+        values[column] = execution.evaluate(row.columns[column]);
+      const std::size_t size = estimate_row_bytes(values);
+      execution.charge_row(size);
+      if (identity_columns_.empty()) {
+        chunks.add_row(values);
+      } else {
+        rows.push_back(values);
+        row_bytes += size;
+        if (row_bytes >= max_batch_bytes) add_batch();
+      }
+      return true;
+    });
+    add_batch();
+    chunks.stage_remaining_rows();
   }
 
   void submit_all_rows(Execution& execution, Submissions& submissions) const {

@@ -15,6 +15,7 @@
 #include "sql/plan/locked_row_check.h"
 #include "sql/plan/placement.h"
 #include "sql/plan/planned_statement.h"
+#include "sql/plan/staged_insert.h"
 #include "sql/plan/target_range.h"
 #include "sql/rewrite/rewrite.h"
 #include "sql/rewrite/statement_visibility.h"
@@ -121,10 +122,12 @@ std::shared_ptr<const Statement> finish_plan(BindContext& context,
   plan.root = std::move(query.node);
   plan.catalog = environment.catalog;
   plan.is_nested = environment.is_nested;
+  plan.is_staged = environment.is_staged;
   if (has_scope_changes(context))
     plan.scope_changes =
         std::make_shared<ScopeChanges>(std::move(context.shared->scopes.get_changes()));
   rewrite_plan(plan, environment.estimate_row_count);
+  if (plan.is_staged) description.staged_insert = describe_staged_insert(plan);
   description.has_locked_rows = description.command == "SELECT" && !description.changes_rows &&
                                 find_locked_rows(plan.root) != nullptr;
   description.index_constants = find_index_constants(plan, context.parameter_types.size());

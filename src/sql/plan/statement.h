@@ -20,6 +20,7 @@ namespace interlock::sql {
 
 struct PlanNames;
 struct PlanPrivileges;
+struct StagedInsert;
 
 enum class StatementEffect {
   read,
@@ -42,6 +43,8 @@ struct StatementDescription {
   std::shared_ptr<const PlanNames> names;      // PrepareEnvironment::names.
   std::vector<std::uint64_t> read_table_ids;   // Of a SELECT.
   std::vector<IndexConstant> index_constants;
+  // For PrepareEnvironment::is_staged. If it is null, the plan must not be executed.
+  std::shared_ptr<const StagedInsert> staged_insert;
 
   // These refine StatementEffect::write.
   bool changes_rows = false;  // A query that does more than lock rows.
@@ -122,6 +125,7 @@ struct PrepareEnvironment {
   // A user's routine may overload a built-in function.
   bool has_only_builtin_names = false;
   std::optional<TargetRange> target_range;
+  bool is_staged = false;  // See plan/staged_insert.h.
 };
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type

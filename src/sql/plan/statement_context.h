@@ -93,6 +93,10 @@ class StatementContext : public RoundRunner {
   // can_recover_from() is true is thrown by run_operations().
   virtual Task<std::uint64_t> add_savepoint() = 0;
   virtual Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) = 0;
+  // Commits or aborts the transaction in the middle of a procedure, and begins the next one.
+  virtual Task<> restart_transaction(bool /*should_commit*/) {
+    throw Error(error_code::invalid_transaction_termination, "invalid transaction termination");
+  }
   // Removes from `error` the values that the session's role may not read.
   virtual void hide_row(Error& /*error*/) {}
   // True if the transaction can continue after `error` by rolling back to a savepoint.
@@ -101,6 +105,10 @@ class StatementContext : public RoundRunner {
   // Sends leading rows of the result, of about 256 KiB; StatementResult has the rest. Returns once
   // the client can take more. For a cursor, other statements may run meanwhile.
   virtual Task<> send_rows(RowPage page) = 0;
+  // Takes a chunk of a plan with PrepareEnvironment::is_staged. Returns once it can take more.
+  virtual Task<> stage_rows(const RowPage& /*rows*/) {
+    throw Error(error_code::internal_error, "the statement is no staged load");
+  }
   // Tells the cursor how much memory the statement keeps during the next send_rows().
   virtual void set_suspended_bytes(std::size_t /*byte_count*/) {}
   // True if a read of a further site could still require the statement to run again, which

@@ -301,7 +301,7 @@ OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returni
       }
     }
   } else if (OperatorPointer placed =
-                 completion != nullptr || !is_batch
+                 completion != nullptr || !is_batch || get_plan().is_staged
                      ? nullptr
                      : place_series_insert(node, definition, returning.columns)) {
     return placed;

@@ -1,6 +1,7 @@
 #include "sql/session/background_transaction.h"
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <optional>
 #include <string>
@@ -22,9 +23,10 @@ namespace {
 
 class BackgroundTransaction final : public JobTransaction {
  public:
-  BackgroundTransaction(kv::TransactionService& transactions, kv::QueryResources& resources,
-                        Environment& environment)
-      : transactions_(transactions),
+  BackgroundTransaction(BackgroundJobContext& context, kv::TransactionService& transactions,
+                        kv::QueryResources& resources, Environment& environment)
+      : context_(context),
+        transactions_(transactions),
         resources_(resources),
         environment_(environment),
         transaction_(transactions.begin_transaction(/*session_id=*/0)) {}
@@ -58,10 +60,10 @@ class BackgroundTransaction final : public JobTransaction {
   }
 
   void raise_priority() override { requests_priority_ = true; }
+  void use_snapshot() override { uses_snapshot_ = true; }
 
   Task<> run_on_worker(std::function<void()> slice) override {
-    slice();
-    co_return;
+    return context_.run_on_worker(std::move(slice));
   }
 
   SiteId get_home_site() const override { return transactions_.get_home_site(); }
@@ -97,9 +99,10 @@ class BackgroundTransaction final : public JobTransaction {
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations>) override {
     throw_session_required();
   }
-  Task<> sleep_for(Duration) override { throw_session_required(); }
+  Task<> sleep_for(Duration duration) override { return context_.sleep_for(duration); }
 
  private:
+  BackgroundJobContext& context_;
   kv::TransactionService& transactions_;
   kv::QueryResources& resources_;
   Environment& environment_;
@@ -107,8 +110,10 @@ class BackgroundTransaction final : public JobTransaction {
   DeferredChecks deferred_checks_;
   std::optional<SiteMap> site_map_;  // Of the last query.
   bool requests_priority_ = false;   // In the next round.
+  bool uses_snapshot_ = false;
 
   Task<proto::RoundResult> run_round(kv::Round round) {
+    if (uses_snapshot_) round.read_options = {.is_whole_transaction = true, .is_read_only = true};
     if (std::exchange(requests_priority_, false)) round.is_schema_change = true;
     const Future<Result<proto::RoundResult>> finished;
     transaction_->run_round(std::move(round), finished.get_resolver());
@@ -120,10 +125,47 @@ class BackgroundTransaction final : public JobTransaction {
 
 }  // namespace
 
-std::unique_ptr<JobTransaction> begin_background_transaction(kv::TransactionService& transactions,
-                                                             kv::QueryResources& resources,
-                                                             Environment& environment) {
-  return std::make_unique<BackgroundTransaction>(transactions, resources, environment);
+Task<RoundResults> BackgroundJobContext::run_transactions(std::vector<SiteOperations> rounds) {
+  struct Attempt {
+    MergedRound merged;
+    MergedRound::Range range;
+    Future<Result<proto::RoundResult>> finished;
+    std::unique_ptr<kv::Transaction> transaction;
+  };
+  std::deque<Attempt> attempts;
+  for (SiteOperations& operations : rounds) {
+    Attempt& attempt = attempts.emplace_back();
+    attempt.range = attempt.merged.add_operations(operations);
+    kv::Round round = attempt.merged.take_round();
+    round.commit = true;
+    attempt.transaction = transactions_.begin_transaction(/*session_id=*/0);
+    send_round(*attempt.transaction, std::move(round), attempt.finished.get_resolver());
+  }
+  RoundResults results;
+  for (Attempt& attempt : attempts) {
+    Result<proto::RoundResult> result = co_await attempt.finished;
+    results.push_back(result.has_value() ? attempt.merged.take_results(attempt.range, *result)
+                                         : std::move(result.error()));
+  }
+  co_return results;
+}
+
+std::unique_ptr<JobTransaction> BackgroundJobContext::begin_transaction_in(
+    Environment& environment) {
+  return std::make_unique<BackgroundTransaction>(*this, transactions_, resources_, environment);
+}
+
+Task<proto::TextTable> BackgroundJobContext::call_site(proto::SiteCall call) {
+  const Future<Result<proto::TextTable>> answered;
+  transactions_.call_site(std::move(call), answered.get_resolver());
+  Result<proto::TextTable> answer = co_await answered;
+  if (!answer.has_value()) throw answer.error();
+  co_return std::move(*answer);
+}
+
+Task<> BackgroundJobContext::run_on_worker(std::function<void()> slice) {
+  slice();
+  co_return;
 }
 
 }  // namespace interlock::sql

@@ -11,6 +11,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/operators/frame.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/notifications.h"
 #include "sql/session/result_padding.h"
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
@@ -134,7 +135,7 @@ void PendingStatement::request_round(SiteOperations& operations, Continuation co
   // Nothing may join this round, because that could disable its paging.
   if (is_paged && has_large_read_) continuation = Continuation::more_rounds;
   // A round may come from a statement inside a schema change, which cannot tell what follows it.
-  if (get_description().effect == StatementEffect::schema_change)
+  if (get_description().effect == StatementEffect::schema_change || is_ending_transaction_)
     continuation = Continuation::more_rounds;
   // A leader of release 0.3.1 commits without the catalog's version.
   if (session_.get_transaction_catalog().has_pending_calls() &&
@@ -350,6 +351,29 @@ Task<> PendingStatement::end_savepoint(std::uint64_t savepoint, bool rolls_back)
   co_return;
 }
 
+Task<> PendingStatement::restart_transaction(bool should_commit) {
+  if (!session_.is_single_query() || cursor_ != nullptr)
+    co_await StatementContext::restart_transaction(should_commit);
+  const std::shared_ptr<const Statement> checks =
+      should_commit ? get_deferred_checks().prepare_checks(*session_.get_unrecorded_catalog(), true)
+                    : nullptr;
+  if (checks) {
+    is_ending_transaction_ = true;
+    Task<StatementResult> execution = checks->execute(*this, {});
+    co_await execution;
+    is_ending_transaction_ = false;
+  }
+  if (Notifications* notifications = session_.get_transaction().find_notifications();
+      should_commit && notifications != nullptr && notifications->has_unsent_notifications()) {
+    SiteOperations operations;
+    operations.push_back(notifications->make_send_operation());
+    co_await run_operations(std::move(operations), Continuation::more_rounds);
+  }
+  Task<> request = request_void_task(session_.restart_transaction(should_commit, get_description()),
+                                     TaskOrder::after_earlier_statements);
+  co_await request;
+}
+
 bool PendingStatement::can_recover_from(const Error& error) const {
   // Classes 40 and 57 are aborts, cancellation and shutdown.
   return !session_.get_scheduler().has_attempt_ended() && !error.code.starts_with("40") &&
@@ -392,7 +416,7 @@ std::string PendingStatement::get_user_name() const {
 }
 
 std::uint32_t PendingStatement::get_job_step_row_count() const {
-  return std::stoul(session_.get_settings().get_value("interlock.job_step_rows"));
+  return session_.get_settings().get_job_step_row_count();
 }
 
 Task<> PendingStatement::drain_notices() {

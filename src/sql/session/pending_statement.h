@@ -93,6 +93,7 @@ class PendingStatement final : public StatementContext {
   Task<std::shared_ptr<void>> share_schema_lock() override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
+  Task<> restart_transaction(bool should_commit) override;
   void hide_row(Error& error) override;
   bool can_recover_from(const Error& error) const override;
   Task<> send_rows(RowPage page) override;
@@ -161,6 +162,7 @@ class PendingStatement final : public StatementContext {
   std::size_t round_count_ = 0;
   std::size_t secondary_count_ = 0;  // Of the operations of a single round. They come last.
   bool can_request_round_ = true;
+  bool is_ending_transaction_ = false;  // In restart_transaction().
   bool has_autonomous_transactions_ = false;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   // The settings at each open savepoint of this statement, the outermost first.

@@ -1,10 +1,12 @@
 #include "sql/session/scheduler.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
 #include "base/deque.h"
+#include "kv/error_conversion.h"
 #include "sql/session/notifications.h"
 #include "sql/session/session.h"
 
@@ -230,6 +232,31 @@ Task<> Scheduler::commit(bool withholds_last_result) {
 bool Scheduler::has_unsent_notifications() const {
   const Notifications* notifications = session_.get_transaction().find_notifications();
   return notifications != nullptr && notifications->has_unsent_notifications();
+}
+
+Task<bool> Scheduler::end_attempt(bool should_commit) {
+  CHECK(statements_.size() == 1);
+  CHECK(next_round_.is_empty());
+  const bool commits_writes = should_commit && has_sent_round_ && is_commit_observable();
+  kv::Round round;
+  round.commit = should_commit;
+  round.record_outcome = is_id_revealed_;
+  // The procedure may act on what a transaction has read, even after its rollback.
+  speculative_sites_ = has_speculated_ ? ~std::uint64_t{0} : 0;
+  if (commits_writes) session_.get_client().prepare_commit();
+  if (commits_writes || has_speculated_) {
+    const Result<proto::RoundResult> result = co_await run_attempt_round(std::move(round));
+    if (!result.has_value()) throw Error(result.error());
+    for (const proto::PartResult& part : result->parts()) {
+      if (part.has_error()) throw kv::decode_error(part.error());
+    }
+  }
+  release_attempt();
+  speculative_sites_ = 0;
+  has_speculated_ = has_speculated_locks_ = is_id_revealed_ = can_restart_ = false;
+  rollback_tracker_.reset_sites();
+  statement_numbers_.reset_sites();
+  co_return commits_writes;
 }
 
 // The task may be empty. deliver_results() follows it.
@@ -494,6 +521,7 @@ Error Scheduler::make_deadline_error() {
 }
 
 TimePoint Scheduler::get_deadline() {
+  if (is_deadline_suspended_) return TimePoint::max();
   get_attempt();
   const Settings& settings = session_.get_settings();
   const Duration timeout = settings.get_transaction_timeout();
@@ -572,7 +600,7 @@ void Scheduler::release_attempt() {
 void Scheduler::abort() {
   discard_statements();
   release_attempt();
-  has_written_ = false;
+  has_written_ = is_deadline_suspended_ = false;
   has_speculated_ = has_speculated_locks_ = false;
   can_restart_ = true;
   has_autonomous_commit_ = has_schema_change_ = false;
@@ -583,6 +611,16 @@ void Scheduler::abort() {
   unknown_outcome_.reset();
   rollback_tracker_.reset_sites();
   statement_numbers_.reset_sites();
+}
+
+void Scheduler::replace_attempt() {
+  TimerQueue::Timer statement_timer = std::move(statement_timer_);
+  const auto step_state = std::tuple(is_in_client_step_, statement_deadline_, cancel_reason_,
+                                     is_deadline_suspended_, can_restart_);
+  abort();
+  statement_timer_ = std::move(statement_timer);
+  std::tie(is_in_client_step_, statement_deadline_, cancel_reason_, is_deadline_suspended_,
+           can_restart_) = step_state;
 }
 
 void Scheduler::restart() {

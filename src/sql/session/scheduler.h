@@ -41,6 +41,9 @@ class Scheduler {
   // Begins an attempt too.
   TimePoint get_deadline();
   Error make_deadline_error();
+  // In between, and at most until abort(), the session's waits have no deadline.
+  void suspend_deadline() { is_deadline_suspended_ = true; }
+  void resume_deadline() { is_deadline_suspended_ = false; }
 
   // Requires can_start_statement(). If `cursor` is not null, it receives the result.
   void start_statement(std::shared_ptr<const Statement> statement, Row parameters,
@@ -63,6 +66,11 @@ class Scheduler {
   // As finish_statements(), and commits. If `withholds_last_result`, a failure to commit is the
   // error of the last statement.
   Task<> commit(bool withholds_last_result);
+
+  // For the task of the only pending statement, a procedure: commits or aborts the attempt. The
+  // statement continues in a new one, and can no longer be repeated. Returns whether it has
+  // committed a write.
+  Task<bool> end_attempt(bool should_commit);
 
   // True from a task's error until discard_statements() or abort().
   bool has_thrown() const { return has_thrown_; }
@@ -117,6 +125,9 @@ class Scheduler {
   void end_batch() { inherited_statement_deadline_ = TimePoint::max(); }
   // Ends an attempt that has no writes, and its deadline. The pending statement continues.
   void release_attempt();
+  // As abort(), but the client's step continues, with its cancel, its statement_timeout and
+  // suspend_deadline(). The next attempt must have the effect of this one's writes.
+  void replace_attempt();
   // As abort(), but the next attempt keeps the deadline.
   void restart();
 
@@ -247,6 +258,7 @@ class Scheduler {
   bool has_written_ = false;  // In this attempt.
   bool has_sent_round_ = false;
   bool has_schema_lock_ = false;
+  bool is_deadline_suspended_ = false;
   // The consecutive attempts that schema changes have ended, before this attempt and the next one.
   int schema_conflict_count_ = 0;
   int next_schema_conflict_count_ = 0;

@@ -1,7 +1,6 @@
 #include "sql/session/schema_maintenance.h"
 
 #include <algorithm>
-#include <deque>
 #include <iterator>
 #include <utility>
 
@@ -10,11 +9,10 @@
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/online_change_job.h"
 #include "sql/ddl/partitioned_write_job.h"
+#include "sql/ddl/staged_load.h"
 #include "sql/recovery/foreign_key_check.h"
 #include "sql/recovery/global_key_rebuild.h"
 #include "sql/recovery/recovery_job.h"
-#include "sql/session/background_transaction.h"
-#include "sql/session/merged_round.h"
 #include "sql/session/system_catalog.h"
 #include "sql/topology/topology_job.h"
 
@@ -47,6 +45,7 @@ std::vector<JobType> list_job_types(LeaderJobContext& context, std::uint64_t rec
   const SystemObjects& system_objects = *make_prepare_environment(nullptr).system_objects;
   types.push_back(make_online_change_type(context, system_objects));
   types.push_back(make_partitioned_write_type(context, system_objects));
+  types.push_back(make_staged_load_type(context, system_objects));
   if (list_other_types) std::ranges::move(list_other_types(context), std::back_inserter(types));
   types.push_back({.kind = JobKind::definition_check, .list_required_jobs = [&context] {
                      return log_unresolved_definitions(context);
@@ -64,8 +63,7 @@ SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
                                      std::function<void(std::string_view)> log_event,
                                      const TypeFactory& list_other_types,
                                      std::uint32_t recovery_step_row_count)
-    : transactions_(transactions),
-      resources_(resources),
+    : BackgroundJobContext(transactions, resources),
       get_time_(std::move(get_time)),
       log_event_(std::move(log_event)),
       environment_{.random_state = {seed, ~seed},
@@ -73,44 +71,8 @@ SchemaMaintenance::SchemaMaintenance(kv::TransactionService& transactions,
       row_count_cache_(transactions),
       commit_rate_cache_(transactions),
       runner_(*this,
-              list_job_types(*this, recovery_term, recovery_step_row_count, list_other_types)) {}
-
-Task<RoundResults> SchemaMaintenance::run_transactions(std::vector<SiteOperations> rounds) {
-  struct Attempt {
-    MergedRound merged;
-    MergedRound::Range range;
-    Future<Result<proto::RoundResult>> finished;
-    std::unique_ptr<kv::Transaction> transaction;
-  };
-  std::deque<Attempt> attempts;
-  for (SiteOperations& operations : rounds) {
-    Attempt& attempt = attempts.emplace_back();
-    attempt.range = attempt.merged.add_operations(operations);
-    kv::Round round = attempt.merged.take_round();
-    round.commit = true;
-    attempt.transaction = transactions_.begin_transaction(/*session_id=*/0);
-    send_round(*attempt.transaction, std::move(round), attempt.finished.get_resolver());
-  }
-  RoundResults results;
-  for (Attempt& attempt : attempts) {
-    Result<proto::RoundResult> result = co_await attempt.finished;
-    results.push_back(result.has_value() ? attempt.merged.take_results(attempt.range, *result)
-                                         : std::move(result.error()));
-  }
-  co_return results;
-}
-
-std::unique_ptr<JobTransaction> SchemaMaintenance::begin_transaction_in(Environment& environment) {
-  return begin_background_transaction(transactions_, resources_, environment);
-}
-
-Task<proto::TextTable> SchemaMaintenance::call_site(proto::SiteCall call) {
-  const Future<Result<proto::TextTable>> answered;
-  transactions_.call_site(std::move(call), answered.get_resolver());
-  Result<proto::TextTable> answer = co_await answered;
-  if (!answer.has_value()) throw answer.error();
-  co_return std::move(*answer);
-}
+              list_job_types(*this, recovery_term, recovery_step_row_count, list_other_types)),
+      expiry_(*this, *make_prepare_environment(nullptr).system_objects) {}
 
 Task<> SchemaMaintenance::sleep_for(Duration duration) {
   const Future<bool> woken;

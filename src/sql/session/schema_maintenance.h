@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "kv/transaction_service.h"
+#include "sql/ddl/row_expiry.h"
 #include "sql/jobs/job_runner.h"
+#include "sql/session/background_transaction.h"
 #include "sql/session/commit_rate_cache.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/timer_queue.h"
@@ -17,7 +19,7 @@ namespace interlock::sql {
 
 // The job runner of a site's leader, for one term: its context, and the kinds of job that it runs.
 // Not thread-safe. Performs no I/O.
-class SchemaMaintenance final : private LeaderJobContext {
+class SchemaMaintenance final : private BackgroundJobContext {
  public:
   static constexpr Duration poll_interval = 500ms;
   using TypeFactory = std::function<std::vector<JobType>(LeaderJobContext&)>;
@@ -34,31 +36,23 @@ class SchemaMaintenance final : private LeaderJobContext {
 
   // Call it every poll_interval. See JobRunner::observe_jobs().
   void observe_jobs(const std::vector<KeyValue>& rows) { runner_.observe_jobs(rows, get_time_()); }
+  // Likewise, while ExpiryDetector finds a table.
+  void expire_rows() {
+    if (!runner_.is_blocked()) expiry_.start_passes(get_time_());
+  }
 
   void run_timers() { timers_.run_timers(get_time_()); }
   TimePoint get_next_deadline() const { return timers_.get_next_deadline(); }
 
  private:
-  SiteId get_home_site() const override { return transactions_.get_home_site(); }
-  SiteId get_founding_site_count() const override {
-    return transactions_.get_founding_site_count();
-  }
-  ClusterVersion get_cluster_version() const override {
-    return transactions_.get_cluster_version();
-  }
   Environment& get_environment() override { return environment_; }
   double estimate_row_count(const Table& table) override {
     return row_count_cache_.get_row_count(table, get_time_());
   }
   double estimate_commit_rate() override { return commit_rate_cache_.get_commit_rate(get_time_()); }
-  Task<RoundResults> run_transactions(std::vector<SiteOperations> rounds) override;
   Task<> sleep_for(Duration duration) override;
-  std::unique_ptr<JobTransaction> begin_transaction_in(Environment& environment) override;
-  Task<proto::TextTable> call_site(proto::SiteCall call) override;
   void log_event(std::string_view message) override { log_event_(message); }
 
-  kv::TransactionService& transactions_;
-  kv::QueryResources& resources_;
   const std::function<TimePoint()> get_time_;
   const std::function<void(std::string_view)> log_event_;
   Environment environment_;
@@ -66,6 +60,7 @@ class SchemaMaintenance final : private LeaderJobContext {
   RowCountCache row_count_cache_;
   CommitRateCache commit_rate_cache_;
   JobRunner runner_;
+  RowExpiry expiry_;
 };
 
 }  // namespace interlock::sql

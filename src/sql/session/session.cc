@@ -17,6 +17,7 @@
 #include "sql/session/notifications.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
+#include "sql/session/session_load.h"
 #include "sql/session/sliced_step.h"
 #include "sql/session/system_catalog.h"
 
@@ -226,9 +227,13 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
   if (statement.get_kind() == StatementKind::planned) {
     is_single_query_ = ends_batch && transaction_.get_status() == TransactionStatus::idle &&
                        transaction_.get_statement_count() == 0;
-    if (settings_.is_dml_partitioned() && is_single_query_ &&
+    if (settings_.get_dml_mode() == DmlMode::partitioned && is_single_query_ &&
         can_partition(*statement.get_parsed().node)) {
       return execute_partitioned_write(statement.get_parsed(), plan, std::move(parameters));
+    }
+    if (is_single_query_ && should_stage_rows(*statement.get_parsed().node)) {
+      begin_statement();
+      return execute_staged_load(statement.get_parsed(), plan, std::move(parameters));
     }
     return execute_plan(plan, std::move(parameters));
   }
@@ -241,6 +246,8 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
     case StatementKind::session_command:
       return execute_command(*this, *parsed.node, plan->get_description());
     default:
+      if (is_whole_transaction_ && should_stage_rows(*parsed.node))
+        return execute_staged_load(parsed, plan, {});
       return execute_schema_change(parsed, ends_batch);
   }
 }
@@ -339,6 +346,52 @@ Task<> Session::execute_partitioned_write(ParsedStatement parsed,
   co_await scheduler_.run_dependencies();
 }
 
+// `node` is the only statement of its batch and transaction.
+bool Session::should_stage_rows(const Node& node) {
+  may_stage_rows_ = node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
+                    (node.node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT &&
+                     node.create_table_as_stmt->into->skip_data == 0);
+  return may_stage_rows_ && (size_limit_error_ || settings_.get_dml_mode() == DmlMode::staged) &&
+         !settings_.is_read_only();
+}
+
+Task<> Session::execute_staged_load(ParsedStatement parsed, std::shared_ptr<const Statement> plan,
+                                    Row parameters) {
+  const std::unique_ptr<Error> error = std::move(size_limit_error_);
+  may_stage_rows_ = is_single_query_ = false;
+  co_await catalog_.confirm_decided();
+  Task<SessionLoad*> start = SessionLoad::start_load(*this, parsed, get_unrecorded_catalog(),
+                                                     plan->get_description().parameter_types);
+  SessionLoad* const load = co_await start;
+  if (load != nullptr) {
+    co_await load->stage_rows(std::move(parameters));
+    co_await load->publish_rows();
+    co_return;
+  }
+  if (error) throw Error(*error);
+  Task<> execution = parsed.node->node_case == PG_QUERY__NODE__NODE_INSERT_STMT
+                         ? execute_part(std::move(plan), std::move(parameters))
+                         : execute_schema_change(parsed, /*ends_batch=*/true);
+  co_await execution;
+}
+
+// A parallel pg_restore truncates each table in the transaction of its COPY. The client learns
+// nothing from that, so a staged load can postpone it to its publication.
+void Session::record_sole_truncation(const Node& node) {
+  if (node.node_case != PG_QUERY__NODE__NODE_TRUNCATE_STMT) return;
+  const PgQuery__TruncateStmt& truncation = *node.truncate_stmt;
+  if (truncation.n_relations != 1 || truncation.restart_seqs != 0 ||
+      truncation.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE || scheduler_.has_sent_round() ||
+      scheduler_.has_written() || transaction_.has_savepoints() || transaction_.has_cursors() ||
+      !transaction_.get_advisory_locks().is_empty()) {
+    return;
+  }
+  const Catalog& catalog = *get_unrecorded_catalog();
+  const std::shared_ptr<const Table> table = catalog.find_table(catalog.resolve_name(
+      NameKind::relation, get_qualified_name(*truncation.relations[0]->range_var)));
+  if (table) transaction_.record_truncation(table->id);
+}
+
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
   co_await scheduler_.finish_statements();
   // Only this may change a table of an open cursor.
@@ -350,6 +403,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   co_await prepare_cursors(is_rename ? CursorEvent::rename : CursorEvent::schema_change,
                            renames_relation ? rename->relation->relname : "");
   co_await catalog_.confirm_decided();
+  record_sole_truncation(*parsed.node);
   std::shared_ptr<const Statement> plan =
       prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
   check_writable(plan->get_description());
@@ -389,7 +443,8 @@ Task<> Session::end_batch_after(Task<> work) {
 
 void Session::end_batch() {
   row_limit_ = 0;
-  is_single_query_ = false;
+  is_single_query_ = may_stage_rows_ = has_partial_commit_ = false;
+  size_limit_error_.reset();
   catalog_.end_batch();
   scheduler_.end_batch();
   repeat_count_ = 0;
@@ -431,10 +486,12 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
     co_return std::nullopt;
   }
   const bool repeats_timeout = repeater_.should_repeat(*this, error) && can_repeat;
+  const bool needs_load = may_stage_rows_ && is_size_limit_error(error);
+  if (needs_load) size_limit_error_ = std::make_unique<Error>(error);
   const bool should_repeat =
       repeats_timeout ||
       (scheduler_.can_restart() &&
-       (is_stale || (error.is_retryable() && scheduler_.has_failed_validation())));
+       (is_stale || needs_load || (error.is_retryable() && scheduler_.has_failed_validation())));
   scheduler_.count_schema_conflict(error);
   if (is_stale && is_single_query_ && !scheduler_.has_written() && repeat_count_ > 0)
     catalog_.start_with_snapshot();
@@ -453,6 +510,11 @@ Task<std::optional<Error>> Session::resolve_failure(Error error, bool can_repeat
   if (error.code == error_code::stale_catalog) {
     error.code = error_code::serialization_failure;
     if (error.hint.empty()) error.message = make_schema_conflict_error().message;
+  }
+  // A client repeats a statement after 40001.
+  if (has_partial_commit_ && error.is_retryable()) {
+    error.code = error_code::statement_completion_unknown;
+    error.hint = "The transactions that the procedure has committed stay committed.";
   }
   transaction_.fail(error);
   // The timeout is short, because the error may be that of a cancel or of the deadline.

@@ -137,6 +137,8 @@ class Session {
                                             std::optional<std::uint64_t> statement_number = {});
   // Runs the checks of DeferredChecks::prepare_checks(). No statement may be pending.
   Task<> run_deferred_checks(bool is_commit);
+  // See StatementContext::restart_transaction(). `description` is that of the running statement.
+  Task<> restart_transaction(bool should_commit, const StatementDescription& description);
   // Delivers every pending result.
   Task<> flush_results() { return scheduler_.finish_statements(); }
   // As flush_results(), and commits unless a transaction block is open.
@@ -234,6 +236,10 @@ class Session {
   Task<> prepare_cursors(CursorEvent event, std::string_view renamed_relation = {});
   Task<> execute_partitioned_write(ParsedStatement parsed, std::shared_ptr<const Statement> plan,
                                    Row parameters);
+  bool should_stage_rows(const PgQuery__Node& node);
+  Task<> execute_staged_load(ParsedStatement parsed, std::shared_ptr<const Statement> plan,
+                             Row parameters);
+  void record_sole_truncation(const PgQuery__Node& node);
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }
@@ -262,6 +268,10 @@ class Session {
   LockTimeoutRepeater repeater_;
   bool is_whole_transaction_ = false;
   bool is_single_query_ = false;
+  bool may_stage_rows_ = false;  // The batch is one statement that a staged load could replace.
+  // The error of that statement's transaction, after which the batch is repeated as a load.
+  std::unique_ptr<Error> size_limit_error_;
+  bool has_partial_commit_ = false;  // A procedure of this batch has committed writes.
   bool is_in_large_step_ = false;
   bool is_in_short_step_ = false;
   std::size_t row_limit_ = 0;

@@ -129,7 +129,7 @@ Normalized normalize_time_zone(std::string_view value) {
 }
 
 Normalized normalize_dml_mode(std::string_view value) {
-  return select_choice(value, {"transactional", "partitioned"});
+  return select_choice(value, {"transactional", "partitioned", "staged"});
 }
 
 Normalized normalize_interval_style(std::string_view value) {
@@ -167,7 +167,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"idle_session_timeout", "0", normalize_duration, durations},
     {"in_hot_standby", "off", nullptr, "", true},
     {"integer_datetimes", "on", nullptr, "", true},
-    {"interlock.dml_mode", "transactional", normalize_dml_mode, "transactional or partitioned"},
+    {"interlock.dml_mode", "transactional", normalize_dml_mode, "transactional, partitioned or staged"},
     {"interlock.job_step_rows", "5000", normalize_step_row_count, "an integer from 1 to 5000"},
     {"interlock.max_staleness", "0", normalize_duration, durations},
     {"interlock.speculation", "on", normalize_boolean, booleans},

@@ -255,7 +255,10 @@ void Settings::update_derived_values() {
     ++identity_version_;
   }
   max_staleness_ = *parse_duration(get_value("interlock.max_staleness"));
-  is_dml_partitioned_ = get_value("interlock.dml_mode") == "partitioned";
+  const std::string dml_mode = get_value("interlock.dml_mode");
+  dml_mode_ = dml_mode == "partitioned" ? DmlMode::partitioned
+              : dml_mode == "staged"    ? DmlMode::staged
+                                        : DmlMode::transactional;
   is_speculation_enabled_ = get_value("interlock.speculation") == "on";
   time_zone_ = find_time_zone(get_value("TimeZone")).value_or(time_zone_);
   search_path_ =

@@ -23,6 +23,8 @@ inline constexpr std::string_view default_search_path = "\"$user\", public";
 enum class NoticeLevel { notice, warning };
 
 // The modes of BEGIN that AND CHAIN keeps. Every transaction is serializable.
+enum class DmlMode : std::uint8_t { transactional, partitioned, staged };
+
 struct TransactionModes {
   bool is_read_only = false;
   bool is_deferrable = false;
@@ -86,7 +88,10 @@ class Settings {
   }
   Duration get_slow_statement_duration() const { return slow_statement_duration_; }
   Duration get_max_staleness() const { return max_staleness_; }
-  bool is_dml_partitioned() const { return is_dml_partitioned_; }
+  std::uint32_t get_job_step_row_count() const {
+    return std::stoul(get_value("interlock.job_step_rows"));
+  }
+  DmlMode get_dml_mode() const { return dml_mode_; }
   bool is_speculation_enabled() const { return is_speculation_enabled_; }
   const std::string& get_search_path() const {
     return routine_search_path_ != nullptr ? *routine_search_path_ : search_path_;
@@ -136,7 +141,7 @@ class Settings {
   std::uint64_t identity_version_ = 0;
   Duration max_staleness_ = 0s;
   bool is_speculation_enabled_ = true;
-  bool is_dml_partitioned_ = false;
+  DmlMode dml_mode_ = DmlMode::transactional;
   TimeZone time_zone_;
   OutputStyle output_style_;
   std::string search_path_{default_search_path};

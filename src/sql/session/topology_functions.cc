@@ -13,7 +13,7 @@
 #include "kv/topology_change.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
-#include "sql/session/background_transaction.h"
+#include "sql/session/gateway_job_context.h"
 #include "sql/session/node_list.h"
 #include "sql/session/row_builder.h"
 #include "sql/session/session.h"
@@ -192,13 +192,9 @@ Task<Value> start_site_addition(Session& session, Row arguments) {
 Task<> check_removal(Session& session, const kv::Topology& next) {
   SessionJobContext context(session);
   const Catalog catalog = co_await context.read_home_catalog();
-  Engine& engine = session.get_engine();
-  Environment environment{.random_state = session.get_environment().random_state,
-                          .clock = session.get_environment().clock};
-  const auto begin_transaction = [&] {
-    return begin_background_transaction(engine.transactions,
-                                        engine.environment.get_query_resources(), environment);
-  };
+  const std::unique_ptr<LeaderJobContext> background =
+      create_gateway_job_context(session.get_engine(), session.get_environment());
+  const auto begin_transaction = [&] { return background->begin_transaction(); };
   Task<> check = session.get_scheduler().wait_for_task(
       check_site_removal(begin_transaction, catalog, next), true);
   co_await check;

@@ -126,6 +126,26 @@ Task<> Session::commit_transaction(bool is_implicit) {
   if (has_changed_catalog) co_await publish_catalog(engine_, has_changed_access);
 }
 
+Task<> Session::restart_transaction(bool should_commit, const StatementDescription& description) {
+  AdvisoryLocks& locks = transaction_.get_advisory_locks();
+  if (should_commit && !locks.is_empty()) locks.prepare_commit();
+  const bool has_written = co_await scheduler_.end_attempt(should_commit);
+  changes_.mark_irreversible();
+  if (has_written) {
+    has_partial_commit_ = true;
+    client_.record_commit();
+    activity_.record_commit();
+  }
+  transaction_.chain_transaction(should_commit);
+  if (!locks.is_empty()) co_await locks.wait_for_releases(*this);
+  environment_.transaction_timestamp = environment_.read_wall_clock();
+  // Each transaction has the privileges of its time.
+  catalog_.expire_confirmation();
+  co_await catalog_.confirm_decided();
+  authorization_.check_plan(description);
+  catalog_.record_execution(description);
+}
+
 void Session::begin_block(const PgQuery__TransactionStmt& statement) {
   if (transaction_.get_status() == TransactionStatus::in_block) {
     send_notice(NoticeLevel::warning, Error(error_code::active_sql_transaction,

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/session/notifications.h"
+#include "sql/session/session_load.h"
 
 namespace interlock::sql {
 namespace {
@@ -27,7 +28,16 @@ void TransactionState::roll_back() {
   end_transaction(false);
 }
 
+void TransactionState::chain_transaction(bool is_committed) {
+  end_transaction(is_committed);
+  is_open_ = true;
+  statement_count_ = 1;
+}
+
 void TransactionState::fail(const Error& error) {
+  // A savepoint follows the load, so its rows stay published.
+  if (load_ && savepoints_.empty()) load_->end_load(error);
+  truncation_.reset();
   if (status_ == TransactionStatus::idle || scheduler_.is_outcome_unknown()) {
     scheduler_.abort();
     return end_transaction(false);
@@ -57,6 +67,15 @@ void TransactionState::restart_attempt() {
   discard_catalogs();
 }
 
+void TransactionState::replace_attempt() {
+  scheduler_.replace_attempt();
+  schema_guard_.release_lock();
+  catalog_.end_attempt();
+  catalog_.end_batch();  // The load's own changes of the catalog must not outdate its errors.
+  catalog_.discard_undelivered_reads();
+  discard_catalogs();
+}
+
 void TransactionState::discard_catalogs() {
   catalog_.set_changed(nullptr);
   for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
@@ -73,6 +92,8 @@ void TransactionState::end_transaction(bool is_committed) {
   savepoints_.clear();
   deferred_checks_.clear();
   if (notifications_) notifications_->end_transaction(is_committed);
+  truncation_.reset();
+  load_.reset();
   schema_guard_.end_transaction(is_committed);
   advisory_locks_.release_locks(true);
   catalog_.end_transaction();

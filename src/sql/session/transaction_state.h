@@ -22,6 +22,7 @@
 namespace interlock::sql {
 
 class Notifications;
+class SessionLoad;
 
 // The values are those of ReadyForQuery.
 enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' };
@@ -73,11 +74,25 @@ class TransactionState {
   // Call it after Scheduler::commit() has succeeded.
   void finish_commit() { end_transaction(true); }
   void roll_back();
+  // Call it after Scheduler::end_attempt(). The pending statement is the first of a new
+  // transaction.
+  void chain_transaction(bool is_committed);
   // Discards the pending statements, and ends the transaction or marks its block as failed. The
   // attempt and its locks remain only if ROLLBACK TO can continue it.
   void fail(const Error& error);
   // Discards the pending statements, and ends the attempt because its catalog was out of date.
   void restart_attempt();
+  // As Scheduler::replace_attempt(), which also discards the transaction's schema changes.
+  void replace_attempt();
+
+  // The running statement truncates one table, and is the transaction's first use of a site.
+  void record_truncation(std::uint64_t table_id) { truncation_ = {table_id, statement_count_}; }
+  // True if the previous statement was that one.
+  bool follows_truncation(std::uint64_t table_id) const {
+    return truncation_ == std::pair(table_id, statement_count_ - 1);
+  }
+  // Keeps `load` until the transaction ends or fails.
+  void set_load(std::shared_ptr<SessionLoad> load) { load_ = std::move(load); }
 
   // These throw Error.
   void add_savepoint(std::string_view name);
@@ -145,6 +160,9 @@ class TransactionState {
   AdvisoryLocks advisory_locks_;
   SchemaGuard schema_guard_;
   std::shared_ptr<Notifications> notifications_;
+  // The id of the table, and the number of the statement.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> truncation_;
+  std::shared_ptr<SessionLoad> load_;
 };
 
 }  // namespace interlock::sql

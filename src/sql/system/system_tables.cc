@@ -135,6 +135,7 @@ void list_placements(const CatalogSnapshot& snapshot, SystemRows& rows) {
                   {"table_name", object.name.name},
                   {"is_mirrored", table.is_mirrored},
                   {"is_replicated", table.is_replicated},
+                  {"ttl_expression", table.expiry ? Value(table.expiry->text) : Value()},
                   table.fixed_site != 0
                       ? SystemField("site", table.is_replicated ? Value() : Value(table.fixed_site))
                       : SystemField("site_column",

@@ -28,7 +28,7 @@ struct Layout {
 constexpr auto layouts = std::to_array<Layout>({
     {"interlock_tables", 9000,
      "table_oid oid, schema_name name, table_name name, site_column name?, site int4?, "
-     "is_mirrored bool, is_replicated bool"},
+     "is_mirrored bool, is_replicated bool, ttl_expression text?"},
     {"pg_aggregate", 2600,
      "aggfnoid regproc, aggkind char, aggnumdirectargs int2, aggtransfn regproc, "
      "aggfinalfn regproc, aggcombinefn regproc, aggserialfn regproc, aggdeserialfn regproc, "

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdint>
+#include <cstring>
 #include <span>
 #include <utility>
 
@@ -40,11 +42,22 @@ std::string map_code_points(std::string_view text, Function map_code_point) {
   return result;
 }
 
+// True if each of 8 bytes is from 1 to 127.
+bool is_plain_ascii_word(const unsigned char* bytes) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return ((word | (word - 0x0101'0101'0101'0101)) & 0x8080'8080'8080'8080) == 0;
+}
+
 }  // namespace
 
 void validate_utf8(std::string_view text) {
   const auto* data = reinterpret_cast<const unsigned char*>(text.data());
   for (std::size_t position = 0; position < text.size();) {
+    if (position + sizeof(std::uint64_t) <= text.size() && is_plain_ascii_word(data + position)) {
+      position += sizeof(std::uint64_t);
+      continue;
+    }
     if (data[position] > 0 && data[position] < 0x80) {
       ++position;
       continue;

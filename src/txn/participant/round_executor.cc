@@ -598,6 +598,7 @@ bool RoundExecutor::run_next_operation(Branch& branch) {
   } else if (operation.reservation) {
     Wakeups wakeups;
     if (apply_declared_reservation(branch, lock_table_, wakeups)) {
+      executor_.record_reservation(operation.reservation->key);
       proto::OperationResult result;
       result.set_row_count(1);
       add_result(round, std::move(result));

@@ -1,0 +1,262 @@
+#include "sql/ddl/row_expiry.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/serialization.h"
+#include "proto/catalog.pb.h"
+#include "sql/catalog/expression_text.h"
+#include "sql/catalog/role_privileges.h"
+#include "sql/ddl/job_chunks.h"
+#include "sql/ddl/partitioned_write_job.h"
+#include "sql/expression/builtin_function.h"
+#include "sql/jobs/job_driver.h"
+#include "sql/parse/quoting.h"
+#include "sql/types/row_encoding.h"
+
+namespace interlock::sql {
+namespace {
+
+constexpr Duration expiry_pass_interval = 10s;
+constexpr std::size_t max_expired_batch_size = 1000;
+constexpr std::uint64_t max_searched_row_count = 50'000;  // In one query without an index.
+// A pass ends once this many rows have refused their deletion.
+constexpr std::size_t max_refused_row_count = 1000;
+constexpr std::size_t max_conflict_count = 100;  // Likewise for aborted deletions.
+
+// Returns a condition for the expired rows that an index of `table` can serve, or an empty string.
+// It needs an expiry that is a column, or a column plus a constant.
+std::string format_index_bound(const Catalog& catalog, const Table& table) {
+  const Expression* value = &skip_assignment_cast(table.expiry->value);
+  if (value->kind == ExpressionKind::cast) value = &value->arguments.front();
+  std::string bound = "now()";
+  if (value->kind == ExpressionKind::call && value->function->name == "+" &&
+      value->arguments.size() == 2 && value->arguments[1].kind == ExpressionKind::constant &&
+      value->arguments[1].type.id == TypeId::interval) {
+    const std::string interval = format_expression(catalog, value->arguments[1], "", table, false);
+    // Adding a month and subtracting it again can lose three days.
+    bound = fmt::format(
+        "now() - {0} + CASE WHEN date_trunc('month', {0}) = '0' THEN interval '0' "
+        "ELSE interval '7 days' END",
+        interval);
+    value = &value->arguments.front();
+  }
+  const auto starts_with_column = [&](const Index& index) {
+    const bool skips_site = table.fixed_site == 0 && index.columns.size() > 1 &&
+                            index.columns[0] == table.get_primary_key().columns[0];
+    return index.state == IndexState::ready && !index.predicate &&
+           index.columns[skips_site ? 1 : 0] == value->index;
+  };
+  if (value->kind != ExpressionKind::column ||
+      std::ranges::none_of(table.indexes, starts_with_column))
+    return {};
+  const Column& column = table.columns[value->index];
+  return fmt::format("{} <= ({})::{}", quote_identifier(column.name), bound,
+                     format_type(column.type.id));
+}
+
+// One visit of a table's rows at the leader's site. It searches snapshots, so it locks only the
+// rows that it deletes. The tasks throw Error.
+class ExpiryPass {
+ public:
+  ExpiryPass(LeaderJobContext& context, const SystemObjects& system_objects,
+             std::shared_ptr<const Catalog> catalog, const Table& table)
+      : context_(context),
+        system_objects_(system_objects),
+        catalog_(std::move(catalog)),
+        table_(reveal_hidden_columns(table)),
+        is_expired_(fmt::format(
+            "({}) <= now()",
+            format_expression(*catalog_, table.expiry->value, table.expiry->text, table, false))) {
+    CatalogChange change{.version = catalog_->get_version()};
+    change.put_table(table_);
+    search_catalog_ = std::make_shared<const Catalog>(catalog_->apply_change(change));
+  }
+
+  Task<> expire_rows(SiteSpan span) {
+    if (const std::string bound = format_index_bound(*catalog_, table_); !bound.empty()) {
+      co_await expire_matches(
+          fmt::format("{} AND {}", format_chunk_condition(table_, span), bound));
+      co_return;
+    }
+    for (SpanList spans = {std::move(span)}; !spans.empty();) {
+      const SiteSpan next = std::move(spans.front());
+      spans.erase(spans.begin());
+      if (next.is_chunk) {
+        co_await expire_matches(format_chunk_condition(table_, next));
+      } else {
+        spans = co_await split_span(context_, next, max_searched_row_count, 4);
+      }
+    }
+  }
+
+  // The error of the first row that could not be deleted.
+  const std::optional<Error>& get_refusal() const { return refusal_; }
+
+ private:
+  Task<> expire_matches(std::string condition) {
+    const std::vector<std::uint32_t>& key_columns = table_.get_primary_key().columns;
+    for (const std::size_t earlier_count = refused_row_count_;;) {
+      const std::int64_t start_time = context_.read_clock();
+      Environment environment = make_environment();
+      const std::unique_ptr<JobTransaction> search = context_.begin_transaction_in(environment);
+      search->use_snapshot();
+      Task<StatementResult> query = search->run_query(
+          fmt::format("SELECT {} FROM {} WHERE {} AND {} LIMIT {} OFFSET {}",
+                      format_column_names(table_, key_columns),
+                      catalog_->format_qualified_name(table_.name), condition, is_expired_,
+                      max_expired_batch_size, refused_row_count_ - earlier_count),
+          search_catalog_);
+      const StatementResult result = co_await query;
+      std::vector<Row> keys;
+      for (std::string_view unread = result.rows.get_bytes(); !unread.empty();)
+        consume_row(unread, keys.emplace_back());
+      if (!keys.empty()) co_await delete_rows(keys);
+      if (context_.estimate_commit_rate() >= JobDriver::busy_commit_rate) {
+        co_await context_.sleep_for(
+            std::clamp<Duration>(Duration(context_.read_clock() - start_time), 0s, 1s));
+      }
+      if (result.row_count < max_expired_batch_size) co_return;
+    }
+  }
+
+  // A row that a foreign key, a trigger or a lock protects must not keep the others.
+  Task<> delete_rows(std::span<const Row> keys) {
+    std::optional<Error> failure;
+    try {
+      co_await commit_deletion(keys);
+      co_return;
+    } catch (const Error& error) {
+      if (error.code == error_code::stale_catalog || error.code.starts_with("0A")) throw;
+      failure = error;
+    }
+    if (is_transient_failure(*failure) && ++conflict_count_ > max_conflict_count) throw *failure;
+    if (keys.size() > 1) {
+      co_await delete_rows(keys.first(keys.size() / 2));
+      co_await delete_rows(keys.subspan(keys.size() / 2));
+      co_return;
+    }
+    if (!refusal_ && !is_transient_failure(*failure)) refusal_ = failure;
+    if (++refused_row_count_ > max_refused_row_count) throw *failure;
+  }
+
+  // The statement tests the expiry again, because the row may have changed since the search.
+  Task<> commit_deletion(std::span<const Row> keys) {
+    const std::string condition =
+        fmt::format("{} AND {}", format_key_condition(table_, keys), is_expired_);
+    const PrepareEnvironment preparation{
+        .catalog = catalog_,
+        .system_objects = &system_objects_,
+        .role = get_access(*catalog_, identify_object(table_)).owner,
+        .is_nested = true,
+        .target_range = bind_target_range(*catalog_, system_objects_, table_, condition)};
+    const ParsedStatement parsed =
+        parse_query("DELETE FROM " + catalog_->format_qualified_name(table_.name)).front();
+    const std::shared_ptr<const Statement> statement =
+        prepare_chunk_statement(parsed, preparation, {});
+    Environment environment = make_environment();
+    const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment);
+    const std::uint64_t row_count =
+        co_await run_chunk_statement(*transaction, catalog_, statement, Row());
+    co_await transaction->commit_writes();
+    // A trigger can skip a row.
+    refused_row_count_ += keys.size() - std::min<std::uint64_t>(row_count, keys.size());
+  }
+
+  Environment make_environment() const {
+    Environment& own = context_.get_environment();
+    Environment environment{.random_state = {own.draw_random_bits(), own.draw_random_bits() | 1},
+                            .clock = own.clock};
+    environment.transaction_timestamp = environment.statement_timestamp = context_.read_clock();
+    return environment;
+  }
+
+  LeaderJobContext& context_;
+  const SystemObjects& system_objects_;
+  const std::shared_ptr<const Catalog> catalog_;
+  const Table table_;  // Without hidden columns.
+  const std::string is_expired_;
+  std::shared_ptr<const Catalog> search_catalog_;  // With `table_`.
+  std::size_t refused_row_count_ = 0;
+  std::size_t conflict_count_ = 0;
+  std::optional<Error> refusal_;
+};
+
+}  // namespace
+
+bool ExpiryDetector::has_expiring_table(const kv::RowReader& store) {
+  std::string version;
+  store.read_row(make_catalog_version_key(), version);
+  if (version == catalog_version_) return has_expiring_table_;
+  catalog_version_ = std::move(version);
+  has_expiring_table_ = false;
+  store.scan_rows(get_catalog_range(CatalogRowKind::table), kv::ScanOrder::ascending,
+                  [&](std::string_view, std::string_view row) {
+                    proto::Table table;
+                    has_expiring_table_ = parse_message(row, table) && table.has_expiry();
+                    return !has_expiring_table_;
+                  });
+  return has_expiring_table_;
+}
+
+void RowExpiry::start_passes(TimePoint now) {
+  if ((catalog_read_ && !catalog_read_.is_done()) ||
+      (last_start_time_ && now < *last_start_time_ + expiry_pass_interval)) {
+    return;
+  }
+  last_start_time_ = now;
+  catalog_read_ = read_catalog();
+  catalog_read_.start();
+}
+
+// Each table has its own pass, so a large one does not delay the others.
+Task<> RowExpiry::read_catalog() {
+  std::shared_ptr<const Catalog> catalog;
+  try {
+    Catalog stored = co_await context_.read_home_catalog();
+    catalog = std::make_shared<const Catalog>(std::move(stored));
+  } catch (const Error&) {
+    last_start_time_.reset();
+    co_return;
+  }
+  std::erase_if(tables_,
+                [&](const auto& entry) { return !catalog->find_table_by_id(entry.first); });
+  for (const auto& [name, table] : catalog->get_tables()) {
+    if (!table->expiry) continue;
+    Task<>& pass = tables_[table->id].pass;
+    if (pass && !pass.is_done()) continue;
+    pass = expire_table(catalog, table);
+    pass.start();
+  }
+}
+
+Task<> RowExpiry::expire_table(std::shared_ptr<const Catalog> catalog,
+                               std::shared_ptr<const Table> table) {
+  const SiteMap sites = context_.get_site_map(*catalog);
+  const SiteId site = context_.get_home_site();
+  if (table->is_replicated && site != sites.get_schema_lock_site()) co_return;
+  std::optional<Error> failure;
+  try {
+    ExpiryPass pass(context_, system_objects_, catalog, *table);
+    const SpanList spans = get_row_spans(*table, sites);
+    for (const SiteSpan& span : spans) {
+      if (span.site == site) co_await pass.expire_rows(span);
+    }
+    failure = pass.get_refusal();
+  } catch (const Error& error) {
+    if (is_transient_failure(error)) co_return;
+    failure = error;
+  }
+  const std::string message = failure ? failure->message : "";
+  if (std::exchange(tables_[table->id].error_message, message) != message && failure) {
+    context_.log_event(
+        fmt::format(R"(could not delete expired rows of table "{}": {})", table->name, message));
+  }
+}
+
+}  // namespace interlock::sql

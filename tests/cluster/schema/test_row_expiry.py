@@ -1,0 +1,74 @@
+"""The option ttl_expression deletes rows by itself."""
+import pytest
+
+from local_cluster import poll_until, wait_until
+from support import BY_SITE, SUCCESS, fetch_value, try_statement
+
+OPTION = "ttl_expression = $$created_at + interval '3 months'$$"
+EXPIRY = "SELECT ttl_expression FROM interlock_tables WHERE table_name = 'holds'"
+TABLES = {
+    "scanned": ("PRIMARY KEY (site, id)", BY_SITE),
+    "indexed": ("PRIMARY KEY (site, id), UNIQUE (site, created_at, id)", BY_SITE),
+    "global_key": ("PRIMARY KEY (id)", BY_SITE),
+    "keyless": ("CHECK (true)", ""),
+    "replicated": ("PRIMARY KEY (id)", "WITH (replicated = true)"),
+}
+
+
+def test_only_expired_rows_are_deleted(start_cluster):
+    cluster = start_cluster(2, rtt_ms="2")
+    connection = cluster.connect()
+    for name, (key, options) in TABLES.items():
+        connection.execute(f"""
+            CREATE TABLE {name} (site int NOT NULL, id int, created_at timestamp, {key}) {options};
+            INSERT INTO {name} SELECT 1 + id % 2, id,
+              nullif(id % 5, 0) * interval '-32 days' + now() FROM generate_series(1, 6000) id""")
+    connection.execute(";".join(f"ALTER TABLE {name} SET ({OPTION})" for name in TABLES))
+
+    def list_remainders():
+        return {name: cluster.execute(f"SELECT id % 5, count(*) FROM {name} GROUP BY 1 ORDER BY 1",
+                                      site=2) for name in TABLES}
+    expected = dict.fromkeys(TABLES, [(0, 1200), (1, 1200), (2, 1200)])
+    poll_until(lambda: list_remainders() == expected, 60)
+    assert list_remainders() == expected
+
+
+def test_deletion_runs_triggers_and_foreign_keys(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute(f"""
+        CREATE TABLE holds (id int PRIMARY KEY, created_at date) WITH ({OPTION});
+        CREATE TABLE seats (hold int REFERENCES holds ON DELETE CASCADE);
+        CREATE TABLE payments (hold int REFERENCES holds);
+        CREATE TABLE history (id int);
+        CREATE FUNCTION record_hold() RETURNS trigger LANGUAGE plpgsql AS
+          $$ BEGIN INSERT INTO history VALUES (OLD.id); RETURN OLD; END $$;
+        CREATE TRIGGER record AFTER DELETE ON holds FOR EACH ROW EXECUTE FUNCTION record_hold();
+        INSERT INTO holds SELECT generate_series(1, 20), '2020-01-01';
+        INSERT INTO seats SELECT id FROM holds; INSERT INTO payments VALUES (1), (12)""")
+    wait_until(lambda: "could not delete expired rows" in cluster.read_log(), 60)
+    assert connection.execute("TABLE seats ORDER BY 1").fetchall() == [(1,), (12,)]
+    assert fetch_value(connection, "SELECT sum(id) FROM history") == 210 - 13
+
+
+def test_expression_follows_schema_changes(start_cluster):
+    connection = start_cluster().connect()
+    connection.execute(f"CREATE TABLE holds (id int, created_at timestamp) WITH ({OPTION})")
+    connection.execute("ALTER TABLE holds RENAME created_at TO held_at")
+    assert fetch_value(connection, EXPIRY).startswith("held_at + ")
+    for actions, expected in [("ALTER held_at TYPE timestamptz", SUCCESS),
+                              ("ALTER held_at TYPE time", "42804"), ("DROP held_at", "2BP01")]:
+        assert try_statement(connection, f"ALTER TABLE holds {actions}") == expected
+    for actions in ["RESET (ttl_expression)", "DROP held_at CASCADE"]:
+        connection.execute("ALTER TABLE holds SET (ttl_expression = 'held_at')")
+        connection.execute(f"ALTER TABLE holds {actions}")
+        assert fetch_value(connection, EXPIRY) is None
+
+
+@pytest.mark.parametrize("value, expected", [
+    ("'id'", "42804"), ("'missing'", "42703"), ("'now()'", "22023"), ("90", "22023"),
+    ("$$held_at + random() * interval '1 day'$$", "22023"), ("'held_at), (held_at'", "42601"),
+    ("''", "42601"), ("'SELECT now()'", "0A000")])
+def test_invalid_expression_is_refused(cluster, table_name, value, expected):
+    assert try_statement(cluster.connect(), f"CREATE TABLE {table_name} (id int, held_at date) "
+                                            f"WITH (ttl_expression = {value})") == expected
