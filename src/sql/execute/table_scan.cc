@@ -144,11 +144,28 @@ class GroupingScan final : public Operator {
       partitions = {};
       return sequential_->run(frame, consumer);
     }
+    if (partitions[0] &&
+        std::count(partitions.begin(), partitions.end(), nullptr) == max_partition_count - 1)
+      return produce_groups(*partitions[0], frame, consumer);
     GroupTable total(frame, group_);
     for (std::unique_ptr<Partition>& partition : partitions) {
       if (partition) total.merge_table(std::exchange(partition, nullptr)->table);
     }
     return total.produce_groups(consumer);
+  }
+
+  // A short scan has one partition, whose groups need no merging.
+  bool produce_groups(Partition& partition, Frame& frame, RowConsumer consumer) const {
+    return partition.table.produce_groups([&] {
+      Row& values = partition.frame.values;
+      for (const ComputedColumn& key : group_.group.keys)
+        frame.values[key.id] = std::move(values[key.id]);
+      for (const ColumnId column :
+           group_.partial_outputs ? *group_.partial_outputs : group_.group.results) {
+        frame.values[column] = std::move(values[column]);
+      }
+      return consumer();
+    });
   }
 
   // Returns false if only a sequential scan can do it, which can end a page at a key.

@@ -1,5 +1,6 @@
 #include "storage/rows/database.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/fixed_array.h>
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
@@ -29,6 +30,10 @@ namespace {
 constexpr std::uint64_t target_file_bytes = std::uint64_t{32} << 20;
 // A flush that touches more key spaces than this shares files between them.
 constexpr std::size_t max_key_space_file_count = 16;
+
+constexpr std::size_t max_idle_iterator_count = 32;  // Of one snapshot.
+// The iterator of a longer scan may have buffers for reading ahead, so it is not kept.
+constexpr std::size_t max_short_scan_step_count = 256;
 
 constexpr std::uint64_t min_part_bytes = std::uint64_t{512} << 10;  // Of a parallel scan.
 constexpr int max_bisection_step_count = 512;
@@ -326,6 +331,13 @@ std::set<std::string> verify_database(const std::filesystem::path& path,
   return file_names;
 }
 
+// RocksDB reads the bounds at each seek.
+struct DatabaseSnapshot::BoundedIterator {
+  rocksdb::Slice lower_bound;
+  rocksdb::Slice upper_bound;
+  std::unique_ptr<rocksdb::Iterator> iterator;
+};
+
 // While a snapshot with sequence number 0 exists, a compaction of RocksDB 7.8 drops the rows that
 // have that number. Such a database has never finished a flush, so it counts as empty.
 DatabaseSnapshot::DatabaseSnapshot(rocksdb::DB& rocksdb)
@@ -335,8 +347,29 @@ DatabaseSnapshot::DatabaseSnapshot(rocksdb::DB& rocksdb)
 }
 
 DatabaseSnapshot::~DatabaseSnapshot() {
+  idle_iterators_.clear();
   retained_rows_.reset();
   if (snapshot_ != nullptr) rocksdb_.ReleaseSnapshot(snapshot_);
+}
+
+std::unique_ptr<DatabaseSnapshot::BoundedIterator> DatabaseSnapshot::take_idle_iterator() const {
+  const std::lock_guard lock(mutex_);
+  if (idle_iterators_.empty()) return nullptr;
+  std::unique_ptr<BoundedIterator> iterator = std::move(idle_iterators_.back());
+  idle_iterators_.pop_back();
+  return iterator;
+}
+
+void DatabaseSnapshot::add_idle_iterator(std::unique_ptr<BoundedIterator> iterator) const {
+  const std::lock_guard lock(mutex_);
+  if (idle_iterators_.size() < max_idle_iterator_count)
+    idle_iterators_.push_back(std::move(iterator));
+}
+
+void DatabaseSnapshot::close_idle_iterators() const {
+  std::vector<std::unique_ptr<BoundedIterator>> iterators;  // Closed after the lock ends.
+  const std::lock_guard lock(mutex_);
+  iterators.swap(idle_iterators_);
 }
 
 void DatabaseSnapshot::retain_range(const kv::KeyRange& range) {
@@ -474,19 +507,31 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
                          std::size_t* tombstone_count) const {
   if (range.begin >= range.end) return;
   TombstoneCounter counter(tombstone_count);
-  const rocksdb::Slice lower_bound(range.begin);
-  const rocksdb::Slice upper_bound(range.end);
-  rocksdb::ReadOptions options =
-      make_scan_options(snapshot != nullptr ? snapshot->snapshot_ : nullptr);
-  options.iterate_lower_bound = &lower_bound;
-  options.iterate_upper_bound = &upper_bound;
-  std::unique_ptr<rocksdb::Iterator> iterator(rocksdb_->NewIterator(options));
+  auto bounded = snapshot != nullptr ? snapshot->take_idle_iterator() : nullptr;
+  if (!bounded) bounded = std::make_unique<DatabaseSnapshot::BoundedIterator>();
+  bounded->lower_bound = range.begin;
+  bounded->upper_bound = range.end;
+  if (!bounded->iterator) {
+    rocksdb::ReadOptions options =
+        make_scan_options(snapshot != nullptr ? snapshot->snapshot_ : nullptr);
+    options.iterate_lower_bound = &bounded->lower_bound;
+    options.iterate_upper_bound = &bounded->upper_bound;
+    bounded->iterator.reset(rocksdb_->NewIterator(options));
+  }
+  rocksdb::Iterator* iterator = bounded->iterator.get();
+  std::size_t step_count = 0;
+  const absl::Cleanup keep_iterator = [&] {
+    if (snapshot != nullptr && step_count <= max_short_scan_step_count)
+      snapshot->add_idle_iterator(std::move(bounded));
+  };
+  std::unique_ptr<rocksdb::Iterator> retained_iterator;
   const bool is_ascending = order == kv::ScanOrder::ascending;
   // The iterator sees no file that is ingested or deleted after this.
   std::vector<kv::KeyRange> empty_ranges;
   if (RetainedRows* retained =
           snapshot != nullptr ? snapshot->find_retained_rows(range.begin, range.end) : nullptr) {
-    iterator = retained->create_iterator(range);
+    retained_iterator = retained->create_iterator(range);
+    iterator = retained_iterator.get();
     empty_ranges = select_overlapping_ranges(retained->get_empty_ranges(), range.begin, range.end);
   } else if (snapshot != nullptr) {
     empty_ranges = snapshot->find_empty_ranges(range.begin, range.end);
@@ -504,16 +549,16 @@ void Database::scan_rows(const RunList& runs, const kv::KeyRange& range, kv::Sca
     counter.add_tombstone();
     return true;
   };
-  const auto move_iterator = [&](bool is_first) {
+  const auto move_iterator = [&] {
     const kv::QueryMeter::Scope unmetered(nullptr);  // It fills the block cache.
-    if (is_first) {
+    if (step_count++ == 0) {
       is_ascending ? iterator->SeekToFirst() : iterator->SeekToLast();
     } else {
       is_ascending ? iterator->Next() : iterator->Prev();
     }
     return skip_ranges(*iterator, empty_ranges, order);
   };
-  for (bool is_first = true; move_iterator(is_first); is_first = false) {
+  while (move_iterator()) {
     const std::string_view key = iterator->key().ToStringView();
     bool is_hidden = merger.is_in_erased_range(key);
     while (write != nullptr && (is_ascending ? write->key <= key : write->key >= key)) {
@@ -605,6 +650,7 @@ void Database::erase_range(const kv::KeyRange& range) {
 }
 
 bool Database::compact_tombstones(const std::stop_token& stop_token) {
+  get_snapshot()->close_idle_iterators();
   // A snapshot can keep tombstones, so they are tried again once it is released.
   std::pair<std::uint64_t, std::uint64_t> sequence_numbers(get_sequence_number(), 0);
   rocksdb_->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence,

@@ -46,7 +46,13 @@ class DatabaseSnapshot {
 
  private:
   friend class Database;
+  struct BoundedIterator;
 
+  // Opening an iterator costs as much as a short scan, so a snapshot keeps some. They keep their
+  // files on disk, even after a compaction. take_idle_iterator() returns null if there is none.
+  std::unique_ptr<BoundedIterator> take_idle_iterator() const;
+  void add_idle_iterator(std::unique_ptr<BoundedIterator> iterator) const;
+  void close_idle_iterators() const;
   // Call it before the files of `range` are deleted.
   void retain_range(const kv::KeyRange& range);
   // Returns null unless a later flush has erased a range that has `begin` or overlaps [begin, end).
@@ -59,6 +65,7 @@ class DatabaseSnapshot {
   const rocksdb::Snapshot* const snapshot_;
   std::atomic<bool> has_erased_ranges_ = false;
   mutable std::mutex mutex_;  // Guards the members below.
+  mutable std::vector<std::unique_ptr<BoundedIterator>> idle_iterators_;
   std::vector<kv::KeyRange> erased_ranges_;
   std::unique_ptr<RetainedRows> retained_rows_;  // Null until a range is erased.
   // These have no rows, although RocksDB may show those of later files in them. A file that
@@ -101,7 +108,8 @@ class Database {
   void write_runs(const RunList& runs, bool is_bulk);
 
   // Compacts the range with the most tombstones for its rows, if that is worth it, and returns
-  // whether it did. For one thread, which need not be that of the other methods.
+  // whether it did. For one thread, which need not be that of the other methods. Call it about
+  // once a second, because it also releases the files that idle iterators keep.
   bool compact_tombstones(const std::stop_token& stop_token);
 
   // Rises with every write_runs(), and survives reopening.
