@@ -53,6 +53,7 @@ class GatewayAdmission {
       : site_(site), get_thread_delay_(std::move(get_thread_delay)) {}
 
   void record_leader_delay(Duration delay, TimePoint now);
+  bool is_thread_overloaded() const { return get_thread_delay_() > target_queue_delay; }
   // The session's transaction has a retryable error, so its next one keeps the age.
   void expect_retry(std::uint32_t session_id, TimePoint now);
   void record_conflict() { queue_.record_conflict(); }

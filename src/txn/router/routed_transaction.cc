@@ -48,7 +48,7 @@ RoutedTransaction::~RoutedTransaction() {
 
 void RoutedTransaction::run_round(kv::Round round, Callback on_result) {
   CHECK(!on_result_);
-  if (mode_ == Mode::starting && !ticket_.try_admit(get_time()))
+  if (mode_ == Mode::starting && !is_exempt_search(round) && !ticket_.try_admit(get_time()))
     return wait_for_admission(std::move(round), std::move(on_result));
   if (mode_ == Mode::starting && round.commit && !round.read_options && round.timeout_us == 0) {
     mode_ = Mode::writing;
@@ -70,6 +70,15 @@ void RoutedTransaction::run_round(kv::Round round, Callback on_result) {
   }
   if (activity_ == Activity::idle) start_round();
   update_timer();
+}
+
+// A stale read of this node's copies costs the leader nothing, so only its own thread limits it.
+bool RoutedTransaction::is_exempt_search(const kv::Round& round) const {
+  return round.commit && round.get_read_options().max_staleness_us != 0 && allows_staleness_ &&
+         !router_.environment.get_admission().is_thread_overloaded() &&
+         std::ranges::all_of(round.parts, [this](const kv::Part& part) {
+           return part.site == router_.home_site || router_.mirrors.peek_view(part.site);
+         });
 }
 
 void RoutedTransaction::wait_for_admission(kv::Round round, Callback on_result) {

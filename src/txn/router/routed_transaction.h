@@ -67,6 +67,7 @@ class RoutedTransaction final : public kv::Transaction {
   bool may_write_later() const;
   bool expects_write() const;
 
+  bool is_exempt_search(const kv::Round& round) const;
   void wait_for_admission(kv::Round round, Callback on_result);
   void start_round();
   Task<> run_client_round();

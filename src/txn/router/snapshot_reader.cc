@@ -149,7 +149,7 @@ bool SnapshotReader::choose_local_stale_timestamp(const kv::Round& round) {
 }
 
 Task<bool> SnapshotReader::request_stale_timestamp(const kv::Round& round) {
-  is_chosen_locally_ = precedes_catalog_change_ = false;
+  is_chosen_locally_ = false;
   proto::StaleTimestampRequest request;
   request.set_max_staleness_us(max_staleness_.count());
   request.set_may_read_other_sites(!round.commit);
@@ -162,6 +162,9 @@ Task<bool> SnapshotReader::request_stale_timestamp(const kv::Round& round) {
   const Replies replies = co_await received;
   if (replies.front().has_error()) throw kv::decode_error(replies.front().error());
   timestamp_ = replies.front().timestamp();
+  const proto::ReadPosition* position = router_.use_recent_position();
+  precedes_catalog_change_ = position != nullptr && has_catalog_of(*position, round) &&
+                             timestamp_ <= position->catalog_timestamp();
   co_return timestamp_ != 0;
 }
 

@@ -248,6 +248,49 @@ TEST_F(SnapshotTest, StaleSearchesDoNotWaitForTheLeader) {
   }
 }
 
+TEST_F(SnapshotTest, StaleSearchesPassTransactionsThatWaitForAnOverloadedLeader) {
+  Node* leader = cluster.get_cluster().find_leader(1);
+  Node* follower = cluster.list_nodes(1).at(cluster.list_nodes(1).front() == leader ? 1 : 0);
+  const auto add_follower_client = [&]() -> SqlClient& {
+    SqlClient& client = cluster.add_client(1);
+    cluster.start_task(client.connect_to_node(*follower));
+    run_for(10ms);
+    return client;
+  };
+  SqlClient& searcher = add_follower_client();
+  fetch_value(searcher, "SET interlock.max_staleness = '1s'");
+  SqlClient& current_reader = add_follower_client();
+  cluster.run_setup(
+      "CREATE TABLE notes (site integer, id integer, body text, PRIMARY KEY (site, id)) "
+      "WITH (site_column = 'site')");
+  int last_id = 0;
+  const auto make_insert = [&] {
+    return fmt::format("INSERT INTO notes VALUES (1, {}, '{}')", ++last_id, std::string(8000, 'x'));
+  };
+  std::vector<SqlClient*> writers(50);
+  for (SqlClient*& client : writers) {
+    client = &add_follower_client();
+    EXPECT_EQ(fetch_value(*client, "BEGIN;" + make_insert()), "INSERT 0 1");
+  }
+
+  leader->machine.time_per_byte = 5us;
+  const std::optional<Response>* current_response = nullptr;
+  TimePoint current_start_time;
+  Duration max_current_wait{};
+  for (std::size_t step = 0; step < writers.size(); ++step, run_for(45ms)) {
+    cluster.start_query(*writers[step], make_insert());
+    if (current_response == nullptr || current_response->has_value()) {
+      current_response = &cluster.start_query(current_reader, home_query);
+      current_start_time = get_time();
+    }
+    max_current_wait = std::max(max_current_wait, get_time() - current_start_time);
+    const TimePoint start_time = get_time();
+    EXPECT_EQ(fetch_value(searcher, home_query), "1");
+    if (step > 0) ASSERT_LT(get_time() - start_time, 20ms) << step;
+  }
+  EXPECT_GT(max_current_wait, 200ms);  // It has waited for admission.
+}
+
 TEST_F(SnapshotTest, FollowerAnswersLaterReadsWithoutItsLeader) {
   Node* leader = cluster.get_cluster().find_leader(1);
   while (reader.get_node() == leader) {
