@@ -45,11 +45,12 @@ void PooledConnection::watch_socket(bool is_writing) {
 }
 
 void PooledConnection::continue_connection() {
+  // The host has answered. A timeout now could be due to this thread's other logins.
+  timer_.reset();
   const PostgresPollingStatusType status = PQconnectPoll(connection_.get());
   if (status == PGRES_POLLING_FAILED) return close_connection();
   watch_socket(status == PGRES_POLLING_WRITING);
   if (status != PGRES_POLLING_OK) return;
-  timer_.reset();
   state_ = State::preparing;
   PQenterPipelineMode(connection_.get());
   for (const auto& [name, sql] : options_.statements)
