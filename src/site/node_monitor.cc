@@ -269,7 +269,8 @@ bool NodeMonitor::can_others_serve() const {
 void NodeMonitor::update_report(const raft::Status& status) {
   const NodeMask heard_nodes = get_heard_nodes(address_.site);
   report_.set_heard_nodes(heard_nodes);
-  report_.set_commit_index(status.is_recovering ? LogIndex{} : status.commit_index);
+  const bool is_current = !status.is_recovering || (status.is_caught_up && is_standby_);
+  report_.set_commit_index(is_current ? status.commit_index : LogIndex{});
   report_.set_is_held_down(now_ < hold_down_end_time_);
   const Duration mean_sync(report_.mean_sync_us());
   report_.set_mean_sync_us(

@@ -47,6 +47,7 @@ class NodeMonitor {
   void set_topology(const kv::Topology& topology);
   // For the next report; see proto::NodeReport.
   void set_building_mirrors(bool is_building) { report_.set_is_building_mirrors(is_building); }
+  void set_standby(bool is_standby) { is_standby_ = is_standby; }
   void set_drained(bool is_drained) { report_.set_is_drained(is_drained); }
 
   // Call it for every message. These take the time of the last advance_time().
@@ -141,6 +142,7 @@ class NodeMonitor {
   std::vector<NodeSet> site_nodes_;                  // From site 1, without the removed nodes.
   NodeSet voters_;                                   // In this node's log.
   NodeSet home_nodes_;  // In the home region: this one, and those that stay.
+  bool is_standby_ = false;
   proto::NodeReport report_;
   MemberRoundTrips round_trips_{address_.node};
 

@@ -44,22 +44,21 @@ std::string ProtectionMonitor::find_node_problem(NodeId node, NodeSet voters) co
     if (node_monitor_.find_report(other) != nullptr)
       return fmt::format("does not hear node {}", other);
   }
-  return is_disconnected(node) ? "cannot reach other sites" : "";
-}
-
-bool ProtectionMonitor::is_disconnected(NodeId node) const {
   const std::optional<TimePoint>& time = disconnection_times_[node];
-  return time && now_ - *time >= max_voter_disconnection;
+  return time && now_ - *time >= max_voter_disconnection ? "cannot reach other sites" : "";
 }
 
 std::string ProtectionMonitor::find_problem(const kv::Topology& topology,
                                             const raft::Status& status) const {
   if (topology.survival == kv::Survival::standby) {
-    if (std::string problem = find_standby_problem_(); !problem.empty()) return problem;
+    std::string problem = find_standby_problem_();
+    if (!problem.empty()) return problem;
     for (const NodeId node : status.learners) {
-      if (node_monitor_.find_report(node) != nullptr && !is_disconnected(node)) return {};
+      problem = find_node_problem(node, {});
+      if (problem.empty()) break;
+      problem = fmt::format("standby node {} {}", node, problem);
     }
-    return "its standby cannot reach every other site";
+    return problem;
   }
   const kv::Topology::Site& site = topology.get_site(address_.site);
   const NodeSet voters = status.voters & site.get_connected_nodes();

@@ -33,7 +33,6 @@ class ProtectionMonitor {
                                      const raft::Status& status) const;
 
  private:
-  bool is_disconnected(NodeId node) const;
   // Returns why `node` could not take over or help another to, or nothing.
   std::string find_node_problem(NodeId node, NodeSet voters) const;
 

@@ -379,6 +379,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     membership_.update_target(environment_.get_time());
     is_protected_ = leader_ != nullptr && membership_.is_protected();
     lineage_guard_.set_has_silent_node(!node_monitor_.hears_all_nodes());
+    node_monitor_.set_standby(membership_.is_own_node_standby());
     node_monitor_.set_drained(membership_.is_own_node_replaced() && !has_clients_);
   }
 

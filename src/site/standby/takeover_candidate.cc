@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "kv/survival.h"
 #include "site/standby/log_segment.h"
 #include "site/standby/timeouts.h"
 #include "txn/protocol.h"
@@ -27,6 +28,9 @@ constexpr Duration fence_notice_timeout = 1500ms;
 constexpr Duration withdrawal_duration = 1s;
 constexpr Duration max_campaign_backoff = 400ms;
 constexpr Duration failed_campaign_report_interval = 30s;
+// Every witness sends its tail with its promise, so a longer one is first fetched from one of them.
+constexpr std::uint64_t max_promised_tail_bytes = 8192;
+constexpr Duration fetch_timeout = 10s;
 
 using txn::get_takeover_epoch;
 
@@ -45,7 +49,9 @@ void TakeoverCandidate::record_applied_entry(LogIndex index, const proto::EntryP
   if (entry.is_unverified()) return;
   state_.set_verified_index(index);
   if (index > caught_up_index_) is_verified_ = true;
-  if (!entry.lacks_lease()) lease_time_ = now;
+  if (entry.lacks_lease()) return;
+  lease_time_ = now;
+  fetched_segments_.clear();
 }
 
 StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
@@ -53,6 +59,7 @@ StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
   const raft::Status status = raft_log_.get_status();
   const std::uint64_t epoch = get_takeover_epoch(term);
   campaign_.reset();
+  fetched_segments_.clear();
   stream = state_.get_stream();
   // After a forced recovery, the witnesses have entries that this log will never have.
   if (!state_.is_streaming() || status.forced_recovery_term > stream.stream_term()) {
@@ -129,12 +136,13 @@ void TakeoverCandidate::advance_time(TimePoint now) {
   if (withdrawal_ && now >= withdrawal_->deadline) withdrawal_.reset();
   if (withdrawal_) send_requests(*withdrawal_);
   if (campaign_) {
-    const bool is_obsolete = campaign_->request.step() == proto::TakeoverRequest::PRE_VOTE &&
+    const bool is_obsolete = campaign_->request.step() != proto::TakeoverRequest::PROMISE &&
                              !should_campaign(status, now);
     if (is_obsolete || now >= campaign_->deadline ||
         campaign_->request.is_leader() != role_.has_value())
       return end_campaign(now);
-    return send_requests(*campaign_);
+    if (campaign_->tail_source == 0) send_requests(*campaign_);
+    return;
   }
   if (now < next_campaign_time_ || !should_campaign(status, now)) return;
   proto::TakeoverRequest request;
@@ -142,7 +150,7 @@ void TakeoverCandidate::advance_time(TimePoint now) {
   request.set_origin(callbacks_.get_origin());
   request.set_stream_term(state_.get_stream().stream_term());
   request.set_is_leader(role_.has_value());
-  request.set_commit_index(status.commit_index);
+  request.set_commit_index(get_fetched_index(status.commit_index));
   campaign_ = Campaign{request, now + campaign_timeout / 2};
   send_requests(*campaign_);
 }
@@ -158,7 +166,8 @@ void TakeoverCandidate::send_requests(const Campaign& campaign) const {
     const bool has_answered = reply != campaign.replies.end() &&
                               (reply->second.is_witnessed() ||
                                campaign.request.step() != proto::TakeoverRequest::PROMISE);
-    if (node.site != address_.site && !has_answered)
+    if (campaign.tail_source != 0 ? node.site == campaign.tail_source
+                                  : node.site != address_.site && !has_answered)
       callbacks_.send_request(node, campaign.request);
   }
 }
@@ -182,6 +191,8 @@ void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply,
     return;
   const bool is_pre_vote = reply.step() == proto::TakeoverRequest::PRE_VOTE;
   if (!reply.is_granted()) return end_campaign(now);
+  if (reply.step() == proto::TakeoverRequest::FETCH)
+    return receive_tail_page(std::move(reply), now);
   proto::TakeoverReply& stored = campaign_->replies[source];
   if (!stored.is_witnessed() && reply.primary_term() >= stored.primary_term())
     stored = std::move(reply);
@@ -198,6 +209,45 @@ void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply,
   if ((may_have_stopped && !role_) || !adopt_epoch()) return end_campaign(now);
   campaign_.reset();
   lease_time_ = now;
+}
+
+LogIndex TakeoverCandidate::get_fetched_index(LogIndex index) const {
+  const LogIndex own_index = raft_log_.get_log().get_last_position().index;
+  for (const proto::LogSegment& segment : fetched_segments_) {
+    if (segment.previous().index() <= std::max(index, own_index))
+      index = std::max<LogIndex>(index, segment.last().index());
+  }
+  return index;
+}
+
+// Returns the witness that can best shorten the tails, or 0 if they are short.
+SiteId TakeoverCandidate::choose_tail_source() const {
+  const kv::Topology& topology = callbacks_.get_topology();
+  const LogIndex stored_index = get_fetched_index(raft_log_.get_log().get_last_position().index);
+  SiteId source;
+  for (const auto& [site, reply] : campaign_->replies) {
+    if (reply.tail_bytes() <= max_promised_tail_bytes ||
+        reply.site().tail(0).previous().index() > stored_index)
+      continue;
+    if (source == 0 ||
+        kv::get_home_region(topology.get_site(site)) == topology.find_node(address_)->region)
+      source = site;
+  }
+  return source;
+}
+
+// Witnessed entries are in every later primary's log, so the pages outlast the campaign.
+void TakeoverCandidate::receive_tail_page(proto::TakeoverReply reply, TimePoint now) {
+  const LogIndex requested_index = campaign_->request.commit_index();
+  for (proto::LogSegment& segment : *reply.mutable_site()->mutable_tail())
+    fetched_segments_.push_back(std::move(segment));
+  const LogIndex index = get_fetched_index(requested_index);
+  if (index == requested_index || index >= reply.site().position().index())
+    return campaign_.reset();
+  campaign_->request.set_campaign_id(random_.draw_bits() | 1);
+  campaign_->request.set_commit_index(index);
+  campaign_->deadline = now + fetch_timeout;
+  send_requests(*campaign_);
 }
 
 // A site can have a second leader, on the disks of an earlier primary, which knows too little.
@@ -250,6 +300,7 @@ bool TakeoverCandidate::can_complete_log() const {
   // A leader takes no entries. Another node may first truncate some, if it is in the same epoch.
   if (role_ || (index >= best.index && get_takeover_epoch(best.term) > state_.get_stream().epoch()))
     return false;
+  index = get_fetched_index(index);
   for (LogIndex earlier_index = 0; std::exchange(earlier_index, index) != index;) {
     for (const auto& [site, reply] : campaign_->replies) {
       for (const proto::LogSegment& segment : reply.site().tail()) {
@@ -289,6 +340,13 @@ void TakeoverCandidate::finish_pre_vote(TimePoint now) {
     next_campaign_time_ = now + max_campaign_backoff;
     return campaign_.reset();
   }
+  if (const SiteId source = choose_tail_source(); source != 0) {
+    callbacks_.log_event(fmt::format("fetching {} bytes of this site's log from site {}",
+                                     campaign_->replies[source].tail_bytes(), source));
+    campaign_ = Campaign{campaign_->request, now + fetch_timeout, {}, source};
+    campaign_->request.set_step(proto::TakeoverRequest::FETCH);
+    return send_requests(*campaign_);
+  }
   std::uint64_t epoch = get_takeover_epoch(raft_log_.get_status().term);
   for (const auto& [site, reply] : campaign_->replies)
     epoch = std::max({epoch, reply.site().highest_epoch(), get_fence_epoch(reply.site())});
@@ -326,15 +384,16 @@ bool TakeoverCandidate::take_over_log(Term term) {
   const auto record_match = [&](raft::LogPosition position) {
     if (has_entry(position)) kept_index = std::max(kept_index.value_or(0), position.index);
   };
-  for (const auto& [site, reply] : campaign_->replies) {
-    for (const proto::LogSegment& segment : reply.site().tail()) {
-      record_match(to_position(segment.previous()));
-      visit_segment_entries(segment, [&](raft::LogPosition position, std::string_view payload) {
-        record_match(position);
-        entries[position.index] = {position.term, payload};
-      });
-    }
-  }
+  const auto add_segment = [&](const proto::LogSegment& segment) {
+    record_match(to_position(segment.previous()));
+    visit_segment_entries(segment, [&](raft::LogPosition position, std::string_view payload) {
+      record_match(position);
+      entries[position.index] = {position.term, payload};
+    });
+  };
+  std::ranges::for_each(fetched_segments_, add_segment);
+  for (const auto& [site, reply] : campaign_->replies)
+    std::ranges::for_each(reply.site().tail(), add_segment);
   // Entries of an earlier epoch may be applied, although this process does not know them committed.
   const bool may_truncate = get_takeover_epoch(own_end.term) == get_takeover_epoch(best.term);
   if (!kept_index ||

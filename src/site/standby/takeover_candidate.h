@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/random.h"
 #include "kv/topology.h"
@@ -61,6 +62,7 @@ class TakeoverCandidate {
     proto::TakeoverRequest request;
     TimePoint deadline;
     absl::btree_map<SiteId, proto::TakeoverReply> replies;
+    SiteId tail_source;  // For a FETCH, which is not repeated.
   };
   struct Adoption {
     std::uint64_t epoch = 0;
@@ -73,6 +75,10 @@ class TakeoverCandidate {
   void send_requests(const Campaign& campaign) const;
   void end_campaign(TimePoint now);
   void drop_outdated_replies();
+  // Returns the last index of the fetched segments that continue this log, or `index`.
+  LogIndex get_fetched_index(LogIndex index) const;
+  SiteId choose_tail_source() const;
+  void receive_tail_page(proto::TakeoverReply reply, TimePoint now);
   raft::LogPosition find_best_position() const;
   bool has_entry(raft::LogPosition position) const;
   bool has_witnessed_entries() const;
@@ -102,6 +108,7 @@ class TakeoverCandidate {
   std::optional<Campaign> campaign_;
   std::optional<Campaign> withdrawal_;  // It is repeated until its deadline.
   std::optional<Adoption> adoption_;
+  std::vector<proto::LogSegment> fetched_segments_;
 };
 
 }  // namespace interlock::site

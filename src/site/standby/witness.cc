@@ -13,9 +13,18 @@ constexpr std::size_t max_early_segment_count = 4096;
 constexpr std::size_t max_held_message_count = 20'000;
 // A reply with a tail can be large, so a repeated request gets it again only after this long.
 constexpr Duration tail_reply_interval = 700ms;
+constexpr std::size_t tail_page_bytes = std::size_t{4} << 20;
 
 bool has_promise_of(const proto::WitnessedSite& site, std::uint64_t campaign_id) {
   return !site.promises().empty() && site.promises().rbegin()->campaign_id() == campaign_id;
+}
+
+// Whatever such a message makes durable follows its segment in this site's log, and any outcome
+// that it reveals is final. So it need not wait for the segment's commit, while locks are held.
+bool has_only_transaction_steps(const proto::SiteMessage& message) {
+  return message.inquiries().empty() && message.calls().empty() && !message.has_recovery() &&
+         message.unresolved_term() == 0 && !message.lists_earlier_commits() &&
+         message.intent_queries().empty() && message.intent_votes().empty();
 }
 
 }  // namespace
@@ -109,9 +118,11 @@ void Witness::log_segment(SiteId site, proto::LogSegment segment) {
 }
 
 bool Witness::is_ready(SiteId site, const proto::SiteMessage& message) const {
-  const proto::WitnessedSite& applied = state_.get_site(site).summary;
-  return message.required_index() == 0 || (applied.leader_term() == message.term() &&
-                                           applied.position().index() >= message.required_index());
+  const proto::WitnessedSite& logged = has_only_transaction_steps(message)
+                                           ? sources_[site]->proposed
+                                           : state_.get_site(site).summary;
+  return message.required_index() == 0 || (logged.leader_term() == message.term() &&
+                                           logged.position().index() >= message.required_index());
 }
 
 void Witness::release_messages(SiteId site) {
@@ -147,6 +158,10 @@ std::optional<proto::TakeoverReply> Witness::receive_request(
     return make_reply(candidate.site, request, false);
   if (request.step() == proto::TakeoverRequest::PRE_VOTE)
     return make_reply(candidate.site, request, grants_pre_vote(candidate.site, request));
+  if (request.step() == proto::TakeoverRequest::FETCH) {
+    if (!callbacks_.has_lease()) return std::nullopt;
+    return make_reply(candidate.site, request, true);
+  }
   if (request.step() == proto::TakeoverRequest::PROMISE)
     return answer_promise_request(candidate, request);
   // A withdrawal that overtakes its request must keep that from fencing the primary.
@@ -229,7 +244,10 @@ proto::TakeoverReply Witness::make_reply(SiteId site, const proto::TakeoverReque
   for (const auto& segment : applied.tail) {
     if (segment->last().index() <= request.commit_index()) continue;
     auto& tail = *reply.mutable_site()->mutable_tail();
-    if (request.step() == proto::TakeoverRequest::PROMISE) {
+    if (request.step() != proto::TakeoverRequest::PRE_VOTE && reply.tail_bytes() >= tail_page_bytes)
+      break;
+    reply.set_tail_bytes(reply.tail_bytes() + segment->entries().size());
+    if (request.step() != proto::TakeoverRequest::PRE_VOTE) {
       *tail.Add() = *segment;
       continue;
     }
