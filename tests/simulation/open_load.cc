@@ -7,7 +7,6 @@
 namespace interlock::simulation {
 namespace {
 
-constexpr int pool_wagon_count = 2000;  // At each site.
 constexpr int wagons_per_booking = 3;
 constexpr Duration arrival_timeout = 2s;
 
@@ -26,7 +25,7 @@ void BookingPool::create_table(ScriptedCluster& cluster, bool is_mirrored) {
   cluster.run_setup(
       fmt::format("INSERT INTO wagons SELECT site, id, 0 FROM generate_series(1, {}) site, "
                   "generate_series(1, {}) id",
-                  cluster.get_site_count(), pool_wagon_count));
+                  cluster.get_site_count(), max_wagon_count));
 }
 
 BookingPool::BookingPool(ScriptedCluster& cluster, Options options)
@@ -58,7 +57,7 @@ std::vector<Statement> BookingPool::draw_booking() {
     statements.push_back(
         {"UPDATE wagons SET trip_count = trip_count + 1, note = 'booked' WHERE site = $1 AND id = "
          "$2 AND note IS DISTINCT FROM 'scrapped'",
-         {std::to_string(site), std::to_string(1 + random.draw_below(pool_wagon_count))}});
+         {std::to_string(site), std::to_string(1 + random.draw_below(options_.wagon_count))}});
   }
   statements.push_back({"COMMIT"});
   return statements;

@@ -13,6 +13,8 @@ namespace interlock::simulation {
 // Bookings that arrive at a rate, and share a pool of connections at one site.
 class BookingPool {
  public:
+  static constexpr int max_wagon_count = 2000;
+
   struct Options {
     SiteId home_site = 1;
     int connection_count = 0;
@@ -20,6 +22,7 @@ class BookingPool {
     bool sends_batches = true;      // Otherwise one statement at a time.
     int max_attempt_count = 1'000'000;
     std::string setup_statement = "SELECT 1";  // For each connection.
+    int wagon_count = max_wagon_count;         // At each site, that the bookings use.
   };
 
   static void create_table(ScriptedCluster& cluster, bool is_mirrored);
