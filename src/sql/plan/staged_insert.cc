@@ -37,13 +37,16 @@ std::shared_ptr<const StagedInsert> describe_staged_insert(const LogicalPlan& pl
                    insert->conflict_action == ConflictAction::fail &&
                    insert->mode == logical::WriteMode::batch;
       result.target = insert->table;
+      result.uses_session |= !insert->templates.front().identity_columns.empty();
     }
+    result.uses_session |= node.get_if<logical::Call>() != nullptr;
   };
   visit_tree(plan.root, add_node);
   const TreeSummary summary = summarize_tree(plan, plan.root);
   for (const std::uint32_t index : summary.subqueries) {
     const Subquery& subquery = plan.subqueries[index];
     visit_tree(subquery.query, add_node);
+    result.uses_session |= subquery.function != nullptr;
     can_stage &= subquery.function == nullptr ||
                  std::ranges::count(stageable_function_names, subquery.function->name) != 0;
   }

@@ -19,6 +19,7 @@ class Execution;
 struct StagedInsert {
   std::shared_ptr<const Table> target;
   std::vector<std::shared_ptr<const Table>> sources;  // The tables that it reads.
+  bool uses_session = false;                          // For a sequence, a setting or a routine.
 };
 
 // Returns null unless `plan` only adds rows to one table, and depends on nothing else than its

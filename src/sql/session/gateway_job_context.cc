@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/future.h"
-#include "sql/session/background_transaction.h"
 #include "sql/session/engine.h"
 
 namespace interlock::sql {
@@ -49,8 +48,8 @@ class GatewayJobContext final : public BackgroundJobContext {
 
 }  // namespace
 
-std::unique_ptr<LeaderJobContext> create_gateway_job_context(Engine& engine,
-                                                             Environment& environment) {
+std::unique_ptr<BackgroundJobContext> create_gateway_job_context(Engine& engine,
+                                                                 Environment& environment) {
   return std::make_unique<GatewayJobContext>(engine, environment);
 }
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "sql/jobs/job_context.h"
+#include "sql/session/background_transaction.h"
 
 namespace interlock::sql {
 
@@ -10,7 +10,7 @@ struct Engine;
 
 // Returns the context of a job that runs on a gateway's thread, and may outlive the session that
 // has started it. It computes values with a copy of `environment`. `engine` outlives the result.
-std::unique_ptr<LeaderJobContext> create_gateway_job_context(Engine& engine,
-                                                             Environment& environment);
+std::unique_ptr<BackgroundJobContext> create_gateway_job_context(Engine& engine,
+                                                                 Environment& environment);
 
 }  // namespace interlock::sql

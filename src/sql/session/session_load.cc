@@ -15,6 +15,11 @@
 #include "sql/session/staging_context.h"
 
 namespace interlock::sql {
+namespace {
+
+Task<> await_started_task(Task<> task) { co_await StartedTask<void>{task}; }
+
+}  // namespace
 
 class SessionLoad::Publication final : public Statement {
  public:
@@ -78,6 +83,7 @@ SessionLoad::~SessionLoad() {
 }
 
 void SessionLoad::end_load(const Error& error) {
+  running_plan_ = {};
   if (load_) load_->end_load(error);
 }
 
@@ -163,11 +169,26 @@ Task<bool> SessionLoad::start_job() {
 }
 
 Task<> SessionLoad::stage_rows(Row parameters) {
+  co_await finish_plan();
+  running_plan_ = run_plan(std::move(parameters));
+  running_plan_.start();
+  if (insert_.uses_session) co_await finish_plan();
+}
+
+Task<> SessionLoad::run_plan(Row parameters) {
   const std::unique_ptr<StatementContext> context = create_staging_context(session_, load_.get());
+  Task<StatementResult> execution = plan_->execute(*context, std::move(parameters));
+  co_await execution;
+}
+
+Task<> SessionLoad::finish_plan() {
+  if (!running_plan_) co_return;
+  Task<> end = await_started_task(std::move(running_plan_));
+  // A plan that uses the session waits through its scheduler, which has only one wait at a time.
+  if (!insert_.uses_session) end = session_.get_scheduler().wait_for_task(std::move(end));
   std::optional<Error> failure;
   try {
-    Task<StatementResult> execution = plan_->execute(*context, std::move(parameters));
-    co_await execution;
+    co_await end;
   } catch (const Error& error) {
     failure = error;
   }
@@ -202,6 +223,7 @@ void SessionLoad::validate_plan(SchemaContext& context) const {
 }
 
 Task<> SessionLoad::publish_rows() {
+  co_await finish_plan();
   Scheduler& scheduler = session_.get_scheduler();
   for (std::uint32_t failure_count = 1;; ++failure_count) {
     std::optional<Error> failure;

@@ -35,7 +35,8 @@ class SessionLoad {
   SessionLoad& operator=(const SessionLoad&) = delete;
   ~SessionLoad();
 
-  // Runs the statement's plan. For COPY, `parameters` are the next rows.
+  // Runs the statement's plan. For COPY, `parameters` are the next rows. The plan may continue
+  // while the caller parses further rows, and the next task then reports its error.
   Task<> stage_rows(Row parameters);
   // Publishes the rows in the session's transaction. The statement's result is then pending.
   Task<> publish_rows();
@@ -50,6 +51,8 @@ class SessionLoad {
   Task<bool> start_job();
   // Throws Error unless the plan is also that of the catalog of `context`.
   void validate_plan(SchemaContext& context) const;
+  Task<> run_plan(Row parameters);
+  Task<> finish_plan();
   Task<> confirm_error(Error error);
 
   Session& session_;
@@ -60,6 +63,7 @@ class SessionLoad {
   StagedInsert insert_;
   std::vector<std::string> exempt_tables_;  // See SchemaContext::run_query().
   std::shared_ptr<StagedLoad> load_;
+  Task<> running_plan_;  // Empty, or started.
 };
 
 }  // namespace interlock::sql

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "sql/ddl/staged_load.h"
+#include "sql/session/gateway_job_context.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -18,15 +19,14 @@ class StagingContext final : public StatementContext {
       : session_(session),
         scheduler_(session.get_scheduler()),
         transactions_(session.get_engine().transactions),
-        load_(load) {}
+        load_(load),
+        background_(create_gateway_job_context(session.get_engine(), session.get_environment())) {}
 
   Task<OperationResults> run_operations(SiteOperations operations, Continuation) override {
-    return scheduler_.wait_for_task(load_->read_sources(std::move(operations)));
+    return wait_for(load_->read_sources(std::move(operations)));
   }
 
-  Task<> stage_rows(const RowPage& rows) override {
-    return scheduler_.wait_for_task(load_->add_chunk(rows));
-  }
+  Task<> stage_rows(const RowPage& rows) override { return wait_for(load_->add_chunk(rows)); }
 
   SiteMap get_site_map() const override {
     if (load_ == nullptr) return session_.get_transaction_catalog().get_site_map();
@@ -59,9 +59,11 @@ class StagingContext final : public StatementContext {
   }
 
   Task<> run_on_worker(std::function<void()> slice) override {
-    return scheduler_.run_on_worker(std::move(slice));
+    return wait_for(background_->run_on_worker(std::move(slice)));
   }
-  Task<> sleep_for(Duration duration) override { return scheduler_.sleep_for(duration); }
+  Task<> sleep_for(Duration duration) override {
+    return wait_for(background_->sleep_for(duration));
+  }
   Task<std::vector<std::int64_t>> allocate_identity_values(const Table& table, std::uint32_t column,
                                                            std::size_t count) override {
     return sql::allocate_identity_values(session_, table, column, count);
@@ -90,10 +92,17 @@ class StagingContext final : public StatementContext {
   }
 
  private:
+  template <typename T>
+  Task<T> wait_for(Task<T> task) {
+    if (load_->get_insert().uses_session) return scheduler_.wait_for_task(std::move(task));
+    return task;
+  }
+
   Session& session_;
   Scheduler& scheduler_;
   kv::TransactionService& transactions_;
   StagedLoad* const load_;
+  const std::unique_ptr<BackgroundJobContext> background_;
 };
 
 }  // namespace
