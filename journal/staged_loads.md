@@ -37,3 +37,15 @@ Switching in the middle would avoid both, but a series or a fragment runs wholly
 
 - *Every write runs a program.* A declared reservation does not: the participant applies it. The simulation published a stale counter in 4 of its first 24 seeds. `load_reservation_not_watched` plants it again.
 - *A load's errors are the statement's.* The session checks each error against the catalog, which the load itself had changed, and turned every 23505 into 40001.
+
+Ignoring a chunk's marker was planted too. It took 451 seeds, because a gateway nearly always learns the outcome of a commit from its own log, so that patch is not kept.
+
+## Speed
+
+CPU time of the gateway's thread for 3 million rows of five columns, on a busy machine:
+
+| Step | µs a row |
+|---|---|
+| First version: it parsed, converted and inserted the rows | 1.50 |
+| Searching with `strcspn`, fields without a copy, UTF-8 by words, and the two plans on workers | 0.86 |
+| Parsing the next 2 MiB while a worker converts the last | 0.84, and the worker's 0.45 no longer adds to it |
