@@ -8,7 +8,7 @@
 namespace interlock::node {
 namespace {
 
-// They mostly wait for the disk, so the count does not follow the cores.
+// They also wait for a fast disk with their slots, so the count does not follow the cores.
 constexpr std::size_t prefetch_thread_count = 8;
 constexpr std::size_t serialization_thread_count = 4;
 constexpr auto control_stream = static_cast<std::uint8_t>(site::StreamKind::control);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <iterator>
 
+#include "kv/worker_task.h"
 #include "node/threads.h"
 
 namespace interlock::node {
@@ -14,17 +15,44 @@ using Clock = std::chrono::steady_clock;
 constexpr auto time_slice = std::chrono::milliseconds(20);
 // Each has a thread. Beyond this, tasks keep their slots.
 constexpr std::size_t max_yielded_count = 1024;
+// Likewise. It allows 25,000 reads a second that take 5 ms each.
+constexpr std::size_t max_disk_wait_count = 128;
 
 }  // namespace
 
-struct WorkerPool::Worker {
+struct WorkerPool::Worker final : kv::WorkerTask {
+  explicit Worker(WorkerPool& owner) : pool(owner) { current_task = this; }
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() { current_task = nullptr; }
+
+  static Worker* get_current() { return static_cast<Worker*>(current_task); }
+
+  void begin_disk_wait() override {
+    std::unique_lock lock(pool.mutex_);
+    is_awaiting_disk = pool.disk_wait_count_ < max_disk_wait_count;
+    if (!is_awaiting_disk) return;
+    ++pool.disk_wait_count_;
+    --pool.used_slot_count_;
+    const bool should_wake = pool.assign_slots();
+    lock.unlock();
+    if (should_wake) pool.has_new_task_.notify_one();
+  }
+
+  // It takes a slot even if none is free, because the task may hold a mutex.
+  void end_disk_wait() override {
+    if (!is_awaiting_disk) return;
+    const std::lock_guard lock(pool.mutex_);
+    --pool.disk_wait_count_;
+    ++pool.used_slot_count_;
+  }
+
   WorkerPool& pool;
   Clock::time_point slice_end;
+  bool is_awaiting_disk = false;
   bool is_resumed = false;  // It has yielded, and has a slot again.
   std::condition_variable has_turn;
 };
-
-thread_local WorkerPool::Worker* WorkerPool::current_worker = nullptr;
 
 WorkerPool::WorkerPool(std::size_t slot_count, Priority priority)
     : slot_count_(priority == Priority::normal
@@ -73,7 +101,7 @@ bool WorkerPool::assign_slots() {
     worker.is_resumed = true;
     worker.has_turn.notify_one();
   }
-  if (used_slot_count_ == slot_count_ || !has_new_tasks) return false;
+  if (used_slot_count_ >= slot_count_ || !has_new_tasks) return false;
   if (idle_thread_count_ > 0) return true;
   ++idle_thread_count_;
   threads_.push_back(start_thread("worker", [this] { run_worker(); }));
@@ -86,8 +114,7 @@ void WorkerPool::release_slot(Worker& worker) {
 }
 
 void WorkerPool::run_worker() {
-  Worker worker{*this};
-  current_worker = &worker;
+  Worker worker(*this);
   if (priority_ == Priority::background) lower_thread_priority();
   std::unique_lock lock(mutex_);
   while (true) {
@@ -104,6 +131,7 @@ void WorkerPool::run_worker() {
     if (should_wake) has_new_task_.notify_one();
 
     worker.slice_end = Clock::now() + time_slice;
+    worker.cached_byte_count = 0;
     std::exchange(task, nullptr)();
 
     lock.lock();
@@ -111,18 +139,17 @@ void WorkerPool::run_worker() {
     release_slot(worker);
     (void)assign_slots();  // This thread takes the next new task itself.
   }
-  current_worker = nullptr;
 }
 
 void WorkerPool::yield_slot() {
-  Worker* worker = current_worker;
+  Worker* worker = Worker::get_current();
   if (worker == nullptr || Clock::now() < worker->slice_end) return;
   worker->pool.wait_for_turn(*worker);
   worker->slice_end = Clock::now() + time_slice;
 }
 
 void WorkerPool::pause_task() {
-  if (current_worker != nullptr) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  if (Worker::get_current() != nullptr) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   yield_slot();
 }
 

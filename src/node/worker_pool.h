@@ -16,6 +16,7 @@ namespace interlock::node {
 // A long task calls yield_slot() now and then. After a time slice it hands its slot to a waiting
 // task, and its thread sleeps until its next turn. So any number of long tasks delay a short one by
 // at most one slice. New tasks go first, except that long ones may keep half of the slots.
+// A task also gives up its slot while it waits for the disk; see kv::WorkerTask.
 //
 // add_task() and start_tasks() belong to one thread.
 class WorkerPool {
@@ -48,8 +49,6 @@ class WorkerPool {
   void release_slot(Worker& worker);
   [[nodiscard]] bool assign_slots();
 
-  static thread_local Worker* current_worker;
-
   const std::size_t slot_count_;
   const Priority priority_;
   std::vector<std::function<void()>> added_tasks_;
@@ -60,6 +59,7 @@ class WorkerPool {
   std::deque<Worker*> yielded_workers_;
   std::size_t used_slot_count_ = 0;
   std::size_t resumed_count_ = 0;  // The slots of tasks that have yielded before.
+  std::size_t disk_wait_count_ = 0;
   std::size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;

@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t cached_buffer_count = 3;
 constexpr std::size_t backlog_buffer_count = 2;
 constexpr std::size_t budget_buffer_count = 2 + cached_buffer_count + backlog_buffer_count;
+// One task caches at most this part of a buffer, so that a long index scan evicts few rows.
+constexpr std::size_t task_share_divisor = 4;
 constexpr std::chrono::minutes unread_cache_duration{1};
 constexpr std::size_t max_buffer_bytes = std::size_t{1} << 30;
 
@@ -86,8 +88,6 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
   for (const Lookup& lookup : lookups) {
     if (!lookup.is_resolved) misses.push_back(lookup);
   }
-  const auto start_time =
-      misses.empty() ? ReadLoadMeter::Clock::time_point() : ReadLoadMeter::Clock::now();
   if (!misses.empty()) {
     for (const auto& layer : version->layers | std::views::drop(1)) layer->find_rows(misses);
   }
@@ -109,8 +109,10 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
     Lookup miss = misses[miss_count++];
     if (!miss.is_resolved) {
       if (visited_count == read_count) {
-        read_count += version->database->read_rows(std::span(stored_keys).subspan(read_count),
-                                                   std::span(stored_rows).subspan(read_count));
+        ReadLoadMeter::Scope read(read_load_);
+        read.key_count = version->database->read_rows(std::span(stored_keys).subspan(read_count),
+                                                      std::span(stored_rows).subspan(read_count));
+        read_count += read.key_count;
       }
       miss.row = stored_rows[visited_count++];
     }
@@ -119,9 +121,7 @@ void LayerStack::read_rows(std::span<const std::string_view> keys, kv::LookupVis
     if (!visitor(miss.key.key, miss.row)) break;
     if (!is_cached && !miss.is_resolved) stored_rows[visited_count - 1].reset();
   }
-  if (miss_count == 0) return;
-  read_load_.record_read(start_time);
-  cache_rows(*version, std::span(misses).first(cached_count), start_time);
+  if (miss_count != 0) cache_rows(*version, std::span(misses).first(cached_count));
 }
 
 void LayerStack::prefetch_rows(std::span<const std::string_view> keys,
@@ -165,8 +165,12 @@ void LayerStack::scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::R
   if (!has_row) finish_scan(range.end);
 }
 
-void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups,
-                            ReadLoadMeter::Clock::time_point now) {
+void LayerStack::cache_rows(const Version& version, std::span<const Lookup> lookups) {
+  if (kv::WorkerTask* task = kv::WorkerTask::get_current()) {
+    if (task->cached_byte_count > buffer_bytes_ / task_share_divisor) return;
+    for (const Lookup& lookup : lookups) task->cached_byte_count += get_byte_count(lookup);
+  }
+  const ReadLoadMeter::Clock::time_point now = ReadLoadMeter::Clock::now();
   const kv::QueryMeter::Scope unmetered(nullptr);
   const std::lock_guard lock(mutex_);
   cache_expiry_ = now + unread_cache_duration;

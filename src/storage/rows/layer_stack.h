@@ -49,7 +49,7 @@ class LayerStack {
   void read_rows(std::span<const std::string_view> keys, kv::LookupVisitor visitor);
   void prefetch_rows(std::span<const std::string_view> keys, std::span<bool> is_cached) const;
   void scan_rows(const kv::KeyRange& range, kv::ScanOrder order, kv::RowVisitor visitor);
-  int get_read_load_percent() const { return read_load_.get_percent(); }
+  ReadLoadMeter& get_read_load() { return read_load_; }
   bool has_slow_reads() const { return read_load_.is_slow(); }
   void apply_writes(std::string batch);
   // Call it about once a second, on the thread of apply_writes(). Once deletions have ended, it
@@ -84,8 +84,7 @@ class LayerStack {
 
  private:
   // Adds `lookups` to the active buffer. They missed that buffer of `version`.
-  void cache_rows(const Version& version, std::span<const Lookup> lookups,
-                  ReadLoadMeter::Clock::time_point now);
+  void cache_rows(const Version& version, std::span<const Lookup> lookups);
   // Seals the active buffer and starts another above `batch_layer`, if that is not null. Requires
   // mutex_.
   void push_layers(std::shared_ptr<Layer> batch_layer);

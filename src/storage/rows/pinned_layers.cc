@@ -111,8 +111,9 @@ class PinnedLayers final : public kv::PinnedRows {
       if (!lookup.is_resolved && layer != position_.buffer) layer->find_rows({&lookup, 1});
     }
     const std::string_view key = lookup.key.key;
-    if (!lookup.is_resolved && database_->read_row(key, stored_row, snapshot_.get()))
-      lookup.row = stored_row;
+    if (lookup.is_resolved) return lookup.row;
+    const ReadLoadMeter::Scope read(stack_.get_read_load());
+    if (database_->read_row(key, stored_row, snapshot_.get())) lookup.row = stored_row;
     return lookup.row;
   }
 

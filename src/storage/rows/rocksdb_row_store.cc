@@ -113,7 +113,8 @@ class RocksdbRowStore final : public kv::RowStore {
   }
 
   bool needs_prefetch() const override {
-    return layers_.get_read_load_percent() > options_.prefetch_threshold_percent;
+    return layers_.get_read_load().get_percent() > options_.prefetch_threshold_percent ||
+           layers_.has_slow_reads();
   }
   bool has_slow_reads() const override { return layers_.has_slow_reads(); }
 

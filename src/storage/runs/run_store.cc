@@ -37,9 +37,8 @@ class CachedBlockSource final : public BlockSource {
     if (auto block = cache_.find_block(file, extent)) return block;
     if (!is_worth_caching) return std::make_shared<RowBlock>(file, extent);
     const kv::QueryMeter::Scope unmetered(nullptr);  // The block outlives the statement.
-    const ReadLoadMeter::Clock::time_point start_time = ReadLoadMeter::Clock::now();
+    const ReadLoadMeter::Scope read(read_load_);
     auto block = std::make_shared<const RowBlock>(file, extent);
-    read_load_.record_read(start_time);
     cache_.add_block(block);
     return block;
   } catch (const Error& failure) {

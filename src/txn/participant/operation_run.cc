@@ -73,10 +73,7 @@ class View final : public kv::TransactionView {
 
   void charge_work(kv::Work work) override {
     if (inline_rows_ == nullptr) return check_not_aborted();
-    if (charged_work_ + work > budget_) {
-      request_worker();
-      throw Error(error_code::internal_error, "the operation must run on a worker thread");
-    }
+    if (charged_work_ + work > budget_) restart_on_worker();
     charged_work_ += work;
   }
 
@@ -352,6 +349,11 @@ class View final : public kv::TransactionView {
     if (inline_rows_ == nullptr)
       return !empty_store_range_.contains(key) && store_.read_row(key, row);
     charge_work(row_read_work);
+    if (store_.has_slow_reads()) {
+      bool is_cached = false;
+      store_.prefetch_rows({&key, 1}, {&is_cached, 1});
+      if (!is_cached) restart_on_worker();
+    }
     if (!inline_rows_->read_row(key, row)) return false;
     // It counts even if it exceeds the budget, because it has been done.
     charged_work_ += kv::Work(row.size());
@@ -370,6 +372,11 @@ class View final : public kv::TransactionView {
   void request_worker() {
     run_.needs_worker = true;
     run_.can_be_validated = false;
+  }
+
+  [[noreturn]] void restart_on_worker() {
+    request_worker();
+    throw Error(error_code::internal_error, "the operation must run on a worker thread");
   }
 
   void write_row(std::string_view key, std::optional<std::string> row) {

@@ -12,7 +12,7 @@
 namespace interlock::txn {
 namespace {
 
-// A job reads its rows from disk one by one, so smaller jobs keep more reads in flight.
+// A job reads its rows one by one. So while reads wait for the disk, each part has its own.
 constexpr std::size_t max_job_part_count = 16;
 // A part with more operations or bytes runs on a worker thread anyway.
 constexpr std::size_t max_prefetched_operation_count = 128;
@@ -49,7 +49,7 @@ void RowPrefetcher::add_future_part(std::string_view encoded_part, TimePoint sta
   future_parts_deadline_ =
       std::min(future_parts_deadline_, context_.now + (start_time - context_.now) / 2);
   kv::append_field(future_parts_, encoded_part);
-  if (future_parts_.size() >= max_future_job_bytes) load_future_parts();
+  if (future_parts_.size() >= max_future_job_bytes || store_.has_slow_reads()) load_future_parts();
 }
 
 void RowPrefetcher::load_future_parts() {
@@ -70,7 +70,8 @@ void RowPrefetcher::run_pending_work() {
   if (context_.now >= future_parts_deadline_) load_future_parts();
   running_parts_.swap(queued_parts_);
   for (std::span<QueuedPart> parts = running_parts_; !parts.empty();) {
-    const std::size_t count = std::min(parts.size(), max_job_part_count);
+    const std::size_t count =
+        store_.has_slow_reads() ? 1 : std::min(parts.size(), max_job_part_count);
     prefetch_parts(parts.first(count));
     parts = parts.subspan(count);
   }

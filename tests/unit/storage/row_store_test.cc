@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "kv/worker_task.h"
 #include "kv/write_batch.h"
 #include "storage/io/failure.h"
 #include "storage/io/file.h"
@@ -70,6 +71,44 @@ class RowStoreTest : public StorageFixture {
     }
   }
 };
+
+TEST_F(RowStoreTest, LongTaskDoesNotEvictCachedRows) {
+  struct ScopedTask final : kv::WorkerTask {
+    ScopedTask() { current_task = this; }
+    ~ScopedTask() { current_task = nullptr; }
+    void begin_disk_wait() override {}
+    void end_disk_wait() override {}
+  };
+  constexpr std::uint64_t row_count = 30'000;  // Twice the store's memory.
+  const std::string row(300, 'r');
+  const auto store = open_store();
+  store->apply_writes(make_puts(0, row_count, row));
+  save_checkpoint(*store, 1);
+  const auto read_rows = [&](std::uint64_t first_number, std::uint64_t end_number) {
+    for (std::string found_row; first_number < end_number; ++first_number) {
+      ASSERT_TRUE(store->read_row(make_key(first_number), found_row));
+      ASSERT_EQ(found_row, row);
+    }
+    save_checkpoint(*store, 2);  // It drops the oldest buffers.
+  };
+  const auto is_cached = [&](std::uint64_t number) {
+    const std::string key = make_key(number);
+    bool result = false;
+    store->prefetch_rows(std::array<std::string_view, 1>{key}, {&result, 1});
+    return result;
+  };
+
+  read_rows(0, 1);
+  {
+    const ScopedTask task;
+    read_rows(1, row_count);
+  }
+  EXPECT_TRUE(is_cached(0));
+  EXPECT_TRUE(is_cached(1));
+  EXPECT_FALSE(is_cached(row_count - 1));
+  read_rows(1, row_count);
+  EXPECT_FALSE(is_cached(0));
+}
 
 TEST_F(RowStoreTest, ScansOfQueuesSeeRowsPutAmongTombstones) {
   Random random(1);
