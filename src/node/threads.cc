@@ -27,7 +27,8 @@ std::jthread start_thread(const char* name, std::function<void()> body) {
 
 void lower_thread_priority() {
   constexpr int niceness = 5;  // A third of another thread's share, so that it still progresses.
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + niceness);
+  // Relative to the main thread, because a worker that starts another passes its own priority on.
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + niceness);
 }
 
 std::size_t count_usable_cores() {

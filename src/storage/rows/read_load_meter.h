@@ -14,8 +14,8 @@ class ReadLoadMeter {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Measures one read of a file, during its lifetime. While reads are slow, it is a disk wait of the
-  // thread's kv::WorkerTask.
+  // Measures one read of a file, during its lifetime. While reads are slow, it is a disk wait of
+  // the thread's kv::WorkerTask.
   class [[nodiscard]] Scope {
    public:
     explicit Scope(ReadLoadMeter& meter)
@@ -52,7 +52,8 @@ class ReadLoadMeter {
       return;
     }
     percent_ = static_cast<int>(100 * busy_ticks_.exchange(0) / elapsed.count());
-    const bool are_many_slow = slow_key_count_.exchange(0) * slow_key_divisor >= key_count_.exchange(0);
+    const bool are_many_slow =
+        slow_key_count_.exchange(0) * slow_key_divisor >= key_count_.exchange(0);
     is_slow_ = slow_ticks_.exchange(0) * slow_time_divisor > elapsed.count() && are_many_slow;
   }
 
