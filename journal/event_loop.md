@@ -115,7 +115,7 @@ With 6 ms added to each sync, as a model of distant followers, 1,500/s had a p50
 |---|---|
 | `O_DIRECT` with `RWF_DSYNC` for the log | 127 and 173 µs of CPU for 8 KiB, against 137 and 133 with `fdatasync()`, each with 25 µs for the benchmark's sleep. The thread sleeps 2.7 times either way |
 | A follower syncs on its replica thread | Not built. It saves two of five wake-ups, but a slow disk would stop its heartbeats and its gateways |
-| A follower applies every 40 ms | Not built. One follower already gets its entries that way, and the other now applies one entry a tick instead of one a turn |
+| A client whose requests almost all need other sites is read on ticks, just before the leader's | Built in 86bab272, and removed in c034a1cd. With `booking` at 1,500/s a site, the gateways woke 1,070 times a second instead of 1,465, and took 151 µs a booking against 150 |
 | Fill one gateway thread before the next | Not built. Its bound is the last row above, and 1.5% of all CPU for 900 `statements`/s (one run). The earlier 18% was measured with a catalog check for each batch. A connection cannot change its thread, and its load is unknown when it is accepted |
 | The kernel's TLS | This kernel has no such module |
 | GnuTLS 3.7 for records | A request of 120 bytes and a reply of 60, over 300 sessions: 1.9 µs, against 3.5 to 5.9 with OpenSSL 3.0. With cold caches, 8 to 10 against 13 to 17. That is 20 to 60 µs of a `statements` booking, for a second TLS library |

@@ -80,6 +80,22 @@ runs only a few times after each wake-up, with cold caches; there were no hardwa
 
 Wrong guesses: removing a third of the allocations was expected to give far more than 7%, and `IdMap` something by itself. It only pays as the first step of a prefetch.
 
+### Is the cost in the wake-ups?
+
+The leader runs about 100,000 instructions a booking in `leader_benchmark`, and a real one takes 180 to 270 us. The guess above was that each tick starts with cold caches. **Four experiments contradict it.**
+Each had 4 sites at 1,500 bookings/s each on a busy machine, and changed two sites of one cluster and then the other two, or ran two clusters at once. Two equal halves of a cluster differed by up to 4%.
+
+| Experiment | Result, us a booking |
+|---|---|
+| Each tick starts by prefetching the 6,000 lines of code that a profile found | Leaders: 212 against 214, and 240 against 240 |
+| The leader's thread is pinned to one processor. It migrated only 17 times a second | 204 against 200, and 212 against 214 |
+| Ticks of 8 ms instead of 4 | Leaders: 196 against 213. Log writers: 47 against 68. All threads: 483 against 533. Not adopted: a cross-site round would take 6 ms longer, and hold its locks for 4 ms longer |
+| Gateways read their clients on ticks | [No gain](event_loop.md#ticks) |
+| A follower without readers applies its entries every 30 ms (kept) | Followers: 58 against 62, and 60 against 66 |
+
+So the cost is paid for each booking, in some hundreds of separate cache misses. Of the leader's samples, the kernel has 20%, RocksDB 13%, Protocol Buffers 10%, TLS 5%, the allocator 3%, and the rest of the code 49%, in which no function
+reaches 2%. A read of an uncached row takes about 18 us, 30% of its instructions in LZ4. Reaching 90 us needs a transaction's state in one contiguous record, from its message to its log entry. That was not built.
+
 ## Statement by statement
 
 With speculation on the gateways, the replica thread is 46% busy at 1,400 bookings/s a site, against 81% before. The limit is now the four
