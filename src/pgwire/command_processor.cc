@@ -202,8 +202,11 @@ Task<> CommandProcessor::execute_statement(sql::CachedStatement& statement, sql:
   return session_.execute_statement(statement, std::move(parameters), ends_batch);
 }
 
-void CommandProcessor::begin_call(sql::CachedStatement& statement) {
-  if (query_.text.empty()) session_.get_activity().add_query_text(statement.get_parsed().text);
+void CommandProcessor::begin_call(sql::CachedStatement& statement, std::string_view original_text) {
+  if (query_.text.empty()) {
+    session_.get_activity().add_query_text(original_text.empty() ? statement.get_parsed().text
+                                                                 : original_text);
+  }
   call_ = session_.get_activity().begin_call(statement);
 }
 

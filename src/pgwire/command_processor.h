@@ -57,10 +57,17 @@ class CommandProcessor final : private sql::SessionClient {
   // The value of next_step_ once COPY FROM has taken over the rest of an extended batch.
   static constexpr std::size_t copy_data_step = SIZE_MAX;
 
-  // What remains of an unnamed statement whose parse tree and plan were released.
+  struct PreparedStatement;
+
+  // An unnamed statement whose parse tree and plan were released, or have not been needed.
   struct StatementSource {
     std::string text;
     std::vector<sql::Type> declared_types;
+    // In the second case: the statement with parameters for its literals, and the values of those.
+    // They serve only the Bind that follows the Parse, which takes them.
+    std::shared_ptr<PreparedStatement> normalized;
+    sql::Row literals;
+    std::shared_ptr<const sql::Statement> normalized_plan;  // The client may know its columns.
   };
 
   struct PreparedStatement {
@@ -78,6 +85,7 @@ class CommandProcessor final : private sql::SessionClient {
     std::unique_ptr<StatementSource> source;
     // The zone of its literals, until `statement` has been replaced by one that fixes it.
     std::optional<sql::TimeZone> time_zone;
+    std::string original_text;  // Empty unless it is a StatementSource::normalized.
   };
 
   using StepRunner = Task<> (CommandProcessor::*)();
@@ -106,7 +114,7 @@ class CommandProcessor final : private sql::SessionClient {
     std::vector<sql::NormalizedStatement> normalized;
     // One for each of `normalized`, or none if the query cannot be normalized.
     std::vector<std::shared_ptr<sql::CachedStatement>> cached;
-    // Those that run in place of some of `cached`, with the literals that an index needs.
+    // Those that run in place of some of `cached`, with the literals that cannot be parameters.
     std::vector<std::shared_ptr<sql::CachedStatement>> specialized;
     std::vector<sql::CachedStatement> original;  // Parsed only when needed.
   };
@@ -169,7 +177,7 @@ class CommandProcessor final : private sql::SessionClient {
   std::shared_ptr<const sql::Statement> describe_statement(sql::CachedStatement& statement);
   Task<> execute_statement(sql::CachedStatement& statement, sql::Row parameters, bool ends_batch,
                            ResultHandler write_result);
-  void begin_call(sql::CachedStatement& statement);
+  void begin_call(sql::CachedStatement& statement, std::string_view original_text = {});
   void expect_result(ResultHandler write_result);
   void write_page(ResultPage page);
   Checkpoint take_checkpoint() const;
@@ -202,6 +210,11 @@ class CommandProcessor final : private sql::SessionClient {
   Task<> prepare_catalog(const Message& message);
   bool can_defer_planning(const Error& error);
   bool is_lone_parse() const;
+  // Returns the statement of the current Parse, with parameters for its literals, if the next
+  // message binds it. Otherwise returns null. Sets `normalized` to one element.
+  std::shared_ptr<sql::CachedStatement> find_normalized_statement(
+      std::string_view text, std::vector<sql::NormalizedStatement>& normalized);
+  bool try_normalized_parse(std::string_view text);
   void parse_statement(MessageReader reader, const Error* catalog_error);
   void check_new_statement(std::string_view name) const;
   void add_statement(std::string_view name, std::shared_ptr<sql::CachedStatement> statement,
@@ -245,8 +258,6 @@ class CommandProcessor final : private sql::SessionClient {
   void split_query();
   void parse_original_query();
   std::size_t get_statement_bytes(std::size_t index) const;
-  // Returns nullptr if the original text must run.
-  sql::CachedStatement* bind_normalized_statement(std::size_t index, sql::Row& parameters);
   sql::CachedStatement& bind_query_statement(std::size_t index, sql::Row& parameters);
 
   // Defined in copy_protocol.cc. `unread` are the messages after COPY in the current batch.

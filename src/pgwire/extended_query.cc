@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "pgwire/command_processor.h"
+#include "pgwire/literal_binding.h"
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/catalog_tables.h"
@@ -53,6 +54,20 @@ ParseMessage read_parse_message(MessageReader reader) {
     message.type_oids.push_back(reader.read_uint32());
   reader.expect_end();
   return message;
+}
+
+bool is_unnamed_without_types(const ParseMessage& message) {
+  return message.name.empty() && message.type_oids.empty();
+}
+
+// Throws Error if `message` is malformed.
+bool binds_unnamed_statement_without_parameters(const Message& message) {
+  if (message.type != frontend::bind) return false;
+  MessageReader reader(message.body);
+  reader.read_string();
+  if (!reader.read_string().empty()) return false;
+  const Formats formats(reader);
+  return reader.read_uint16() == 0;
 }
 
 bool is_user_type_oid(std::uint32_t oid) {
@@ -259,8 +274,12 @@ Task<> CommandProcessor::prepare_catalog(const Message& message) {
         // The client keeps the parameter types of a named statement.
         const bool is_transient = parse.name.empty() && !has_user_type && !is_lone_parse();
         const auto uses_catalog = [&] {
-          return message.body.size() > max_unsliced_bytes || has_user_type ||
-                 get_cached_statement(session_, parse)->uses_catalog();
+          if (message.body.size() > max_unsliced_bytes || has_user_type) return true;
+          std::vector<sql::NormalizedStatement> normalized;
+          const auto statement = is_unnamed_without_types(parse)
+                                     ? find_normalized_statement(parse.text, normalized)
+                                     : nullptr;
+          return (statement ? statement : get_cached_statement(session_, parse))->uses_catalog();
         };
         const sql::CatalogUse lasting_use = is_lone_parse() && !has_user_type
                                                 ? sql::CatalogUse::preparation
@@ -270,7 +289,9 @@ Task<> CommandProcessor::prepare_catalog(const Message& message) {
       }
       case frontend::bind: {
         reader.read_string();
-        const PreparedStatement& prepared = *get_statement(reader.read_string());
+        const PreparedStatement& named = *get_statement(reader.read_string());
+        const PreparedStatement& prepared =
+            named.source && named.source->normalized ? *named.source->normalized : named;
         // A statement that could not be planned at its Parse gets its parameter types now.
         return prepare_for(prepared.plan && !prepared.source ? prepared.statement->get_catalog_use()
                                                              : sql::CatalogUse::description,
@@ -304,6 +325,48 @@ bool CommandProcessor::is_lone_parse() const {
   return stream_.get_batch().size() == 2 && stream_.get_batch().front().type == frontend::parse;
 }
 
+std::shared_ptr<sql::CachedStatement> CommandProcessor::find_normalized_statement(
+    std::string_view text, std::vector<sql::NormalizedStatement>& normalized) {
+  const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
+  try {
+    if (text.size() > max_unsliced_bytes || unread.empty() ||
+        !binds_unnamed_statement_without_parameters(unread.front()) ||
+        !sql::normalize_query(text, normalized) || normalized.size() != 1 ||
+        normalized.front().literals.empty()) {
+      return nullptr;
+    }
+    sql::validate_utf8(text);
+    return get_normalized_statement(session_, normalized.front());
+  } catch (const Error&) {
+    return nullptr;
+  }
+}
+
+// JDBC's Statement sends its text in this way, with the values inlined.
+bool CommandProcessor::try_normalized_parse(std::string_view text) {
+  std::vector<sql::NormalizedStatement> normalized;
+  std::shared_ptr<sql::CachedStatement> statement = find_normalized_statement(text, normalized);
+  if (!statement) return false;
+  session_.begin_transaction();
+  sql::Row literals;
+  std::shared_ptr<const sql::Statement> plan =
+      bind_literals(session_, normalized.front(), statement, literals);
+  if (!plan) return false;
+  auto substitute = std::make_shared<PreparedStatement>(std::move(statement), plan);
+  substitute->original_text = normalized.front().original_text;
+  reserve_statement(*substitute, false);
+  auto prepared = std::make_shared<PreparedStatement>();
+  prepared->time_zone = substitute->time_zone = session_.get_settings().get_time_zone();
+  prepared->node_memory = substitute->node_memory;
+  prepared->source =
+      std::make_unique<StatementSource>(StatementSource{.text = std::string(text),
+                                                        .normalized = std::move(substitute),
+                                                        .literals = std::move(literals),
+                                                        .normalized_plan = std::move(plan)});
+  statements_.assign("", std::move(prepared));
+  return true;
+}
+
 void CommandProcessor::parse_statement(MessageReader reader, const Error* catalog_error) {
   const ParseMessage message = read_parse_message(reader);
   const std::string_view name = message.name;
@@ -311,10 +374,12 @@ void CommandProcessor::parse_statement(MessageReader reader, const Error* catalo
   // A declared type of a user is resolved here, once.
   if (catalog_error != nullptr && std::ranges::any_of(message.type_oids, is_user_type_oid))
     throw Error(*catalog_error);
-  std::shared_ptr<sql::CachedStatement> statement = get_cached_statement(session_, message);
-  std::shared_ptr<const sql::Statement> plan;
-  if (catalog_error == nullptr) plan = describe_statement(*statement);
-  add_statement(name, std::move(statement), std::move(plan));
+  if (!is_unnamed_without_types(message) || !try_normalized_parse(message.text)) {
+    std::shared_ptr<sql::CachedStatement> statement = get_cached_statement(session_, message);
+    std::shared_ptr<const sql::Statement> plan;
+    if (catalog_error == nullptr) plan = describe_statement(*statement);
+    add_statement(name, std::move(statement), std::move(plan));
+  }
   write_empty_message(deferred_output_, Backend::parse_complete);
 }
 
@@ -354,6 +419,11 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
       prepared.statement = session_.get_engine().statement_cache.get_statement(
           prepared.source->text, prepared.source->declared_types);
     });
+    if (const auto& plan = prepared.source->normalized_plan) {
+      sql::StatementDescription description = plan->get_description();
+      description.parameter_types.clear();
+      prepared.plan = sql::make_description_only(std::move(description));
+    }
     prepared.source.reset();
   }
   if (!prepared.plan) {
@@ -417,7 +487,10 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   const std::string_view name = reader.read_string();
   const std::string_view statement_name = reader.read_string();
   std::shared_ptr<PreparedStatement> prepared = get_statement(statement_name);
-  revalidate_statement(*prepared);
+  StatementSource* source = prepared->source.get();
+  const bool is_normalized = source != nullptr && source->normalized;
+  revalidate_statement(is_normalized ? *source->normalized : *prepared);
+  if (is_normalized) prepared = std::move(source->normalized);
   if (!name.empty()) check_new_portal(name);
   std::shared_ptr<Portal> portal =
       name.empty() ? make_unnamed_portal() : std::make_shared<Portal>();
@@ -427,8 +500,10 @@ void CommandProcessor::bind_portal(MessageReader reader) {
   session_.begin_transaction();
   portal->transaction_number = session_.get_transaction().get_number();
   portal->statement_number = session_.get_transaction().get_statement_count() + 1;
-  read_parameters(reader, description.parameter_types, statement_name, session_.get_environment(),
-                  portal->parameters);
+  read_parameters(reader,
+                  is_normalized ? std::span<const sql::Type>() : description.parameter_types,
+                  statement_name, session_.get_environment(), portal->parameters);
+  if (is_normalized) portal->parameters = std::move(source->literals);
   reserve_portal(*portal, !name.empty());
   portal->result_formats = Formats(reader);
   reader.expect_end();
@@ -515,7 +590,7 @@ Task<> CommandProcessor::start_portal(Portal& portal, std::size_t row_limit) {
 
 Task<> CommandProcessor::start_planned_portal(Portal& portal, std::size_t row_limit) {
   sql::CachedStatement& statement = *portal.prepared->statement;
-  begin_call(statement);
+  begin_call(statement, portal.prepared->original_text);
   const std::span<const Message> unread = stream_.get_batch().subspan(next_step_);
   if (statement.get_kind() == sql::StatementKind::copy) {
     // The data replaces the current batch, so no step remains.
@@ -619,7 +694,7 @@ Task<> CommandProcessor::continue_portal(Portal& portal, std::string_view name,
   }
   session_.check_not_failed(*portal.prepared->statement);
   session_.begin_transaction();
-  if (!portal.was_executed) begin_call(*portal.prepared->statement);
+  if (!portal.was_executed) begin_call(*portal.prepared->statement, portal.prepared->original_text);
   const std::uint64_t max_row_count = row_limit != 0 ? row_limit : UINT64_MAX;
   co_await open_portal_cursor(portal, name, max_row_count);
   advance_checkpoint(take_checkpoint());

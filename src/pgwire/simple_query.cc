@@ -4,54 +4,11 @@
 #include <utility>
 
 #include "pgwire/command_processor.h"
+#include "pgwire/literal_binding.h"
 #include "pgwire/message_writer.h"
-#include "sql/types/text_format.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::pgwire {
-namespace {
-
-sql::Type get_literal_type(sql::LiteralKind kind) {
-  switch (kind) {
-    case sql::LiteralKind::int4:
-      return sql::TypeId::integer;
-    case sql::LiteralKind::int8:
-      return sql::TypeId::bigint;
-    case sql::LiteralKind::numeric:
-      return sql::TypeId::numeric;
-    default:
-      return sql::TypeId::unknown;
-  }
-}
-
-std::shared_ptr<sql::CachedStatement> get_normalized_statement(
-    sql::Session& session, const sql::NormalizedStatement& normalized) {
-  absl::InlinedVector<sql::Type, 16> types;
-  for (const sql::Literal& literal : normalized.literals)
-    types.push_back(get_literal_type(literal.kind));
-  return session.get_engine().statement_cache.get_statement(normalized.text, types);
-}
-
-// Sets `parameters` to the `literals` of `statement`, and returns its plan. Returns nullptr if they
-// cannot be parameters: see normalize_query().
-std::shared_ptr<const sql::Statement> bind_literals(sql::Session& session,
-                                                    sql::CachedStatement& statement,
-                                                    const std::vector<sql::Literal>& literals,
-                                                    sql::Row& parameters) {
-  parameters.clear();
-  // A copy, because another session may replace it.
-  std::shared_ptr<const sql::Statement> plan = session.get_plan(statement);
-  const std::vector<sql::Type>& types = plan->get_description().parameter_types;
-  if (std::ranges::count(types, sql::TypeId::interval, &sql::Type::id) != 0) return nullptr;
-  parameters.reserve(types.size());
-  for (const sql::Type type : types) {
-    parameters.push_back(
-        sql::parse_text(literals.at(parameters.size()).text, type, session.get_environment()));
-  }
-  return plan;
-}
-
-}  // namespace
 
 Task<> CommandProcessor::run_query() {
   statements_.assign("", nullptr);
@@ -150,36 +107,14 @@ std::size_t CommandProcessor::get_statement_bytes(std::size_t index) const {
   return byte_count;
 }
 
-sql::CachedStatement* CommandProcessor::bind_normalized_statement(std::size_t index,
-                                                                  sql::Row& parameters) {
-  const sql::NormalizedStatement& normalized = query_.normalized[index];
-  sql::CachedStatement* statement = query_.cached[index].get();
-  const auto plan = bind_literals(session_, *statement, normalized.literals, parameters);
-  if (plan == nullptr) return nullptr;
-  const std::vector<sql::IndexConstant>& constants = plan->get_description().index_constants;
-  if (constants.empty()) return statement;
-  const std::vector<std::uint32_t> kept_indexes =
-      sql::find_matching_parameters(constants, parameters, session_.get_environment());
-  if (kept_indexes.empty()) return statement;
-  const sql::NormalizedStatement restored = sql::restore_literals(normalized, kept_indexes);
-  std::shared_ptr<sql::CachedStatement> specialized = get_normalized_statement(session_, restored);
-  statement = query_.specialized.emplace_back(std::move(specialized)).get();
-  return bind_literals(session_, *statement, restored.literals, parameters) != nullptr ? statement
-                                                                                       : nullptr;
-}
-
 sql::CachedStatement& CommandProcessor::bind_query_statement(std::size_t index,
                                                              sql::Row& parameters) {
   session_.begin_transaction();
   if (!query_.cached.empty()) {
-    try {
-      if (sql::CachedStatement* statement = bind_normalized_statement(index, parameters))
-        return *statement;
-    } catch (Error& error) {
-      error.position = 0;
-      if (error.code == error_code::statement_too_complex) throw;  // So is the original text.
-      // The original text may be valid, and otherwise gives the right error position.
-      parameters.clear();
+    std::shared_ptr<sql::CachedStatement> statement = query_.cached[index];
+    if (bind_literals(session_, query_.normalized[index], statement, parameters)) {
+      if (statement != query_.cached[index]) query_.specialized.push_back(statement);
+      return *statement;
     }
     if (query_.original.empty()) parse_original_query();
   }

@@ -82,6 +82,7 @@ bool Lexer::skip_block_comment() {
 bool Lexer::skip_quoted(char quote, bool has_escapes) {
   ++offset_;
   while (offset_ < query_.size()) {
+    if (!has_escapes) offset_ = std::min(query_.find(quote, offset_), query_.size() - 1);
     if ((peek() == quote && peek(1) == quote) || (has_escapes && peek() == '\\')) {
       offset_ = std::min(offset_ + 2, query_.size());
     } else if (query_[offset_++] == quote) {

@@ -20,11 +20,17 @@ using namespace std::string_view_literals;
 
 constexpr std::size_t max_literal_count = 65535;
 
-constexpr std::array data_commands = {"select"sv, "update"sv, "insert"sv, "delete"sv, "call"sv};
+constexpr std::array data_commands = {"select"sv, "update"sv, "insert"sv,
+                                      "delete"sv, "call"sv,   "with"sv};
 constexpr std::array control_commands = {"begin"sv, "commit"sv, "end"sv, "start"sv, "rollback"sv};
 // Words whose parenthesized arguments are type modifiers.
 constexpr std::array modified_types = {"varchar"sv, "char"sv,    "character"sv, "varying"sv,
                                        "numeric"sv, "decimal"sv, "timestamp"sv, "timestamptz"sv};
+// The last words of the types that commonly precede a string, which then is no expression.
+constexpr std::array literal_prefixes = {"interval"sv,  "date"sv,        "time"sv,
+                                         "timestamp"sv, "timestamptz"sv, "zone"sv};
+// With ORDER BY and GROUP BY, these clauses have the expressions that may be compared.
+constexpr std::array output_clauses = {"select"sv, "having"sv, "window"sv};
 
 template <std::size_t Size>
 bool is_any_keyword(const Token& token, const std::array<std::string_view, Size>& keywords) {
@@ -43,14 +49,24 @@ std::optional<LiteralKind> classify_number(std::string_view text) {
   return value < int8_limit ? LiteralKind::int8 : LiteralKind::numeric;
 }
 
-std::string unquote_string(std::string_view literal) {
+// Returns the value of '...', or of E'...' whose only escapes are those that drivers write: \\ and
+// \'. Returns nullopt for any other `literal`.
+std::optional<std::string> unquote_string(std::string_view literal) {
+  const bool has_escapes = literal.starts_with("E'") || literal.starts_with("e'");
+  if (!has_escapes && !literal.starts_with('\'')) return std::nullopt;
+  literal.remove_prefix(has_escapes ? 2 : 1);
   std::string content;
-  content.reserve(literal.size() - 2);
-  for (std::size_t index = 1; index + 1 < literal.size(); ++index) {
-    content += literal[index];
-    if (literal[index] == '\'') ++index;
+  while (true) {
+    const std::size_t end = has_escapes ? literal.find_first_of("'\\") : literal.find('\'');
+    if (end == std::string_view::npos) return std::nullopt;
+    content.append(literal.substr(0, end));
+    literal.remove_prefix(end);
+    if (literal == "'") return content;
+    if (!literal.starts_with("''") && !literal.starts_with("\\'") && !literal.starts_with("\\\\"))
+      return std::nullopt;
+    content += literal[1];
+    literal.remove_prefix(2);
   }
-  return content;
 }
 
 class StatementNormalizer {
@@ -61,49 +77,50 @@ class StatementNormalizer {
         kept_indexes_(kept_indexes),
         first_(command),
         previous_(command),
-        copied_(command.text.begin()) {}
+        copied_(command.text.begin()) {
+    track_clause(command);
+  }
 
   // Returns false if the statement cannot be normalized.
-  bool add_token(const Token& token) {
-    if (token.kind == TokenKind::parameter || token.kind == TokenKind::special_string) return false;
+  bool add_token(Token token) {
+    if (token.kind == TokenKind::parameter) return false;
+    if (token.kind == TokenKind::special_string) {
+      // Without a prefix, it is unterminated or continues an escape string.
+      if (token.text.starts_with('\'') || !unquote_string(token.text)) return false;
+      token.kind = TokenKind::string;
+    }
     if (are_adjacent_operands(previous_, token)) return false;
     if (!track_untyped_operand(token)) return false;
     if (token.kind == TokenKind::word) {
-      // ORDER BY 1 and DISTINCT ON (1) are positions, and GROUP BY compares its expressions with
-      // the select list.
-      if (token.is_keyword("group")) return false;
-      // So does ON CONFLICT with an index.
-      if (token.is_keyword("conflict") || token.is_keyword("do"))
-        is_in_conflict_target_ = previous_.is_keyword("on");
-      if (token.is_keyword("on") && previous_.is_keyword("distinct")) return false;
-      if (token.is_keyword("by")) is_in_order_by_ = true;
-      if (token.is_keyword("limit") && depth_ == 0 && !previous_.is_symbol('.')) {
-        is_in_order_by_ = false;
-      }
+      // Any word can be the name of a column.
+      if (!previous_.is_symbol('.') && !previous_.is_keyword("as")) track_clause(token);
     } else if (token.is_symbol('(')) {
       ++depth_;
-      has_sort_call_ |= is_in_order_by_ && previous_.kind == TokenKind::word;
+      may_compare_sort_keys_ |= kept_depth_ && previous_.kind == TokenKind::word;
       is_in_type_modifier_ = is_any_keyword(previous_, modified_types);
     } else if (token.is_symbol(')')) {
-      --depth_;
+      if (kept_depth_ == depth_--) kept_depth_.reset();
       is_in_type_modifier_ = false;
-    } else if (is_in_order_by_) {
-      if (token.kind == TokenKind::string) sort_literals_.insert(unquote_string(token.text));
-      if (token.kind == TokenKind::number) sort_literals_.emplace(token.text);
-    } else if (!is_in_conflict_target_ && !is_in_type_modifier_ &&
-               !previous_.is_keyword("interval")) {
-      replace_literal(token);
+    } else if (token.kind == TokenKind::string || token.kind == TokenKind::number) {
+      if (kept_depth_) {
+        sort_literals_.insert(get_literal_text(token));
+      } else if (!is_in_conflict_target_ && !is_in_type_modifier_ &&
+                 !is_any_keyword(previous_, literal_prefixes)) {
+        replace_literal(token);
+      }
     }
     previous_ = token;
     return statement_.literals.size() <= max_literal_count;
   }
 
-  // True if a call in ORDER BY may equal one whose literals are replaced. Then the two would not
-  // match, and a volatile function would run twice.
-  bool may_separate_sort_key() const {
-    return has_sort_call_ && std::ranges::any_of(statement_.literals, [&](const Literal& literal) {
-             return sort_literals_.contains(literal.text);
-           });
+  // True if a key of GROUP BY, DISTINCT ON or ORDER BY may equal an output whose literals are
+  // replaced. Then the two would not match, and a volatile function would run twice.
+  bool may_separate_key_from_output() const {
+    const auto is_sort_literal = [this](const Literal& literal) {
+      return sort_literals_.contains(literal.text);
+    };
+    return has_groups_ ||
+           (may_compare_sort_keys_ && std::ranges::any_of(statement_.literals, is_sort_literal));
   }
 
   void finish() {
@@ -123,6 +140,31 @@ class StatementNormalizer {
     return left.kind != TokenKind::symbol || left.is_symbol('&') || left.is_symbol('$');
   }
 
+  static std::string get_literal_text(const Token& token) {
+    return token.kind == TokenKind::string ? unquote_string(token.text).value_or("")
+                                           : std::string(token.text);
+  }
+
+  // ORDER BY 1 and DISTINCT ON (1) are positions, and their expressions are compared with the
+  // select list. So are those of ON CONFLICT with an index.
+  void track_clause(const Token& word) {
+    const bool follows_distinct = previous_.is_keyword("distinct");
+    has_groups_ |= word.is_keyword("group") || (word.is_keyword("on") && follows_distinct);
+    may_compare_sort_keys_ |= word.is_keyword("distinct");
+    if (word.is_keyword("conflict") || word.is_keyword("do"))
+      is_in_conflict_target_ = previous_.is_keyword("on");
+    if (!kept_depth_) {
+      if (word.is_keyword("by") ||
+          (statement_.keeps_output_literals && is_any_keyword(word, output_clauses))) {
+        kept_depth_ = depth_;
+      }
+    } else if (kept_depth_ == depth_ &&
+               ((word.is_keyword("from") && !follows_distinct) || word.is_keyword("where") ||
+                (depth_ == 0 && (word.is_keyword("limit") || word.is_keyword("offset"))))) {
+      kept_depth_.reset();
+    }
+  }
+
   // Returns false at a BETWEEN or IN whose left operand may be a string, or a row that has one.
   // Each comparison gives such a literal a type of its own, whereas a parameter has only one type.
   bool track_untyped_operand(const Token& token) {
@@ -138,13 +180,10 @@ class StatementNormalizer {
   }
 
   void replace_literal(const Token& token) {
-    const bool is_string = token.kind == TokenKind::string;
-    if (!is_string && token.kind != TokenKind::number) return;
     const std::optional<LiteralKind> kind =
-        is_string ? LiteralKind::string : classify_number(token.text);
+        token.kind == TokenKind::string ? LiteralKind::string : classify_number(token.text);
     if (!kind || std::ranges::binary_search(kept_indexes_, literal_count_++)) return;
-    statement_.literals.push_back(
-        {*kind, is_string ? unquote_string(token.text) : std::string(token.text)});
+    statement_.literals.push_back({*kind, get_literal_text(token)});
     statement_.text.append(copied_, token.text.begin());
     statement_.text += '$';
     const fmt::format_int number(statement_.literals.size());
@@ -161,8 +200,9 @@ class StatementNormalizer {
   int depth_ = 0;
   int last_string_depth_ = -1;  // Of the innermost open parenthesis that contains a string.
   bool is_after_untyped_operand_ = false;
-  bool is_in_order_by_ = false;
-  bool has_sort_call_ = false;
+  std::optional<int> kept_depth_;  // That of the current clause, if it keeps all its literals.
+  bool has_groups_ = false;
+  bool may_compare_sort_keys_ = false;  // They have a call, or the statement has DISTINCT.
   absl::flat_hash_set<std::string> sort_literals_;
   bool is_in_conflict_target_ = false;
   bool is_in_type_modifier_ = false;
@@ -185,12 +225,17 @@ bool normalize_statement(const Token& command, Lexer& lexer,
           ? is_any_keyword(read_explained_command(lexer), data_commands)
           : is_any_keyword(command, data_commands) || is_any_keyword(command, control_commands);
   if (!is_supported) return false;
+  const Lexer initial_lexer = lexer;
   StatementNormalizer normalizer(command, kept_indexes, statement);
   for (Token token = lexer.read_token(); token.kind != TokenKind::end && !token.is_symbol(';');
        token = lexer.read_token()) {
     if (!normalizer.add_token(token)) return false;
   }
-  if (normalizer.may_separate_sort_key()) return false;
+  if (!statement.keeps_output_literals && normalizer.may_separate_key_from_output()) {
+    statement = {.keeps_output_literals = true};
+    lexer = initial_lexer;
+    return normalize_statement(command, lexer, kept_indexes, statement);
+  }
   normalizer.finish();
   return true;
 }
@@ -210,7 +255,7 @@ bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& s
 NormalizedStatement restore_literals(const NormalizedStatement& statement,
                                      std::span<const std::uint32_t> kept_indexes) {
   Lexer lexer(statement.original_text);
-  NormalizedStatement result;
+  NormalizedStatement result{.keeps_output_literals = statement.keeps_output_literals};
   const bool is_normalized = normalize_statement(lexer.read_token(), lexer, kept_indexes, result);
   CHECK(is_normalized);
   return result;

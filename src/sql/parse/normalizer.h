@@ -22,16 +22,18 @@ struct NormalizedStatement {
   std::string text;
   std::vector<Literal> literals;
   std::string_view original_text;  // Points into the query.
+  // Only its conditions, its inserted or assigned values, and its LIMIT have parameters.
+  bool keeps_output_literals = false;
 };
 
 // Splits `query` into statements and replaces their literals by parameters, in one pass. Returns
-// false unless every statement is plain SELECT, INSERT, UPDATE, DELETE, CALL or transaction
-// control, or the EXPLAIN of one, which thereby shows the plan that its statement runs.
+// false unless every statement is SELECT, INSERT, UPDATE, DELETE, CALL or transaction control, or
+// the EXPLAIN of one, which thereby shows the plan that its statement runs.
 //
 // If a normalized statement parses and prepares, and its literals convert to the inferred types,
 // it gives the same result as the original. After any error in those steps, the caller must use the
-// original text instead, which may be valid and has the right error positions. It must do so too if
-// a literal's inferred type is interval: the target's fields give '2' its unit, as in
+// original text instead, which may be valid and has the right error positions. It must also restore
+// each literal whose inferred type is interval: the target's fields give '2' its unit, as in
 // '2'::interval day, and a parameter's type has no fields.
 bool normalize_query(std::string_view query, std::vector<NormalizedStatement>& statements);
 

@@ -64,6 +64,22 @@ SCRIPTS = {
         "BEGIN", "SELECT 1 / 0", encode_parse("SELECT 1") + SYNC, "SHOW jit", "", "COMMIT"],
     "flush_does_not_commit": [(take_at(1) + FLUSH, "C"), take_at(3) + SYNC],
     "error_before_sync": [(take_at(3) + FLUSH, "E"), take_at(1) + encode_query("SELECT 1") + SYNC],
+    "unnamed_statement_with_literals": [
+        encode_statement("SELECT amount + 1, 'x' FROM stock WHERE site = 2 AND id = 1") + SYNC,
+        encode_describe("S") + encode_bind() + encode_execute() + SYNC,
+        encode_bind(1) + SYNC,
+        encode_statement("UPDATE stock SET note = '2'::interval day WHERE site = 3")
+        + encode_bind() + encode_execute() + SYNC,
+        encode_statement("SELECT * FROM stock WHERE site = 'x'") + SYNC, encode_bind() + SYNC,
+        encode_statement("SELECT 1; SELECT 2") + SYNC,
+        BEGIN + encode_parse("SELECT id + 10 FROM stock WHERE site = 3 ORDER BY 1")
+        + encode_bind(portal="kept") + encode_execute("kept", 1) + SYNC,
+        encode_statement("SELECT 5") + encode_execute("kept") + COMMIT + SYNC],
+    "unnamed_statement_with_literals_keeps_its_columns": [
+        encode_statement("SELECT * FROM stock WHERE site = 1")
+        + encode_parse("ALTER TABLE stock ADD extra integer", "alter") + SYNC,
+        encode_bind(statement="alter") + encode_execute() + SYNC,
+        encode_bind() + encode_execute() + SYNC],
     "lone_sync_and_empty_queries": [SYNC, "", ";", "-- comment", encode_statement("") + SYNC],
     "query_ends_extended_batch": [
         take_at(1) + encode_query("SELECT amount FROM stock WHERE site = 1")],

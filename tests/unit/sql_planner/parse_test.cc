@@ -54,7 +54,7 @@ TEST(NormalizerTest, RestoresOnlyTheChosenLiterals) {
 TEST(NormalizerTest, TreatsExplainAsItsStatement) {
   EXPECT_THAT(normalize("EXPLAIN (ANALYZE) SELECT 1"),
               ElementsAre("EXPLAIN (ANALYZE) SELECT $1 --i", "1"));
-  EXPECT_THAT(normalize("EXPLAIN WITH w AS (SELECT 1) TABLE w"), ElementsAre("refused"));
+  EXPECT_THAT(normalize("EXPLAIN CREATE TABLE t AS SELECT 1"), ElementsAre("refused"));
 }
 
 TEST(Normalizer, ReplacesLiteralsAndRecordsTheirKinds) {
@@ -74,12 +74,39 @@ TEST(Normalizer, KeepsLiteralsThatAreSyntax) {
       ElementsAre("SELECT interval '2' day, $1 WHERE (a, b) IN (($2, $3)) --ssi", "a", "c", "1"));
 }
 
+TEST(Normalizer, KeepsOutputsThatAKeyMayEqual) {
+  EXPECT_THAT(normalize("SELECT a % 2, (SELECT b FROM u WHERE c = 3), t.from + 4, d IS DISTINCT "
+                        "FROM 5 FROM t WHERE e = 6 GROUP BY a % 2, 2 HAVING count(*) > 7 LIMIT 8"),
+              ElementsAre("SELECT a % 2, (SELECT b FROM u WHERE c = 3), t.from + 4, d IS DISTINCT "
+                          "FROM 5 FROM t WHERE e = $1 GROUP BY a % 2, 2 HAVING count(*) > 7 "
+                          "LIMIT $2 --ii",
+                          "6", "8"));
+  EXPECT_THAT(normalize("SELECT DISTINCT ON (1) a + 2 FROM t WHERE b = 3"),
+              ElementsAre("SELECT DISTINCT ON (1) a + 2 FROM t WHERE b = $1 --i", "3"));
+  EXPECT_THAT(normalize("SELECT f(1) FROM t WHERE b = 1 ORDER BY f(1)"),
+              ElementsAre("SELECT f(1) FROM t WHERE b = $1 ORDER BY f(1) --i", "1"));
+}
+
+TEST(Normalizer, ReplacesLiteralsAfterANestedSort) {
+  EXPECT_THAT(
+      normalize("WITH w AS (SELECT a FROM t ORDER BY 1 LIMIT 2) SELECT rank() OVER (ORDER BY a) "
+                "FROM w WHERE a = 3 AND b > date '2030-01-01' ORDER BY 1 OFFSET 4"),
+      ElementsAre("WITH w AS (SELECT a FROM t ORDER BY 1 LIMIT 2) SELECT rank() OVER (ORDER BY a) "
+                  "FROM w WHERE a = $1 AND b > date '2030-01-01' ORDER BY 1 OFFSET $2 --ii",
+                  "3", "4"));
+}
+
+TEST(Normalizer, ReplacesTheEscapeStringsOfDrivers) {
+  EXPECT_THAT(normalize(R"(SELECT  E'{"a": "\\n''\'"}', e'', '\')"),
+              ElementsAre("SELECT  $1, $2, $3 --sss", R"({"a": "\n''"})", "", "\\"));
+}
+
 TEST(Normalizer, RefusesWhatItCannotProveEquivalent) {
   for (const char* query :
-       {"", ";", "SELECT $1", "SELECT E'\\''", "SELECT $$a$$", "SELECT B'01'", "SELECT U&'a'",
-        "SELECT 1e", "SELECT 'a", "SELECT 1 /*", "SELECT a % 2 FROM t GROUP BY a % 2",
-        "SELECT DISTINCT ON (1) a FROM t", "SELECT ('1') NOT BETWEEN a AND b",
-        "SELECT (('1'), (2)) IN ((a, b), (c, d))", "SELECT 1; CREATE TABLE t (a int DEFAULT 1)"}) {
+       {"", ";", "SELECT $1", "SELECT E'\\n'", "SELECT E'a\\'", "SELECT E'a'\n'b'", "SELECT $$a$$",
+        "SELECT B'01'", "SELECT U&'a'", "SELECT 1e", "SELECT 'a", "SELECT 1 /*",
+        "SELECT ('1') NOT BETWEEN a AND b", "SELECT (('1'), (2)) IN ((a, b), (c, d))",
+        "SELECT 1; CREATE TABLE t (a int DEFAULT 1)"}) {
     EXPECT_THAT(normalize(query), ElementsAre("refused")) << query;
   }
 }
