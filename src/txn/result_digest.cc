@@ -1,11 +1,13 @@
 #include "txn/result_digest.h"
 
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <cstddef>
 #include <string>
 #include <utility>
 
+#include "base/check.h"
 #include "base/serialization.h"
 
 namespace interlock::txn {
@@ -15,8 +17,10 @@ constexpr std::size_t max_undigested_bytes = 512;
 
 std::string compute_digest(const std::string& data) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(reinterpret_cast<const unsigned char*>(data.data()), data.size(),
-         reinterpret_cast<unsigned char*>(digest.data()));
+  // SHA256() would look up the algorithm in each call, which takes longer than hashing 1 KB.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  CHECK(EVP_Digest(data.data(), data.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                   nullptr, algorithm, nullptr) == 1);
   return digest;
 }
 

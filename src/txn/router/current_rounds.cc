@@ -207,7 +207,8 @@ Task<LocalAnswer> CurrentRounds::try_locally(kv::Round& round,
   }
   const bool is_position_new = !obstacle && !first_position_;
   if (is_position_new) {
-    first_position_ = co_await router_.confirm_position();
+    first_program_hash_ = fingerprints.empty() ? 0 : fingerprints.front().program_hash;
+    first_position_ = co_await router_.confirm_first_position(first_program_hash_);
     if (!first_position_) obstacle = Cause::mirror_behind;
     if (speculation.get_timestamp() == 0)
       speculation.set_timestamp(router_.get_initial_timestamp());
@@ -303,6 +304,8 @@ proto::RoundRequest CurrentRounds::make_request(const kv::Round& round, SiteMask
   const bool is_remote = std::ranges::any_of(
       request.parts(), [this](const auto& part) { return part.site() != router_.home_site; });
   if (is_remote || (round.commit && has_remote_writes_)) ++round_trips_[cause];
+  if (round.commit && first_position_)
+    router_.record_commit(first_program_hash_, is_remote || has_remote_writes_);
   if (!attempt_) attempt_ = router_.environment.begin_attempt(session_id_, start_time_);
   has_sent_commit_ = has_sent_commit_ || round.commit;
   if (round.commit) attempt_->set_catalog_listener(catalog_listener_);

@@ -130,6 +130,7 @@ class CurrentRounds {
 
   std::shared_ptr<Speculation> speculation_;  // Shared with a worker. Null until it is needed.
   LocalCopies::Position first_position_;      // Null until a round tries to speculate.
+  std::uint64_t first_program_hash_ = 0;      // Of that round.
   bool has_changed_schema_ = false;
   bool has_snapshot_reads_ = false;  // They are listed, and have not been sent since.
   bool has_sent_commit_ = false;

@@ -23,6 +23,12 @@ constexpr Duration initial_timestamp_lifetime = 1ms;
 constexpr Duration hold_interval = 500ms;
 // A function may answer any number of rounds here, each of which sets a timer that is due at once.
 constexpr std::size_t max_chained_timer_count = 256;
+// A score falls unless over two thirds of the commits are cross-site. After three others in a row,
+// it is below the minimum.
+constexpr int min_batched_score = 4;
+constexpr int max_cross_site_score = 9;
+constexpr int home_commit_penalty = 2;
+constexpr std::size_t max_scored_program_count = 4096;
 
 }  // namespace
 
@@ -33,7 +39,20 @@ void Router::Timer::set_time(TimePoint time) {
   if (time != TimePoint::max()) router_.timers_.emplace(key_, this);
 }
 
-Task<LocalCopies::Position> Router::confirm_position(Duration timeout) {
+Task<LocalCopies::Position> Router::confirm_first_position(std::uint64_t program_hash) {
+  const auto entry = cross_site_scores_.find(program_hash);
+  return entry != cross_site_scores_.end() && entry->second >= min_batched_score
+             ? wait_for_position(max_local_wait)
+             : confirm_position();
+}
+
+void Router::record_commit(std::uint64_t program_hash, bool is_cross_site) {
+  if (cross_site_scores_.size() == max_scored_program_count) cross_site_scores_.clear();
+  int& score = cross_site_scores_[program_hash];
+  score = std::clamp(score + (is_cross_site ? 1 : -home_commit_penalty), 0, max_cross_site_score);
+}
+
+Task<LocalCopies::Position> Router::wait_for_position(Duration timeout) {
   const Future<bool> is_confirmed;
   next_position_waiters_.emplace_back(is_confirmed.get_resolver());
   Timer timer(*this, std::bind_front(is_confirmed.get_resolver(), false));
@@ -62,6 +81,7 @@ Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::Si
   const Future<bool> woken;
   const std::function<void()> wake = std::bind_front(woken.get_resolver(), true);
   if (needs_position) next_position_waiters_.emplace_back(woken.get_resolver());
+  has_urgent_position_waiter_ |= needs_position;
   mirrors.watch_view(site, seen_view, [this, wake] { environment.post_task(wake); });
   Timer timer(*this, wake);
   timer.set_time(deadline);
@@ -107,10 +127,15 @@ void Router::resend_requests() {
 }
 
 TimePoint Router::get_position_request_time() const {
-  if (position_requests_.empty())
-    return next_position_waiters_.empty() ? TimePoint::max() : TimePoint{};
-  return position_send_time_ +
-         (next_position_waiters_.empty() ? position_resend_interval : position_overlap_interval);
+  if (!position_requests_.empty()) {
+    return position_send_time_ +
+           (next_position_waiters_.empty() ? position_resend_interval : position_overlap_interval);
+  }
+  if (next_position_waiters_.empty()) return TimePoint::max();
+  const Duration interval(position_ ? position_->tick_interval_us() : 0);
+  if (has_urgent_position_waiter_ || interval == 0us) return {};
+  // Halfway between two ticks, so that a function's commit is ready for the second.
+  return find_next_multiple(position_send_time_ + interval / 2, interval) - interval / 2;
 }
 
 LogicalTime Router::get_initial_timestamp() {
@@ -177,6 +202,7 @@ void Router::run_timers() {
       position_requests_.push_back(
           {++position_request_number_, std::exchange(next_position_waiters_, {}), now});
     }
+    has_urgent_position_waiter_ = false;
     position_send_time_ = now;
     environment.request_position(position_request_number_);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <deque>
@@ -85,7 +86,14 @@ class Router {
 
   // Returns a position that was requested after this call, or null after `timeout` or
   // fail_position_requests(). All callers of one turn share a request.
-  Task<LocalCopies::Position> confirm_position(Duration timeout = max_local_wait);
+  Task<LocalCopies::Position> confirm_position(Duration timeout = max_local_wait) {
+    has_urgent_position_waiter_ = true;
+    return wait_for_position(timeout);
+  }
+  // Likewise, for a transaction that begins to speculate with `program_hash`. Those that usually
+  // commit at other sites share one request for each tick of the leader: see journal/sql_thread.md.
+  Task<LocalCopies::Position> confirm_first_position(std::uint64_t program_hash);
+  void record_commit(std::uint64_t program_hash, bool is_cross_site);
   void fail_position_requests();
   const LocalCopies::Position& get_position() const { return position_; }  // The newest one.
   // For stale reads, which wait for no request. Returns the newest position, or null if that is not
@@ -133,6 +141,7 @@ class Router {
     TimePoint first_send_time;
   };
 
+  Task<LocalCopies::Position> wait_for_position(Duration timeout);
   TimePoint get_position_request_time() const;
   void finish_position_requests(std::uint64_t last_number, bool is_confirmed);
   bool needs_sweep() const;
@@ -150,6 +159,9 @@ class Router {
   // In flight. An answer also serves the waiters of the earlier ones.
   std::deque<PositionRequest> position_requests_;
   PositionWaiters next_position_waiters_;
+  bool has_urgent_position_waiter_ = false;  // Among those.
+  // By the first program of a transaction. It rises with each commit that needs another site.
+  absl::flat_hash_map<std::uint64_t, int> cross_site_scores_;
 
   LogicalTime initial_timestamp_ = 0;
   TimePoint initial_timestamp_expiry_;

@@ -20,10 +20,10 @@ const OwnRow* OwnWrites::find_row(std::string_view key, std::uint64_t read_state
 
 OwnRow& OwnWrites::change_row(std::string_view key, std::uint64_t statement_number) {
   const auto [row, is_new] = rows_.try_emplace(std::string(key));
-  Change& change = undo_log_.emplace_back(
-      Change{row->first, is_new ? std::nullopt : std::optional(row->second)});
+  Change& change =
+      undo_log_.emplace_back(Change{row, is_new ? std::nullopt : std::optional(row->second)});
   if (statement_number == 0) return row->second;
-  std::vector<Version>& versions = versions_[change.key];
+  std::vector<Version>& versions = versions_[row->first];
   change.has_added_version =
       versions.empty() || versions.back().statement_number < statement_number;
   if (change.has_added_version) versions.push_back({statement_number, change.previous_row});
@@ -33,7 +33,7 @@ OwnRow& OwnWrites::change_row(std::string_view key, std::uint64_t statement_numb
 OwnWrites::RowMap OwnWrites::copy_changed_rows(std::size_t mark) const {
   RowMap changed;
   for (std::size_t index = mark; index < undo_log_.size(); ++index) {
-    changed.insert(*rows_.find(undo_log_[index].key));
+    changed.insert(*undo_log_[index].row);
   }
   return changed;
 }
@@ -41,12 +41,12 @@ OwnWrites::RowMap OwnWrites::copy_changed_rows(std::size_t mark) const {
 void OwnWrites::undo_changes(std::size_t mark) {
   CHECK(mark <= undo_log_.size());
   for (; undo_log_.size() > mark; undo_log_.pop_back()) {
-    auto& [key, previous, has_added_version] = undo_log_.back();
-    if (has_added_version) versions_.at(key).pop_back();
+    auto& [row, previous, has_added_version] = undo_log_.back();
+    if (has_added_version) versions_.at(row->first).pop_back();
     if (previous) {
-      rows_.at(key) = std::move(*previous);
+      row->second = std::move(*previous);
     } else {
-      rows_.erase(key);
+      rows_.erase(row);
     }
   }
 }

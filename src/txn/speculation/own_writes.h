@@ -33,6 +33,10 @@ class OwnWrites {
  public:
   using RowMap = std::map<std::string, OwnRow, std::less<>>;
 
+  OwnWrites() = default;
+  OwnWrites(const OwnWrites&) = delete;
+  OwnWrites& operator=(const OwnWrites&) = delete;
+
   const RowMap& get_rows() const { return rows_; }
   // The numbers are those of proto::Operation. Returns null if the read sees no write of `key`.
   const OwnRow* find_row(std::string_view key, std::uint64_t read_statement_number) const;
@@ -54,7 +58,7 @@ class OwnWrites {
     std::optional<OwnRow> row;
   };
   struct Change {
-    std::string key;
+    RowMap::iterator row;  // Only the undoing of the first change erases it.
     std::optional<OwnRow> previous_row;
     bool has_added_version = false;
   };
