@@ -83,6 +83,18 @@ sql::Type get_parameter_type(sql::Session& session, std::uint32_t oid) {
               "parameters of the type with OID {} are not supported", oid);
 }
 
+// The client may have an OID from a change that another site has acknowledged, and whose decision
+// has not arrived here. Its parameter would otherwise count as having no declared type.
+Task<> wait_for_user_types(sql::Session& session, Task<> preparation, ParseMessage message) {
+  co_await preparation;
+  const auto is_missing = [&](std::uint32_t oid) {
+    return is_user_type_oid(oid) && get_parameter_type(session, oid).id == sql::TypeId::unknown;
+  };
+  sql::TransactionCatalog& catalog = session.get_transaction_catalog();
+  if (catalog.has_prepared_change() && std::ranges::any_of(message.type_oids, is_missing))
+    co_await catalog.wait_for_prepared_change();
+}
+
 std::shared_ptr<sql::CachedStatement> get_cached_statement(sql::Session& session,
                                                            const ParseMessage& message) {
   absl::InlinedVector<sql::Type, 16> types;
@@ -284,8 +296,10 @@ Task<> CommandProcessor::prepare_catalog(const Message& message) {
         const sql::CatalogUse lasting_use = is_lone_parse() && !has_user_type
                                                 ? sql::CatalogUse::preparation
                                                 : sql::CatalogUse::description;
-        return session_.prepare_catalog(is_transient ? sql::CatalogUse::execution : lasting_use,
-                                        uses_catalog, will_execute);
+        Task<> preparation = session_.prepare_catalog(
+            is_transient ? sql::CatalogUse::execution : lasting_use, uses_catalog, will_execute);
+        return has_user_type ? wait_for_user_types(session_, std::move(preparation), parse)
+                             : std::move(preparation);
       }
       case frontend::bind: {
         reader.read_string();

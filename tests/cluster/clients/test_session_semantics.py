@@ -67,6 +67,16 @@ def test_message_sequences_match_postgresql(start_cluster, postgresql):
         assert run_sequence(cluster, sequence) == run_sequence(postgresql, sequence), sequence
 
 
+def test_declared_type_applies_before_its_decision_arrives(start_cluster):
+    cluster = start_cluster(2)
+    connection, other = cluster.connect(), cluster.connect(2)
+    for index in range(100):
+        connection.execute(f"CREATE TYPE rising{index} AS ENUM ('9', '10')")
+        oid = fetch_value(connection, f"SELECT oid FROM pg_type WHERE typname = 'rising{index}'")
+        result = other.pgconn.exec_params(b"SELECT $1 < $2", [b"9", b"10"], [oid, oid])
+        assert result.get_value(0, 0) == b"t", index
+
+
 def test_declared_user_types_apply_to_parameters(start_cluster):
     cluster = start_cluster(2)
     connection = cluster.connect()
