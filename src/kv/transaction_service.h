@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "base/cluster_version.h"
 #include "base/error.h"
@@ -101,6 +103,12 @@ class TransactionService {
   // committed change, or of one that is prepared. Returns nullopt if its leader runs release 0.3.1.
   // Throws Error (40001) if there is no answer within `timeout`.
   virtual Task<std::optional<std::uint64_t>> confirm_catalog_version(Duration timeout) = 0;
+
+  // Returns a row that `site` has recently had, if this node mirrors it. That is a read of no
+  // transaction, so no result may depend on it.
+  virtual std::optional<std::string> peek_mirrored_row(SiteId /*site*/, std::string_view /*key*/) {
+    return std::nullopt;
+  }
 
   virtual SiteId get_home_site() const = 0;
   // Returns the sites with which this node exchanges messages. They may lag behind the catalog or

@@ -45,7 +45,8 @@ auto list_fields(T& value) {
     auto& [a, b, c, d, e, f, g] = value;
     return std::tie(a, b, c, d, e, f, g);
   } else if constexpr (OneOf<T, Subquery>) {
-    auto& [use, inputs, operand_count, query, result, function, is_call] = value;
+    // Only a gateway uses `is_site_lookup`.
+    auto& [use, inputs, operand_count, query, result, function, is_call, is_site_lookup] = value;
     return std::tie(use, inputs, operand_count, query, result, is_call);
   } else {
     static_assert(

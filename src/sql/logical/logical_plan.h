@@ -359,6 +359,7 @@ struct Subquery {
   // A call runs each time if it is volatile. Any other subquery with no inputs but operands runs
   // once for each run of the enclosing query, even if it is volatile; give its expression no flag.
   bool is_call = false;
+  bool is_site_lookup = false;  // See route_by_global_keys().
 };
 
 struct LogicalPlan {

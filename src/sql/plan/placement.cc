@@ -10,6 +10,7 @@
 #include "sql/plan/clock_wait.h"
 #include "sql/plan/colocation.h"
 #include "sql/plan/gateway_operators.h"
+#include "sql/plan/guessed_lookup.h"
 #include "sql/plan/locked_row_check.h"
 #include "sql/plan/numbered_statements.h"
 #include "sql/plan/read_ahead.h"
@@ -231,6 +232,7 @@ OperatorPointer GatewayCompiler::compile_query(const LogicalNode& node, const De
 }
 
 OperatorPointer GatewayCompiler::place_program(const LogicalNode& node, const Demand& demand) {
+  if (OperatorPointer placed = place_global_lookup(node, demand)) return placed;
   if (OperatorPointer placed = place_select(node, demand)) return placed;
   if (OperatorPointer placed = place_claim(node, demand)) return placed;
   if (OperatorPointer placed = place_partial_filter(node, demand)) return placed;
@@ -396,6 +398,45 @@ SiteReadPlan GatewayCompiler::plan_read(const logical::Scan& scan, Conditions co
           .allows_paging = allows_paging_,
           .lookup = demand.lookup,
           .statement_index = scan.statement_index};
+}
+
+// For a select whose only subquery is that of route_by_global_keys(), and which can run twice.
+OperatorPointer GatewayCompiler::place_global_lookup(const LogicalNode& node,
+                                                     const Demand& demand) {
+  const LogicalNode& input = node.get_if<logical::Sort>() != nullptr ? node.inputs[0] : node;
+  const auto* scan = find_pipeline_source(input, false).get_if<logical::Scan>();
+  if (scan == nullptr || demand.lookup || is_for_cursor_ ||
+      std::ranges::none_of(scan->table->indexes, &Index::is_global)) {
+    return nullptr;
+  }
+  const TreeSummary summary = summarize(node);
+  if (summary.subqueries.size() != 1 || summary.reads_clock || has_volatile_expression(node))
+    return nullptr;
+  const Subquery& lookup = get_plan().subqueries[*summary.subqueries.begin()];
+  const auto* entry_filter = lookup.query.get_if<logical::Filter>();
+  if (!lookup.is_site_lookup || entry_filter == nullptr) return nullptr;
+  const auto* entry_scan = lookup.query.inputs[0].get_if<logical::Scan>();
+  if (entry_scan == nullptr) return nullptr;
+
+  GuessedLookupPlan plan{.entry_path = choose_access_path(
+                             make_access_request(*entry_scan, entry_filter->conditions, {})),
+                         .site_column = allocate_column(),
+                         .routed_read = place_select(node, demand)};
+  if (!plan.routed_read) return nullptr;
+  LogicalNode& guessed = derived_nodes_.emplace_back(node);
+  visit_tree(guessed, [&](LogicalNode& member) {
+    visit_expressions(member, [&](Expression& root) {
+      rewrite_nodes(root, [&](Expression& part) {
+        if (part.kind == ExpressionKind::subquery) part = make_column(plan.site_column, part.type);
+      });
+    });
+  });
+  plan.guessed_read = place_select(guessed, demand);
+  if (!plan.guessed_read) return std::move(plan.routed_read);
+  ColumnSet columns = demand.columns;
+  for (const SortKey& key : demand.order) columns.insert(key.column);
+  plan.columns = select_output_columns(node, columns);
+  return make_guessed_lookup(std::move(plan));
 }
 
 // Each site filters and computes the outputs. For a sort it reads an index in that order, or sorts

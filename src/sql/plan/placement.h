@@ -53,6 +53,7 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer place_fragment(const LogicalNode& node, const Demand& demand);
   OperatorPointer compile_in_parts(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_program(const LogicalNode& node, const Demand& demand);
+  OperatorPointer place_global_lookup(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_select(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_claim(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_partial_filter(const LogicalNode& node, const Demand& demand);

@@ -77,6 +77,10 @@ class StatementContext : public RoundRunner {
   virtual SiteMap get_site_map() const = 0;
   virtual void record_site_reads(const SiteReads& /*reads*/) {}
   virtual ClusterVersion get_cluster_version() const = 0;
+  // As in kv::TransactionService.
+  virtual std::optional<std::string> peek_mirrored_row(SiteId /*site*/, std::string_view /*key*/) {
+    return std::nullopt;
+  }
   virtual Environment& get_environment() = 0;
   virtual DeferredChecks& get_deferred_checks() = 0;
   // These send a NOTICE or a WARNING to the client.

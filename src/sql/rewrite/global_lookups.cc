@@ -56,7 +56,8 @@ std::optional<Subquery> make_site_lookup(LogicalPlan& plan, const logical::Scan&
                        std::move(value)}});
   }
   return Subquery{.query = make_filter(make_logical_node(entries), std::move(equalities)),
-                  .result = make_column(entries.first_column + values.size(), TypeId::integer)};
+                  .result = make_column(entries.first_column + values.size(), TypeId::integer),
+                  .is_site_lookup = true};
 }
 
 }  // namespace

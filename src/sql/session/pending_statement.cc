@@ -263,6 +263,10 @@ ClusterVersion PendingStatement::get_cluster_version() const {
   return session_.get_engine().transactions.get_cluster_version();
 }
 
+std::optional<std::string> PendingStatement::peek_mirrored_row(SiteId site, std::string_view key) {
+  return session_.get_engine().transactions.peek_mirrored_row(site, key);
+}
+
 Task<> PendingStatement::wait_for_clock_samples() {
   if (!next_round_.samples_clock()) return make_empty_task();
   return request_void_task(make_empty_task(), TaskOrder::after_earlier_statements);

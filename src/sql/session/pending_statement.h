@@ -71,6 +71,7 @@ class PendingStatement final : public StatementContext {
   SiteMap get_site_map() const override;
   void record_site_reads(const SiteReads& reads) override;
   ClusterVersion get_cluster_version() const override;
+  std::optional<std::string> peek_mirrored_row(SiteId site, std::string_view key) override;
   Task<> wait_for_clock_samples() override;
   Task<> wait_for_locks() override;
   Task<> sleep_for(Duration duration) override;

@@ -60,6 +60,10 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
     throw make_silent_leader_error(timeout);
   }
 
+  std::optional<std::string> peek_mirrored_row(SiteId site, std::string_view key) override {
+    return router_.peek_mirrored_row(site, key);
+  }
+
   SiteId get_home_site() const override { return options_.address.site; }
   SiteSet get_connected_sites() const override { return options_.mirrors->get_sites(); }
   SiteId get_founding_site_count() const override { return options_.founding_site_count; }

@@ -152,6 +152,21 @@ LogicalTime Router::get_initial_timestamp() {
   return initial_timestamp_;
 }
 
+std::optional<std::string> Router::peek_mirrored_row(SiteId site, std::string_view key) const {
+  const auto view = mirrors.get_view(site);
+  if (!view || !view->status.is_ready() ||
+      !kv::covers_keys(*view->status.ready_key_spaces, key, {})) {
+    return std::nullopt;
+  }
+  const mvcc::ReadPoint point{view->versions->get_closed_timestamp(), UINT64_MAX};
+  std::optional<mvcc::Snapshot::Sources> sources = view->versions->find_sources(point);
+  if (!sources) return std::nullopt;
+  const mvcc::Snapshot snapshot(point, std::move(*sources), executor);
+  std::string row;
+  if (snapshot.has_slow_reads() || !snapshot.read_row(key, row)) return std::nullopt;
+  return row;
+}
+
 std::shared_ptr<const LogicalTime> Router::hold_timestamp(LogicalTime timestamp) {
   auto hold = std::make_shared<const LogicalTime>(timestamp);
   new_holds_.push_back(hold);

@@ -112,6 +112,9 @@ class Router {
   // Returns the newest timestamp that every current mirror has closed, or 0 if none is current.
   LogicalTime get_initial_timestamp();
 
+  // As in kv::TransactionService.
+  std::optional<std::string> peek_mirrored_row(SiteId site, std::string_view key) const;
+
   // Sites keep `timestamp` readable for as long as the result exists.
   std::shared_ptr<const LogicalTime> hold_timestamp(LogicalTime timestamp);
 
