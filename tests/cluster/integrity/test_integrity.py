@@ -44,8 +44,10 @@ def test_booking_takes_one_round_and_a_lookup_two_sites(cluster, table_name):
     assert "Check bookings_customer_fkey" in plan
     assert "commit included: 1" in plan
     plan = explain(cluster, f"ANALYZE SELECT * FROM {table_name}.customers WHERE id = 2")
+    # The first read is a guess at the client's own site.
     assert [line.split(": ")[1].split(";")[0] for line in plan.splitlines()
-            if line.startswith("  ")] == ["site 2", "site 3"], plan
+            if line.startswith("  ")] == ["site 1", "site 2", "site 3"], plan
+    assert "commit included: 2" in plan
 
 
 def test_check_and_update_of_the_parent_do_not_conflict(cluster, table_name):
