@@ -571,7 +571,10 @@ void Scheduler::deliver_results(bool withholds_last_result) {
 
 void Scheduler::report_failure(const Error& error) {
   has_thrown_ = true;
-  throw cancel_reason_ && error.code == error_code::query_canceled ? *cancel_reason_ : error;
+  // A retryable reason would deny what the statement's own transactions have committed.
+  const bool is_replaced = cancel_reason_ && error.code == error_code::query_canceled &&
+                           !(has_autonomous_commit_ && cancel_reason_->is_retryable());
+  throw is_replaced ? *cancel_reason_ : error;
 }
 
 bool Scheduler::is_failure_local() const {
