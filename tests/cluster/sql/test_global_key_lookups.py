@@ -13,7 +13,8 @@ def create_accounts(start_cluster, is_mirrored):
     connection.execute(f"""
         CREATE TABLE accounts (email text PRIMARY KEY, site integer NOT NULL, n integer)
           WITH (site_column = 'site', mirrored = {is_mirrored});
-        INSERT INTO accounts SELECT 'e' || n, n % 3 + 1, n FROM generate_series(1, {ROW_COUNT}) n""")
+        INSERT INTO accounts SELECT 'e' || n, n % 3 + 1, n
+          FROM generate_series(1, {ROW_COUNT}) n""")
     return connection
 
 
