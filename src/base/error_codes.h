@@ -64,6 +64,7 @@ inline constexpr std::string_view dependent_objects_still_exist = "2BP01";
 inline constexpr std::string_view function_executed_no_return_statement = "2F005";
 inline constexpr std::string_view invalid_cursor_name = "34000";
 inline constexpr std::string_view invalid_transaction_termination = "2D000";
+inline constexpr std::string_view external_routine_invocation_exception = "39000";
 inline constexpr std::string_view invalid_savepoint_specification = "3B001";
 inline constexpr std::string_view invalid_catalog_name = "3D000";
 inline constexpr std::string_view invalid_schema_name = "3F000";

@@ -18,7 +18,7 @@ namespace interlock::sql {
 namespace {
 
 constexpr auto unsupported_type_names = std::to_array<std::string_view>(
-    {"bit", "cidr", "inet", "money", "point", "record", "datemultirange", "int4multirange",
+    {"bit", "macaddr", "money", "point", "record", "datemultirange", "int4multirange",
      "int8multirange", "nummultirange", "tsmultirange", "tstzmultirange", "timetz", "tsvector",
      "varbit", "xml"});
 
@@ -247,7 +247,12 @@ std::shared_ptr<const UserType> BindContext::find_user_type(
     const PgQuery__TypeName& type_name) const {
   if (type_name.pct_type != 0) return nullptr;
   const QualifiedName name = get_qualified_name({type_name.names, type_name.n_names});
-  if (name.schema.empty() && find_type_by_name(name.name)) return nullptr;
+  // Stored text may name a type that a user created before the built-in one existed.
+  if (const std::optional<TypeId> builtin = find_type_by_name(name.name);
+      name.schema.empty() && builtin &&
+      (binder_version != BinderVersion::v0 || find_version_5_feature(*builtin).empty())) {
+    return nullptr;
+  }
   auto type = catalog.find_type(resolve_name(NameKind::type, name));
   if (type == nullptr) return nullptr;
   if (type_name.n_typmods != 0)

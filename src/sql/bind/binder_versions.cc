@@ -71,12 +71,19 @@ bool is_valid_body(const std::string& source, bool is_plpgsql) {
 
 bool is_xid_type(Type type) { return type.id == TypeId::xid || type.id == TypeId::xid_array; }
 
-void use_range_type(const BindContext& context, Type type) {
-  if ((type.is_array() ? type.get_element() : type).is_range())
-    require_version_5(context, "a range type");
+void use_new_type(const BindContext& context, Type type) {
+  const std::string_view feature = find_version_5_feature(type);
+  if (!feature.empty()) require_version_5(context, feature);
 }
 
 }  // namespace
+
+std::string_view find_version_5_feature(Type type) {
+  const TypeCategory category =
+      get_type_info(type.is_array() ? get_element_type(type.id) : type.id).category;
+  if (category == TypeCategory::range) return "a range type";
+  return category == TypeCategory::network ? "a network address type" : "";
+}
 
 void require_version_5(const BindContext& context, std::string_view feature) {
   if (context.binder_version == BinderVersion::v0)
@@ -86,11 +93,11 @@ void require_version_5(const BindContext& context, std::string_view feature) {
 
 void use_parameter_type(const BindContext& context, Type type) {
   if (is_xid_type(type)) context.get_plan().version_5_feature = "the type xid";
-  use_range_type(context, type);
+  use_new_type(context, type);
 }
 
 Type use_named_type(const BindContext& context, Type type, int location) {
-  use_range_type(context, type);
+  use_new_type(context, type);
   if (!is_xid_type(type)) return type;
   if (context.binder_version != BinderVersion::v0) {
     require_version_5(context, "the type xid");

@@ -13,6 +13,8 @@ namespace interlock::sql {
 // nodes of an earlier version may bind. `feature` is a string literal.
 void require_version_5(const BindContext& context, std::string_view feature);
 
+// Returns the `feature` for a type that had no earlier form, or an empty string.
+std::string_view find_version_5_feature(Type type);
 // Records what the type of a parameter needs.
 void use_parameter_type(const BindContext& context, Type type);
 

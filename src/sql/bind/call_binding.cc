@@ -15,6 +15,7 @@
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/text_references.h"
 #include "sql/bind/window.h"
+#include "sql/catalog/extensions.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 
@@ -140,10 +141,16 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
     const Type type = use_named_type(context_, TypeId::xid, call.location);
     return make_call(get_type_info(type.id).catalog_name, std::move(arguments));
   }
-  const std::span<const BuiltinFunction> overloads = get_overloads(name);
-  if (!overloads.empty() && std::ranges::all_of(overloads, &BuiltinFunction::needs_version_5))
-    require_version_5(context_, overloads.front().name);
-  return make_call(name, std::move(arguments));
+  if (!find_function_extension(name).empty() && !find_extension_schema(context_.catalog, name)) {
+    throw_error(error_code::undefined_function, "function {} needs the extension \"{}\"", name,
+                find_function_extension(name));
+  }
+  Expression result = make_call(name, std::move(arguments));
+  if (result.kind == ExpressionKind::call && result.function->needs_version_5)
+    require_version_5(context_, result.function->name);
+  if (!find_version_5_feature(result.type).empty() && find_type_by_name(name))
+    use_named_type(context_, result.type, call.location);
+  return result;
 }
 
 bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
@@ -156,7 +163,10 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
     // The extension pgcrypto has this function too, so dumps name it with the extension's schema.
     // Stored text of an earlier release may qualify any built-in function in that way.
     const NameBindings* bindings = context_.stored_bindings;
-    if (routine == nullptr) return name != "gen_random_uuid" && bindings == nullptr;
+    if (routine == nullptr) {
+      return name != "gen_random_uuid" && bindings == nullptr &&
+             find_extension_schema(context_.catalog, name) != schema;
+    }
     if (bindings == nullptr || bindings->routines.contains(routine->name) ||
         is_older_than_builtin(context_, *routine)) {
       return true;

@@ -4,8 +4,10 @@
 #include <functional>
 #include <iterator>
 
+#include "sql/bind/binder_versions.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/bind/plpgsql_variables.h"
+#include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 
 namespace interlock::sql {
@@ -112,7 +114,10 @@ Expression ExpressionBinder::bind_comparison(std::string_view name, const Node& 
     return compare_with_subquery(name, left, right);
   }
   Expression left_operand = bind_expression(left);
-  return infer_parameters(make_call(name, std::move(left_operand), bind_expression(right)));
+  Expression result = make_call(name, std::move(left_operand), bind_expression(right));
+  if (result.kind == ExpressionKind::call && result.function->needs_version_5)
+    require_version_5(context_, result.function->name);
+  return infer_parameters(std::move(result));
 }
 
 Expression ExpressionBinder::bind_distinctness(const Node& left, const Node& right) {

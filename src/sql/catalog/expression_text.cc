@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/catalog/extensions.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/lexer.h"
@@ -322,7 +323,11 @@ class ExpressionFormatter {
     texts.reserve(node.arguments.size());
     for (const Expression& argument : node.arguments)
       texts.push_back(format_operand(argument, Precedence::lowest));
-    return fmt::format("{}({})", quote_identifier(name), fmt::join(texts, ", "));
+    const std::string schema(find_extension_schema(catalog_, name).value_or("pg_catalog"));
+    const bool is_visible =
+        schema == "pg_catalog" || std::ranges::count(catalog_.get_search_path(), schema) != 0;
+    return fmt::format("{}{}({})", is_visible ? "" : quote_identifier(schema) + '.',
+                       quote_identifier(name), fmt::join(texts, ", "));
   }
 
   const Catalog& catalog_;

@@ -2,7 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <string>
 #include <string_view>
+
+#include "sql/catalog/catalog.h"
+#include "sql/expression/builtin_function.h"
 
 // The extensions that CREATE EXTENSION accepts. Their code is built in.
 namespace interlock::sql {
@@ -19,11 +24,22 @@ struct Extension {
 inline constexpr auto available_extensions = std::to_array<Extension>({
     {"plpgsql", "1.0", "PL/pgSQL procedural language"},
     {btree_gist_extension, "1.7", "support for indexing common datatypes in GiST"},
+    {"pgcrypto", "1.3", "cryptographic functions"},
+    {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"},
 });
 
 inline const Extension* find_extension(std::string_view name) {
   const auto* extension = std::ranges::find(available_extensions, name, &Extension::name);
   return extension != available_extensions.end() ? extension : nullptr;
+}
+
+// Returns the schema of the installed extension that has the function `function_name`, if any.
+inline std::optional<std::string_view> find_extension_schema(const Catalog& catalog,
+                                                             std::string_view function_name) {
+  const auto extension =
+      catalog.get_extensions().find(std::string(find_function_extension(function_name)));
+  if (extension == catalog.get_extensions().end()) return std::nullopt;
+  return extension->second;
 }
 
 }  // namespace interlock::sql

@@ -9,6 +9,7 @@
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/view_binder.h"
 #include "sql/bind/write_binder.h"
+#include "sql/catalog/extensions.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/index_definition.h"
@@ -70,6 +71,10 @@ void add_query_columns(SchemaContext& context, const BoundQuery& query, TableEdi
 // lower(varchar) does, also in SECURITY DEFINER routines. So only a superuser may create one.
 void check_routine_name(SchemaContext& context, const Routine& routine) {
   const std::string_view name = context.get_catalog().split_name(routine.name).name;
+  if (find_extension_schema(context.get_catalog(), name)) {
+    throw_error(error_code::duplicate_function, R"("{}" is a function of the extension "{}")", name,
+                find_function_extension(name));
+  }
   if (!is_builtin_name(context.get_bind_context(), name, routine.parameters.size())) return;
   Error error(error_code::duplicate_function,
               fmt::format("\"{}\" is the name of a built-in function", name));

@@ -1,15 +1,19 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "base/ascii.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/index_definition.h"
+#include "sql/parse/lexer.h"
 
 namespace interlock::sql {
 namespace {
@@ -17,6 +21,45 @@ namespace {
 void check_can_change_extensions(const SchemaContext& context) {
   RolePrivileges(context.get_catalog(), context.get_role())
       .check_privilege({identify_database("of this cluster"), privilege::create});
+}
+
+bool calls_extension(std::string_view text, std::string_view extension) {
+  Lexer lexer(text);
+  for (Token name, token = lexer.read_token(); token.kind != TokenKind::end;
+       name = std::exchange(token, lexer.read_token())) {
+    if (!token.is_symbol('(')) continue;
+    const std::string identifier = name.kind == TokenKind::quoted_identifier
+                                       ? std::string(name.text.substr(1, name.text.size() - 2))
+                                       : to_lower_case(name.text);
+    if (find_function_extension(identifier) == extension) return true;
+  }
+  return false;
+}
+
+// Returns the description of an object that needs `extension`. A body in the form AS '...' does
+// not.
+std::optional<std::string> find_extension_user(const Catalog& catalog, std::string_view extension) {
+  const auto is_caller = [&](const auto& text) { return calls_extension(text, extension); };
+  for (const auto& [name, table] : catalog.get_tables()) {
+    bool is_user = std::ranges::any_of(table->columns, is_caller, &Column::default_text);
+    Table copy = *table;
+    visit_expressions(copy, [&](Expression&, std::string& text) { is_user |= is_caller(text); });
+    for (const Index& index : table->indexes)
+      is_user |= extension == btree_gist_extension && needs_btree_gist(*table, index);
+    if (is_user) return "table " + name;
+  }
+  for (const auto& [name, type] : catalog.get_types()) {
+    if (is_caller(type->column.default_text) ||
+        std::ranges::any_of(type->checks, is_caller, &CheckConstraint::text))
+      return "type " + name;
+  }
+  for (const auto& [name, view] : catalog.get_views()) {
+    if (is_caller(view->definition)) return "view " + name;
+  }
+  for (const auto& [name, routine] : catalog.get_routines()) {
+    if (is_caller(routine->definition)) return "routine " + name;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -45,19 +88,20 @@ Task<> create_extension(SchemaContext& context) {
     const std::string stored_name = catalog.make_new_name({schema, extension->name});
     schema = catalog.split_name(stored_name).schema;
   }
+  // Such a routine would take the calls of the extension's function, or compete for its name.
+  for (const auto& [name, routine] : catalog.get_routines()) {
+    if (find_function_extension(catalog.split_name(name).name) == extension->name)
+      throw_error(error_code::duplicate_function, "function \"{}\" already exists", name);
+  }
   CatalogChange change;
   change.writes[make_extension_key(extension->name)] = std::string(schema_row) + schema;
   co_await context.apply_change(context.get_session(), std::move(change));
 }
 
 Task<> drop_extension(SchemaContext& context, std::string name) {
-  for (const auto& [table_name, table] : context.get_catalog().get_tables()) {
-    for (const Index& index : table->indexes) {
-      if (name != btree_gist_extension || !needs_btree_gist(*table, index)) continue;
-      report_cascade(context, fmt::format("constraint {} on table {}", index.name, table_name),
-                     "extension " + name);
-      throw_unsupported("dropping btree_gist together with a constraint that needs it");
-    }
+  if (const std::optional<std::string> user = find_extension_user(context.get_catalog(), name)) {
+    report_cascade(context, *user, "extension " + name);
+    throw_unsupported(fmt::format("dropping the extension {} while {} uses it", name, *user));
   }
   CatalogChange change;
   change.writes[make_extension_key(name)] = std::nullopt;

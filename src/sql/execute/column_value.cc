@@ -38,6 +38,8 @@ ValueKind get_value_kind(Type type) {
     case single_byte_char:
     case bytea:
     case uuid:
+    case cidr:
+    case inet:
     case json:
       return ValueKind::string;
     case interval:

@@ -43,6 +43,7 @@ std::optional<Type> find_result_type(std::string_view name, AggregateKind kind, 
         argument.id == TypeId::void_type || argument.is_range())
       return std::nullopt;
     if (argument.id == TypeId::varchar || argument.id == TypeId::name) return TypeId::text;
+    if (argument.id == TypeId::cidr) return TypeId::inet;
     // The modifier of a char(n) restores its trailing spaces.
     const Type scalar = argument.is_array() ? argument.get_element() : argument;
     return scalar.id == TypeId::character ? argument : argument.id;

@@ -97,6 +97,7 @@ struct BuiltinFunction {
   // False if its cost does not grow with the sizes of its arguments, or it charges for them itself.
   bool has_size_charge = true;
   bool needs_version_5 = false;  // The nodes of cluster version 4 lack it.
+  std::string_view extension;    // If not empty, a call needs this extension, and is in its schema.
 };
 
 // Returns `function` with is_strict=false, and with is_variadic=true too.
@@ -107,6 +108,8 @@ BuiltinFunction return_set(BuiltinFunction function, std::vector<SetColumn> colu
 
 // Returns no overloads for an unknown name.
 std::span<const BuiltinFunction> get_overloads(std::string_view name);
+// Returns the extension that has the function `name`, or an empty string.
+std::string_view find_function_extension(std::string_view name);
 const BuiltinFunction* find_function_by_signature(std::string_view signature);
 
 // Returns those of `overloads` that match best, by PostgreSQL's rules. Several mean an ambiguous
@@ -129,10 +132,12 @@ std::vector<BuiltinFunction> get_aggregate_functions();
 std::vector<BuiltinFunction> get_array_functions();
 std::vector<BuiltinFunction> get_binary_functions();
 std::vector<BuiltinFunction> get_datetime_functions();
+std::vector<BuiltinFunction> get_extension_functions();
 std::vector<BuiltinFunction> get_formatting_functions();
 std::vector<BuiltinFunction> get_json_construction_functions();
 std::vector<BuiltinFunction> get_json_query_functions();
 std::vector<BuiltinFunction> get_math_functions();
+std::vector<BuiltinFunction> get_network_functions();
 std::vector<BuiltinFunction> get_range_functions();
 std::vector<BuiltinFunction> get_regex_functions();
 std::vector<BuiltinFunction> get_string_functions();

@@ -215,6 +215,8 @@ bool is_pattern_operator(std::string_view name) {
 Expression make_concat(std::vector<Expression> arguments) {
   const Expression empty = make_constant(Value(std::string()), TypeId::text);
   for (Expression& argument : arguments) {
+    if (argument.type.id == TypeId::inet)
+      argument = make_call("abbrev", make_list(std::move(argument)));
     // A boolean is "t" or "f": the first character of its cast.
     const Type type = argument.type.id == TypeId::boolean
                           ? make_type(TypeId::varchar, std::array{1})
@@ -408,7 +410,8 @@ Expression make_call(std::string_view name, Expression left, Expression right) {
 }
 
 bool is_builtin_function(std::string_view name) {
-  return name == "concat" || name == "date" || name == "pg_typeof" || !get_overloads(name).empty();
+  return name == "concat" || name == "date" || name == "pg_typeof" ||
+         (!get_overloads(name).empty() && find_function_extension(name).empty());
 }
 
 Expression make_and(std::vector<Expression> operands) {

@@ -67,7 +67,8 @@ std::uint32_t get_collation_oid(Type type) {
 }
 
 char get_storage_code(Type type) {
-  if (type.id == TypeId::numeric) return 'm';
+  if (type.id == TypeId::numeric || get_type_info(type.id).category == TypeCategory::network)
+    return 'm';
   return get_type_info(type.id).size == -1 && !type.is_vector() ? 'x' : 'p';
 }
 

@@ -13,6 +13,7 @@
 #include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
+#include "sql/types/network_address.h"
 #include "sql/types/object_reference.h"
 #include "sql/types/range.h"
 #include "sql/types/text_format.h"
@@ -122,6 +123,9 @@ Value parse_value(std::string_view bytes, TypeId type) {
       if (load_big_endian(bytes) > microseconds_per_day)
         throw Error(error_code::datetime_field_overflow, "time out of range");
       return Value(load_big_endian(bytes));
+    case TypeId::cidr:
+    case TypeId::inet:
+      return parse_binary_address(bytes, type);
     case TypeId::uuid:
     case TypeId::bytea:
       return Value(std::string(bytes));
@@ -193,6 +197,8 @@ void append_binary(std::string& output, const Value& value, Type type) {
     default:
       if (type.is_object_reference())
         return append_big_endian(output, get_referenced_oid(value), oid_size);
+      if (type.id == TypeId::cidr || type.id == TypeId::inet)
+        return append_binary_address(output, value, type.id);
       if (type.id == TypeId::single_byte_char) {
         const std::string& text = value.get_string();
         return output.push_back(text.size() > 1 ? parse_escaped_bytes(text)[0] : text[0]);

@@ -11,6 +11,7 @@
 #include "sql/types/bytea_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
+#include "sql/types/network_address.h"
 #include "sql/types/object_reference.h"
 #include "sql/types/text_format.h"
 #include "sql/types/time_unit.h"
@@ -67,6 +68,8 @@ constexpr auto cast_rules = std::to_array<CastRule>({
     {TypeId::interval, TypeId::time, CastContext::assignment},
     {TypeId::timestamp, TypeId::time, CastContext::assignment},
     {TypeId::timestamptz, TypeId::time, CastContext::assignment},
+    {TypeId::cidr, TypeId::inet, CastContext::implicit},
+    {TypeId::inet, TypeId::cidr, CastContext::assignment},
     {TypeId::json, TypeId::jsonb, CastContext::assignment},
     {TypeId::jsonb, TypeId::json, CastContext::assignment},
     {TypeId::jsonb, TypeId::boolean, CastContext::explicit_cast},
@@ -204,6 +207,10 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
       return Value(Interval{.microseconds = value.get_integer()});
     case TypeId::jsonb:
       return Value(parse_jsonb(value.get_string()));
+    case TypeId::inet:
+      return value;
+    case TypeId::cidr:
+      return NetworkAddress::decode_value(value).get_network().encode_value();
     case TypeId::boolean:
       return Value(value.is_true());
     case TypeId::smallint:
@@ -229,6 +236,8 @@ Value convert_value(const Value& value, TypeId from, TypeId to, const Environmen
       // PostgreSQL has no function for the cast of a boolean to name, so it uses the output format.
       if (from == TypeId::boolean && to != TypeId::name)
         return Value(std::string(value.is_true() ? "true" : "false"));
+      if (from == TypeId::inet && to != TypeId::name)
+        return Value(NetworkAddress::decode_value(value).format_address(true));
       return Value(format_text(value, from, environment.time_zone));
   }
 }

@@ -20,6 +20,7 @@
 #include "sql/types/formatted_size.h"
 #include "sql/types/interval_text.h"
 #include "sql/types/json.h"
+#include "sql/types/network_address.h"
 #include "sql/types/object_reference.h"
 #include "sql/types/range.h"
 #include "sql/types/utf8.h"
@@ -117,6 +118,9 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::interval:
       return to_value(parse_interval(
           trimmed, find_interval_field(full_type.get_field_mask()).value_or(TimeUnit::second)));
+    case TypeId::cidr:
+    case TypeId::inet:
+      return parse_text_address(text, type);
     case TypeId::uuid:
       return to_value(parse_uuid(text));
     case TypeId::character:
@@ -230,6 +234,10 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
         if (&element != value.get_array().elements.data()) output += ' ';
         output += format_text(element, type.get_element(), time_zone);
       }
+      return;
+    case TypeId::cidr:
+    case TypeId::inet:
+      output += NetworkAddress::decode_value(value).format_address(type.id == TypeId::cidr);
       return;
     case TypeId::uuid:
       return append_uuid(output, value.get_string());

@@ -33,7 +33,9 @@ enum class TypeId : std::uint32_t {
   numeric = 1700,
   uuid = 2950,
   jsonb = 3802,
-  // Cluster version 5. See range.h.
+  // Cluster version 5. See network_address.h and range.h.
+  cidr = 650,
+  inet = 869,
   int4range = 3904,
   numrange = 3906,
   tsrange = 3908,
@@ -69,7 +71,7 @@ enum class TypeId : std::uint32_t {
   // The result of a function that returns nothing: an empty string or NULL. As the type of a
   // parameter, it is JDBC's placeholder for an OUT parameter of a call.
   void_type = 2278,
-  // Text in place of a value that has another type in PostgreSQL, such as an inet or a
+  // Text in place of a value that has another type in PostgreSQL, such as a pg_lsn or a
   // pg_node_tree. Clients see text. It is no exact match for a routine's text parameter, so that a
   // user's routine text(text) cannot take a call that PostgreSQL resolves as a cast.
   opaque_text = 194,
@@ -97,6 +99,8 @@ enum class TypeId : std::uint32_t {
   numeric_array = 1231,
   uuid_array = 2951,
   jsonb_array = 3807,
+  cidr_array = 651,
+  inet_array = 1041,
   int4range_array = 3905,
   numrange_array = 3907,
   tsrange_array = 3909,
@@ -111,6 +115,7 @@ enum class TypeCategory : char {
   boolean = 'B',
   datetime = 'D',
   enumeration = 'E',
+  network = 'I',
   object_reference = 'O',  // PostgreSQL counts these as numbers.
   number = 'N',
   pseudo = 'P',
