@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <iostream>
+#include <stdexcept>
+
 #include "cli/backup/backup_directory.h"
 #include "cli/backup/restore.h"
 #include "cli/backup/restored_topology.h"
@@ -10,7 +13,9 @@
 #include "cli/proxy/partition_set.h"
 #include "kv/survival.h"
 #include "net/certificates.h"
+#include "net/secrets.h"
 #include "node/node.h"
+#include "pgwire/scram.h"
 
 namespace interlock::cli {
 namespace {
@@ -96,6 +101,16 @@ void add_init_command(CLI::App& application) {
   command->callback([arguments] { initialize_cluster(*arguments); });
 }
 
+void print_password_verifier() {
+  std::string password;
+  std::getline(std::cin, password);
+  if (password.ends_with('\r')) password.pop_back();
+  if (password.empty() || std::cin.peek() != EOF)
+    throw std::runtime_error("expected a password on standard input, as its only line");
+  fmt::print("{}\n", pgwire::create_scram_verifier(
+                         password, net::generate_random_bytes(pgwire::scram_salt_size)));
+}
+
 void add_address_options(CLI::App& command, NodeArguments& arguments) {
   command.add_option("--config", arguments.config_path, "The cluster file")->required();
   command.add_option("--site", arguments.address.site, "The site, from 1")->required();
@@ -139,6 +154,10 @@ void add_recovery_options(CLI::App& command, CLI::Option* backup, RecoveryOption
 
 void add_node_commands(CLI::App& application) {
   add_init_command(application);
+  application
+      .add_subcommand("hash-password",
+                      "Print the cluster file's verifier for the password on standard input")
+      ->callback(print_password_verifier);
   const auto arguments = std::make_shared<NodeArguments>();
 
   CLI::App* certify = application.add_subcommand(

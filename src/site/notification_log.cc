@@ -48,7 +48,8 @@ proto::NotificationPage NotificationLog::read_page(
        request.has_position() && !page.has_gap() && item != items_.end() &&
        item->index <= end_index;
        ++item) {
-    if ((byte_count += sizeof(Item) + item->key.size()) > max_page_bytes) end_index = item->index;
+    byte_count += sizeof(Item) + item->key.size();
+    if (byte_count > max_page_bytes) end_index = item->index;
     const auto key = kv::NotificationKey::decode_key(item->key);
     if (!std::binary_search(request.channels().begin(), request.channels().end(), key.channel))
       continue;

@@ -21,7 +21,8 @@ using enum TypeId;
 constexpr std::size_t uuid_size = 16;
 
 const EVP_MD* find_hash_algorithm(std::string_view name) {
-  for (const auto& [known_name, get_algorithm] : {std::pair("md5", EVP_md5),
+  using NamedAlgorithm = std::pair<std::string_view, const EVP_MD* (*)()>;
+  for (const auto& [known_name, get_algorithm] : {NamedAlgorithm("md5", EVP_md5),
                                                   {"sha1", EVP_sha1},
                                                   {"sha224", EVP_sha224},
                                                   {"sha256", EVP_sha256},

@@ -63,6 +63,19 @@ Value get_expiry(const User& role) {
   return make_field_if(role.password_expiry != INT64_MAX, role.password_expiry);
 }
 
+template <bool shows_password>
+Value get_password(const User& role) {
+  if (!shows_password) return Value(std::string(hidden_password));
+  return role.password_verifier.empty() ? Value() : Value(role.password_verifier);
+}
+
+void list_authorization(Session& session, const User& role, Rows& rows) {
+  rows.push_back(make_row(get_oid(role), session.get_authorization().to_role_name(role.name),
+                          role.is_administrator, role.inherits_privileges, role.can_create_roles,
+                          role.can_create_databases, role.can_login, role.can_replicate, false, -1,
+                          get_password<true>(role), get_expiry(role)));
+}
+
 void list_role(Session& session, const User& role, Rows& rows) {
   rows.push_back(make_row(session.get_authorization().to_role_name(role.name),
                           role.is_administrator, role.inherits_privileges, role.can_create_roles,
@@ -71,11 +84,13 @@ void list_role(Session& session, const User& role, Rows& rows) {
                           get_oid(role)));
 }
 
+template <bool shows_password>
 void list_user(Session& session, const User& role, Rows& rows) {
   if (!role.can_login) return;
   rows.push_back(make_row(session.get_authorization().to_role_name(role.name), get_oid(role),
                           role.can_create_databases, role.is_administrator, role.can_replicate,
-                          false, hidden_password, get_expiry(role), format_settings(role)));
+                          false, get_password<shows_password>(role), get_expiry(role),
+                          format_settings(role)));
 }
 
 void list_memberships(Session& session, const User& role, Rows& rows) {
@@ -108,6 +123,14 @@ Task<Rows> read_for_each_role(Session& session, const VirtualTable&) {
   for (const std::shared_ptr<const User>& role : list_roles(*get_visible_catalog(session)))
     list_rows(session, *role, rows);
   co_return rows;
+}
+
+template <void (*list_rows)(Session&, const User&, Rows&)>
+Task<Rows> read_as_superuser(Session& session, const VirtualTable& table) {
+  co_await session.get_authorization().refresh_privileges();
+  session.get_authorization().check_superuser("table " + table.name);
+  Task<Rows> read = read_for_each_role<list_rows>(session, table);
+  co_return co_await read;
 }
 
 // As in PostgreSQL, a role sees the grants that it has made or received.
@@ -171,6 +194,10 @@ std::vector<VirtualTableDefinition> define_role_tables() {
       {"grantor", name}, {"grantee", name}, {"table_catalog", name}, {"table_schema", name},
       {"table_name", name}, {"privilege_type", varchar}, {"is_grantable", varchar},
       {"with_hierarchy", varchar}};
+  const std::vector<ResultColumn> user_columns = {
+      {"usename", name}, {"usesysid", oid}, {"usecreatedb", boolean}, {"usesuper", boolean},
+      {"userepl", boolean}, {"usebypassrls", boolean}, {"passwd", text},
+      {"valuntil", timestamptz}, {"useconfig", text_array}};
   std::vector<VirtualTableDefinition> tables = {
       {{"pg_roles",
         {{"rolname", name}, {"rolsuper", boolean}, {"rolinherit", boolean},
@@ -179,11 +206,14 @@ std::vector<VirtualTableDefinition> define_role_tables() {
          {"rolvaliduntil", timestamptz}, {"rolbypassrls", boolean}, {"rolconfig", text_array},
          {"oid", oid}}},
        "pg_catalog", read_for_each_role<list_role>},
-      {{"pg_user",
-        {{"usename", name}, {"usesysid", oid}, {"usecreatedb", boolean}, {"usesuper", boolean},
-         {"userepl", boolean}, {"usebypassrls", boolean}, {"passwd", text},
-         {"valuntil", timestamptz}, {"useconfig", text_array}}},
-       "pg_catalog", read_for_each_role<list_user>},
+      {{"pg_authid",
+        {{"oid", oid}, {"rolname", name}, {"rolsuper", boolean}, {"rolinherit", boolean},
+         {"rolcreaterole", boolean}, {"rolcreatedb", boolean}, {"rolcanlogin", boolean},
+         {"rolreplication", boolean}, {"rolbypassrls", boolean}, {"rolconnlimit", integer},
+         {"rolpassword", text}, {"rolvaliduntil", timestamptz}}},
+       "pg_catalog", read_as_superuser<list_authorization>},
+      {{"pg_user", user_columns}, "pg_catalog", read_for_each_role<list_user<false>>},
+      {{"pg_shadow", user_columns}, "pg_catalog", read_as_superuser<list_user<true>>},
       {{"pg_auth_members",
         {{"roleid", oid}, {"member", oid}, {"grantor", oid}, {"admin_option", boolean}}},
        "pg_catalog", read_for_each_role<list_memberships>},

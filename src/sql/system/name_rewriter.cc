@@ -19,6 +19,7 @@
 
 #include "sql/bind/bind_context.h"
 #include "sql/bind/expression_binder.h"
+#include "sql/catalog/extensions.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/text_format.h"
@@ -152,9 +153,12 @@ class NameRewriter {
       replace_object(NameKind::type, {type->names, type->n_names}, type->location, bindings.types);
     for (const auto* call :
          list_messages<PgQuery__FuncCall>(root, pg_query__func_call__descriptor)) {
-      if (references.builtin_calls.contains(call->location)) continue;
-      replace_object(NameKind::routine, {call->funcname, call->n_funcname}, call->location,
-                     bindings.routines);
+      const NodeList names(call->funcname, call->n_funcname);
+      if (references.builtin_calls.contains(call->location)) {
+        qualify_extension_function(get_qualified_name(names).name, call->location);
+      } else {
+        replace_object(NameKind::routine, names, call->location, bindings.routines);
+      }
     }
     for (const int location : references.text_calls) add_text_cast(location);
   }
@@ -206,6 +210,12 @@ class NameRewriter {
     const std::string name =
         catalog_.resolve_bound_name(kind, get_qualified_name(names), bindings_);
     if (used_names.contains(name)) replace_name(location, catalog_.format_name(kind, name));
+  }
+
+  void qualify_extension_function(std::string_view name, int location) {
+    const auto schema = find_extension_schema(catalog_, name);
+    if (schema && std::ranges::count(catalog_.get_search_path(), *schema) == 0)
+      replace_name(location, quote_identifier(*schema) + '.' + quote_identifier(name));
   }
 
   // `location` is that of a call, with or without parentheses. Unlike "::", CAST is valid in FROM.

@@ -15,8 +15,9 @@ class NotificationGenerator(ExclusionGenerator):
                 "FOR EACH ROW EXECUTE FUNCTION announce()", commit]
 
     def draw_before_body(self, table, event):
-        return (super().draw_before_body(table, event)
-                + "; PERFORM pg_notify('events', concat_ws(' ', TG_NAME, OLD.id, NEW.id))")
+        body = super().draw_before_body(table, event)
+        table.allows_do_update &= event != "UPDATE"
+        return body + "; PERFORM pg_notify('events', concat_ws(' ', TG_NAME, OLD.id, NEW.id))"
 
     def draw_routine_call(self, table):
         call = super().draw_routine_call(table)

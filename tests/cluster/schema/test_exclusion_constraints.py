@@ -213,6 +213,12 @@ def test_dump_backup_and_feed(start_cluster, postgresql, tmp_path):
     connection.execute(
         "CREATE TABLE stays (arrival date, departure date, is_active boolean, "
         "EXCLUDE USING gist (daterange(arrival, departure, '[]') WITH &&) WHERE (is_active))")
+    connection.execute("""
+        CREATE EXTENSION "uuid-ossp";
+        CREATE TABLE visits (id uuid DEFAULT uuid_generate_v4(), address inet DEFAULT '::1');
+        CREATE FUNCTION get_namespace() RETURNS uuid RETURN uuid_ns_url();
+        CREATE VIEW visitors AS SELECT uuid_generate_v5(get_namespace(), host(address))
+          FROM visits""")
     create_backup(cluster, tmp_path)
     restored = start_cluster(2, is_started=False)
     restored.run_command("up", "--restore", tmp_path / "backup", "--nodes-per-site", 1,
@@ -227,6 +233,9 @@ INSERT INTO slots VALUES (2, 2, '[2027-01-01 10:00,2027-01-01 11:00)')
 -- expected: ERROR 23P01
 INSERT INTO stays VALUES ('2027-01-01', '2027-01-02', true), ('2027-01-02', NULL, true)
 -- expected: ERROR 23P01
+INSERT INTO visits DEFAULT VALUES
+SELECT count(*) FROM visitors
+-- expected: 1
 """)
     assert len({server.run_client("psql", "-XA", "-c", r"\d stays").stdout
                 for server in (cluster, postgresql)}) == 1

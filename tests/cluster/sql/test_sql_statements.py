@@ -21,7 +21,8 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
                                   "schema_object", "stored_names", "trigger", "null_record",
                                   "row_count", "polymorphic_type", "write_completion",
                                   "row_by_row", "inlined_trigger", "statement_end", "unreached",
-                                  "row_type", "generated_name", "unfetched", "exclusion"])
+                                  "row_type", "generated_name", "unfetched", "exclusion",
+                                  "extension"])
 def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
     comparison.assert_no_differences()

@@ -7,7 +7,7 @@ import pytest
 from faults.injector import Injector
 from local_cluster import EXECUTABLE, poll_until
 from stored_releases import PREVIOUS_EXECUTABLE, wait_for_latest_version
-from support import BY_SITE, assert_script_results, fetch_value, start_call
+from support import BY_SITE, SUCCESS, assert_script_results, fetch_value, start_call, try_statement
 
 IS_VALID = "leases.expires_at > clock_timestamp()"
 
@@ -83,6 +83,19 @@ CREATE VIEW sessions AS SELECT current_user AS login, '7'::xid AS id
 SELECT pg_typeof(login), pg_typeof(id) FROM sessions
 -- expected: {"text | bigint" if is_mixed else "name | xid"}
 """)
+
+
+def test_new_types_and_notifications_wait_for_the_upgrade(mixed_cluster):
+    expected = "0A000" if PREVIOUS_EXECUTABLE != EXECUTABLE else SUCCESS
+    for statement in ("SELECT FROM leases WHERE int4range(id, NULL) @> 3",
+                      "SELECT FROM leases WHERE (now(), now()) OVERLAPS (now(), now())",
+                      "SELECT FROM leases WHERE id::text || '.0.0.0' = host('1.0.0.0')",
+                      "CREATE TABLE visits (address inet)", "CREATE EXTENSION btree_gist",
+                      "ALTER TABLE leases ADD EXCLUDE USING gist (site WITH =, id WITH =)",
+                      "LISTEN events", "SELECT pg_notify('events', '')"):
+        with mixed_cluster.connect(1) as connection:
+            assert try_statement(connection, f"BEGIN; {statement}") == (
+                "42704" if "EXCLUDE" in statement and expected == SUCCESS else expected), statement
 
 
 def test_revoked_lease_is_not_renewed(mixed_cluster):

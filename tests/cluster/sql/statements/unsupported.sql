@@ -1,7 +1,7 @@
 -- A statement, then "=>" and a part of its error message.
 SELECT 1 INTO t => SELECT INTO;
 SELECT id FROM slots TABLESAMPLE SYSTEM (1) => TABLESAMPLE;
-SELECT '1'::inet => inet;
+SELECT '1'::macaddr => macaddr;
 SELECT 'a' COLLATE "de-x-icu" => collation;
 SELECT B'01' => bit string;
 INSERT INTO slots (site, id) VALUES (1, 1) ON CONFLICT (site, id) DO UPDATE SET site = 2 => site column;
