@@ -94,8 +94,7 @@ def test_new_types_and_notifications_wait_for_the_upgrade(mixed_cluster):
                       "ALTER TABLE leases ADD EXCLUDE USING gist (site WITH =, id WITH =)",
                       "LISTEN events", "SELECT pg_notify('events', '')"):
         with mixed_cluster.connect(1) as connection:
-            assert try_statement(connection, f"BEGIN; {statement}") == (
-                "42704" if "EXCLUDE" in statement and expected == SUCCESS else expected), statement
+            assert try_statement(connection, statement) == expected, statement
 
 
 def test_revoked_lease_is_not_renewed(mixed_cluster):
