@@ -1,5 +1,6 @@
 """LISTEN and NOTIFY. test_generated_writes.py combines them with triggers and savepoints."""
 import contextlib
+import itertools
 import threading
 
 import psycopg
@@ -9,6 +10,7 @@ from forced_recovery import create_wagons, force_recovery_after
 from listener import Listener
 from local_cluster import wait_until
 from log_readers import follow_changes
+from regions import destroy_region, wait_for_takeover
 from support import (BY_SITE, RETRYABLE_ABORTS, SUCCESS, assert_script_results, fetch_value,
                      start_call, try_statement)
 
@@ -191,6 +193,36 @@ def test_lost_log_ends_the_connections_of_listeners(start_cluster):
         assert listener.take_payloads(cluster.connect(2, leader)) == []
     assert_connection_ends(listener, "08006")
     assert Listener(connection, "events").take_payloads(cluster.connect(2)) == []
+
+
+def test_takeover_loses_and_repeats_nothing(start_cluster):
+    cluster = start_cluster(3, 1, rtt_ms="40:60", survival="standby")
+    cluster.execute(f"CREATE TABLE jobs (site integer, id bigint) {BY_SITE}")
+    cluster.wait_until_protected()
+    remote, local = (Listener(cluster.connect(site), "events") for site in (1, 2))
+
+    def run_client(number):
+        with contextlib.suppress(psycopg.OperationalError), cluster.connect(2) as connection:
+            job_ids = itertools.count(number << 32)
+            while not connection.closed:
+                job_id = next(job_ids)
+                try_statement(connection,
+                              f"INSERT INTO jobs VALUES (2, {job_id}); NOTIFY events, '{job_id}'")
+
+    clients = [start_call(run_client, number) for number in range(8)]
+    try:
+        remote.read_until(lambda: len(remote.received) > 50)
+        cluster.run_command("partition", "--region=2")
+        leader = wait_for_takeover(cluster, 2, 2)
+    finally:
+        destroy_region(cluster, 2)
+    for client in clients:
+        client.result()
+    stored = [str(job_id) for job_id, in cluster.poll_query("SELECT id FROM jobs", timeout_s=60)]
+    assert sorted(remote.take_payloads(cluster.connect(2, leader["node"]))) == sorted(stored)
+    with pytest.raises(psycopg.OperationalError):
+        local.read_until(lambda: False)
+    assert len(set(local.list_payloads()) & set(stored)) == len(local.received)
 
 
 def test_limits(start_cluster):

@@ -178,6 +178,22 @@ INSERT INTO slots VALUES (1, 1, '(,)'), (2, 1, '(,)')
 """)
 
 
+def test_staged_load_checks_the_constraint(start_cluster):
+    rows = "SELECT n % 2 + 1, n, int8range(n * 7919 % 6000, n * 7919 % 6000 + 1) " \
+           "FROM generate_series(1, 6000) n"
+    assert_script_results(create_slots(start_cluster(2)), f"""
+SET interlock.dml_mode = 'staged'
+INSERT INTO slots {rows} UNION ALL SELECT 1, 0, '[3000,3002)'
+-- expected: ERROR 23P01
+INSERT INTO slots {rows}
+RESET interlock.dml_mode
+INSERT INTO slots VALUES (1, 0, '[3000,3002)')
+-- expected: ERROR 23P01
+SELECT count(*) FROM slots WHERE site = 1 AND period && '[0,100)'
+-- expected: 50
+""")
+
+
 def test_site_column_must_be_part_of_the_constraint(start_cluster):
     assert_script_results(start_cluster(2).connect(), """
 CREATE TABLE seasons (site integer, days daterange, EXCLUDE USING gist (days WITH &&))
