@@ -109,6 +109,10 @@ void SessionLoad::plan_statement(std::span<const Type> parameter_types) {
     check_statement_permitted(schema);
     created_table = define_table_as(schema);
     if (!created_table) return;
+    // This reports the errors that the publication would have now.
+    CatalogChange creation;
+    creation.put_table(*created_table);
+    schema.complete_change(creation);
     const TableQuery query = make_table_query(schema, *created_table);
     environment.catalog = query.catalog;
     exempt_tables_ = {query.table_name};
