@@ -57,7 +57,7 @@ class StagedLoad final : private Job {
   SiteOperation make_success_operation() const;
   // Makes every later task throw `error`, unless the load has failed already.
   void fail_load(Error error);
-  bool has_failed() const { return error_.has_value(); }
+  const std::optional<Error>& get_error() const { return error_; }
 
   const StagedInsert& get_insert() const { return insert_; }
   const Table& get_staging_table() const { return staging_; }

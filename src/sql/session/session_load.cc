@@ -244,9 +244,11 @@ Task<> SessionLoad::publish_rows() {
       failure = error;
     }
     session_.get_transaction().replace_attempt();
-    if (is_size_limit_error(*failure) && !load_->has_failed())
+    // A job that rolls back, as after a cancel, makes the publication fail with another error.
+    if (load_->get_error() && is_transient_failure(*failure)) failure = load_->get_error();
+    if (is_size_limit_error(*failure) && !load_->get_error())
       throw make_load_conflict_error(*insert_.target, "The table is no longer empty.");
-    if (!is_transient_failure(*failure) || load_->has_failed()) co_await confirm_error(*failure);
+    if (!is_transient_failure(*failure) || load_->get_error()) co_await confirm_error(*failure);
     if (failure_count == JobDriver::max_statement_failure_count)
       throw make_stalled_job_error(*failure);
     co_await scheduler.sleep_for(get_job_backoff(failure_count));

@@ -79,7 +79,7 @@ class StagingContext final : public StatementContext {
   Task<std::uint64_t> add_savepoint() override { co_return 0; }
   Task<> end_savepoint(std::uint64_t, bool) override { co_return; }
   bool can_recover_from(const Error& error) const override {
-    return may_depend_on_catalog(error) && !load_->has_failed();
+    return may_depend_on_catalog(error) && !load_->get_error();
   }
 
   DeferredChecks& get_deferred_checks() override { throw_not_stageable(); }
