@@ -180,6 +180,14 @@ def test_write_to_the_source_fails_the_load(start_cluster):
     assert list_final_states(cluster) == ["failed", "succeeded"]
 
 
+def test_refused_creation_stages_no_rows(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("CREATE ROLE clerk; SET ROLE clerk; SET interlock.dml_mode = 'staged'")
+    assert try_statement(connection, "CREATE TABLE codes AS SELECT 1") == "42501"
+    assert list_final_states(cluster) == []
+
+
 def test_statements_above_the_size_limit_are_staged(start_cluster):
     cluster = start_cluster()
     connection = cluster.connect()
