@@ -29,7 +29,8 @@ PeerGroup find_peer_group(SiteId site, const SiteLoads& loads,
                           const std::map<SiteId, proto::TunerReport>& reports) {
   PeerGroup group;
   const auto is_eligible = [&](SiteId peer) {
-    return has_lock_timeouts(loads, peer) && !reports.at(peer).timeouts_ms().empty();
+    return has_lock_timeouts(loads, peer) && reports.contains(peer) &&
+           !reports.at(peer).timeouts_ms().empty();
   };
   if (!is_eligible(site)) return group;
   std::vector<TimeoutsMs> tables;

@@ -24,7 +24,7 @@ struct PeerGroup {
 // Other sites' contention says nothing about the table of a site for which this is false.
 bool has_lock_timeouts(const SiteLoads& loads, SiteId site);
 
-// `reports` has the last report of each site of `loads`.
+// `reports` has the last report of each site of `loads`, unless that site has been retired since.
 PeerGroup find_peer_group(SiteId site, const SiteLoads& loads,
                           const std::map<SiteId, proto::TunerReport>& reports);
 

@@ -539,6 +539,15 @@ TEST_F(TunerTest, IsolatedSiteKeepsItsTableAndRejoins) {
   for (int site = 0; site < site_count; ++site) EXPECT_NEAR(get_learned_timeout_ms(site), 100, 35);
 }
 
+TEST_F(TunerTest, LearnsAfterASiteIsRetired) {
+  start_sites({.initial_timeout_ms = 3000});
+  run_for(2s);
+  for (int site = 0; site < 3; ++site) tuners[site]->set_sites(SiteSet::from_count(3));
+  isolate_site(3);
+  run_for(120s);
+  EXPECT_NEAR(get_learned_timeout_ms(0), 100, 30);
+}
+
 TEST_F(TunerTest, FaultAtOneSiteDiscardsTheTrialEverywhere) {
   get_commits_per_step = [](int) { return 100; };
   start_sites({});
