@@ -27,12 +27,16 @@ The figures are from `simulate --overload`: 2 sites of about 480 bookings/s (410
 | Targets of 27, 20, 13 and 10 ms, tuner on, two seeds and two windows each | 84 to 97, 95 to 101, 88 to 102, 84 to 101% | No trend for mirrored runs. I first blamed the limit, but the bad runs had 5 to 10 times the lock timeouts at any target |
 | Target 20 ms, tuner off | 100% / 99% | Chosen |
 
-So with the tuner on, some windows of 6 s miss 90%, presumably during its trial of a short table. The scripts turn it off. Making the two work together is open.
+So with the tuner on, some windows of 6 s miss 90%, presumably during its trial of a short table. [The tuner now allows for admission](tuner_backlog.md#overload).
 
 The floor of 32 keeps a machine that is slow for outside reasons from being limited to nothing. Its cost: with two other sites at their floors, a site of 400 bookings/s still had a delay of 100 ms, and its own clients a median of 0.7 s.
 
 **Refusals are late on purpose.** Clients retry at once, so a refusal on arrival would let 3,000 connections spend the gateway's time on parsing. Waiting is free. A refusal takes at least 1 s.
 So the backlog of a pool is served, not shed: goodput is at capacity right after a spike, but latency is normal only when the backlog is gone, after about 10 s at a base load of 65%.
+
+**After a spike** the backlog takes equally long to serve in any order, but in order of age it delays every arrival meanwhile. So new transactions go first while the queue shrinks.
+At half of the capacity, the median of the arrivals 5 s after the spike fell from 1.5 s to under 0.3 s. The backlog pays: at 65%, the slowest booking takes 4.7 to 6.4 s, against 4.2 to 4.4 s for nine in ten during the spike.
+At 65% recovery takes 6 s, of which 5.7 s are the clients' own queue for connections. Serving the newest first at all times was rejected on paper: it starves the oldest during a lasting overload.
 
 ## Real processes
 

@@ -82,7 +82,7 @@ five sloped tables gives 3,988 and flat 40 ms gives 3,864.
 
 - **A declining baseline.** On fresh shape 2030 the rate falls by 1% a second under every table, as a queue grows. The short table would slow that, but
   loses against the time before. The tuner has 105% of the default table there, and 80% of flat 25 ms. Shape 12 is alike, and a rising baseline accepts
-  steps without effect. Next would be to extrapolate the table's trend.
+  steps without effect. [tuner_backlog.md](tuner_backlog.md) continues this.
 - **Bookings over 30 s,** on shapes 2020 and 2030. One group has more demand than it can serve, and its bookings commit nearly oldest first.
   But bookings of quiet groups wait up to 38 s there too. Both shapes have a tariff that all read and a few write. The likely cause, not confirmed: old
   retries keep overtaking the tariff's writer with shared locks, and new readers queue behind the writer.
