@@ -1,4 +1,7 @@
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+
+#include <set>
 
 #include "connection_fixture.h"
 
@@ -25,6 +28,26 @@ TEST_F(ConnectionTest, RequiredTlsRefusesPlainText) {
   EXPECT_EQ(std::exchange(secure.output, ""), "S");
   EXPECT_TRUE(secure.is_encrypted);
   EXPECT_EQ(exchange(secure, encode_startup()), "I");
+}
+
+// A literal that is no parameter would be part of the program.
+TEST_F(ConnectionTest, InlinedValuesShareOneProgram) {
+  for (const std::string sql :
+       {"UPDATE t SET n = n * ? WHERE site = 1", "SELECT n FROM t WHERE n::text <> E'\\\\?'",
+        "SELECT n % 7, count(*) FROM t WHERE n <> ? GROUP BY n % 7",
+        "WITH w AS (SELECT * FROM t WHERE n <> ?) SELECT * FROM w",
+        "SELECT n * '1 day'::interval FROM t WHERE n <> ?"}) {
+    std::set<std::string> programs;
+    for (const char* value : {"2", "3"}) {
+      const std::string text = absl::StrReplaceAll(sql, {{"?", value}});
+      for (const std::string& messages : {encode_query(text), encode_pipeline({text})}) {
+        transactions.rounds.clear();
+        exchange(messages);
+        programs.emplace(transactions.rounds.at(0).parts.at(0).operations.at(0).get_program());
+      }
+    }
+    EXPECT_EQ(programs.size(), 1) << sql;
+  }
 }
 
 TEST_F(ConnectionTest, RefusesStartupPastTheConnectionLimit) {
