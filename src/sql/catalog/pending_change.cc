@@ -102,7 +102,8 @@ std::shared_ptr<const Table> find_busy_table(const Catalog& catalog, const Catal
 
 Error make_busy_table_error(const Table& table) {
   Error error(error_code::serialization_failure,
-              fmt::format("table \"{}\" is still being changed by job {}", table.name,
+              fmt::format("table \"{}\" is still being changed by job {}",
+                          table.is_internal() ? table.indexed_table_name : table.name,
                           static_cast<std::uint64_t>(table.pending->job_id)));
   error.hint = "Wait for that job, or cancel it with interlock_cancel_job().";
   return error;

@@ -67,7 +67,11 @@ class LoadPublication {
       return planned_;
     }
     const std::shared_ptr<const Table> stored = catalog.find_table_by_id(planned_.id);
-    if (!stored || !has_same_definition(*stored, planned_))
+    // A TRUNCATE may have restarted the sequences whose values the rows have.
+    const std::shared_ptr<const Table> first =
+        load_.get_start_catalog().find_table_by_id(planned_.id);
+    if (!stored || !first || !has_same_definition(*stored, planned_) ||
+        stored->get_original_key_space() != first->get_original_key_space())
       throw_conflict("The table was changed meanwhile.");
     Table target = *stored;
     target.original_key_space = stored->get_original_key_space();

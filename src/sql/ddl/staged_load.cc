@@ -56,7 +56,7 @@ Row decode_supplied_values(const Table& table, const RowPage& rows) {
 Error make_changed_source_error(const Table& target, const Table& source) {
   return make_load_conflict_error(
       target,
-      fmt::format(R"(Table "{}" was written meanwhile, or one of its sites has a new leader.)",
+      fmt::format(R"(Table "{}" was changed meanwhile, or one of its sites has a new leader.)",
                   source.name));
 }
 
@@ -367,7 +367,8 @@ Task<> StagedLoad::validate_watches(RoundRunner& runner, const Catalog& catalog)
   for (const TableWatch& watch : watches) {
     const std::shared_ptr<const Table> table = catalog.find_table_by_id(watch.table->id);
     if (!table || table->get_primary_key().key_space != watch.table->get_primary_key().key_space ||
-        table->fixed_site != watch.table->fixed_site) {
+        table->fixed_site != watch.table->fixed_site ||
+        (watch.key_columns.empty() && !has_same_definition(*table, *watch.table))) {
       report_change(watch);
     }
     std::ranges::move(make_watch_operations(WatchAction::validate, watch),

@@ -61,6 +61,7 @@ class StagedLoad final : private Job {
 
   const StagedInsert& get_insert() const { return insert_; }
   const Table& get_staging_table() const { return staging_; }
+  const Catalog& get_start_catalog() const { return *catalog_; }
   SiteMap get_site_map() const { return context_->get_site_map(*catalog_); }  // At the start.
   std::uint32_t get_chunk_row_count() const;
   std::uint64_t get_row_count() const { return row_count_; }

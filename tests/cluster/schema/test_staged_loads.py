@@ -1,5 +1,6 @@
 """A load into an empty table has no size limit, and takes effect as one transaction would."""
 import contextlib
+import time
 
 import psycopg
 import pytest
@@ -49,16 +50,21 @@ def copy_rows(connection, rows, statement=COPY):
 
 def copy_around(cluster, connection, action):
     """Calls action(job_id) while the COPY has staged some rows. Returns as copy_rows()."""
+    def run_action():
+        action(wait_until(lambda: cluster.execute(RUNNING_JOB, site=2))[0][0])
     try:
         with connection.cursor() as cursor:
             with cursor.copy(COPY) as copy:
                 copy.write(make_rows())
                 connection.pgconn.flush()
-                action(wait_until(lambda: cluster.execute(RUNNING_JOB, site=2))[0][0])
+                call = start_call(run_action)
+                call.exception()  # Raised here, it would become the error of the COPY.
                 copy.write(make_rows(61))
-            return cursor.rowcount
+            result = cursor.rowcount
     except psycopg.Error as error:
-        return error
+        result = error
+    call.result()
+    return result
 
 
 def list_final_states(cluster):
@@ -127,6 +133,7 @@ def test_bad_row_has_the_error_of_a_transaction(start_cluster):
     ("UPDATE depots SET name = 'Basel'", 120, 120),
     ("DELETE FROM depots WHERE id = 2", "23503", 0),
     ("ALTER TABLE tickets ADD CHECK (id < 5)", "40001", 0),
+    ("TRUNCATE tickets RESTART IDENTITY", "40001", 0),
     ("SELECT interlock_cancel_job({})", "57014", 0)])
 def test_concurrent_statement_counts_as_earlier(start_cluster, statement, expected, row_count):
     cluster, connection = create_tickets(start_cluster)
@@ -178,6 +185,21 @@ def test_write_to_the_source_fails_the_load(start_cluster):
     assert load.result() == "40001"
     assert connection.execute(insert).rowcount == 300
     assert list_final_states(cluster) == ["failed", "succeeded"]
+
+
+def test_dropped_column_of_the_source_fails_the_load(start_cluster):
+    cluster, connection = create_tickets(start_cluster)
+    connection.execute("UPDATE depots SET name = 'Basel'; SET interlock.dml_mode = 'staged'")
+    # The publication waits for this reader, after the load has read its rows.
+    reader = cluster.connect()
+    reader.execute("BEGIN READ ONLY; LOCK TABLE tickets IN ACCESS SHARE MODE")
+    load = start_call(try_statement, connection,
+                      "INSERT INTO tickets SELECT 1, id, name || id, 1 FROM depots")
+    wait_until(lambda: cluster.execute(RUNNING_JOB))
+    time.sleep(0.5)
+    cluster.connect().execute("ALTER TABLE depots DROP name")
+    reader.execute("COMMIT")
+    assert load.result() == "40001"
 
 
 def test_refused_creation_stages_no_rows(start_cluster):
