@@ -148,6 +148,7 @@ void CopyReader::parse_line(std::string_view line, sql::Row& values,
 
 // The line is followed by its end or by the NUL of `input_`, so the search stops there.
 std::optional<std::string_view> CopyReader::read_field(std::string_view& line) {
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage)
   const std::size_t plain_size = std::strcspn(line.data(), field_specials_.c_str());
   if (plain_size >= line.size() || line[plain_size] == options_.delimiter) {
     const std::string_view field = line.substr(0, plain_size);
