@@ -26,6 +26,16 @@ std::optional<TimePoint> VersionView::get_closed_time(LogicalTime timestamp) con
   return sample.time;
 }
 
+std::optional<LogicalTime> VersionView::find_timestamp_since(TimePoint time) const {
+  if (clock_sample_.timestamp == 0 || clock_sample_.time < time) return std::nullopt;
+  LogicalTime timestamp = clock_sample_.timestamp;
+  for (const auto& epoch : history_->epochs | std::views::reverse) {
+    if (epoch->clock_sample.timestamp == 0 || epoch->clock_sample.time < time) break;
+    timestamp = epoch->clock_sample.timestamp;
+  }
+  return std::max(timestamp, get_oldest_timestamp());
+}
+
 // Most reads are recent, so this touches fewer cache lines than a binary search.
 std::span<const std::shared_ptr<const Epoch>> VersionView::find_epochs(
     LogicalTime timestamp) const {

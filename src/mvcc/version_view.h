@@ -40,6 +40,8 @@ class VersionView {
   // Returns a time, by this node's clock, at which the source's clock had not passed `timestamp`,
   // or nullopt if it knows none. Below the closed timestamp, it is up to an epoch too early.
   std::optional<TimePoint> get_closed_time(LogicalTime timestamp) const;
+  // Returns the oldest timestamp whose get_closed_time() is at least `time`, or nullopt.
+  std::optional<LogicalTime> find_timestamp_since(TimePoint time) const;
 
   // The caller knows that point.timestamp is closed as of get_log_index(), which is true up to
   // get_closed_timestamp(). Returns null if the versions that it needs are gone.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <ranges>
 
 #include "base/future.h"
 #include "txn/protocol.h"
@@ -63,17 +62,18 @@ Task<LocalCopies::Position> Router::wait_for_position(Duration timeout) {
 
 const proto::ReadPosition* Router::use_recent_position() {
   const TimePoint now = environment.get_time();
-  if (!position_ || now - position_request_time_ > max_recent_position_age) return nullptr;
-  if (now - position_send_time_ >= position_refresh_interval && next_position_waiters_.empty())
+  const bool is_recent = position_ && now - position_request_time_ <= max_recent_position_age;
+  if ((is_recent || position_requests_.empty()) && next_position_waiters_.empty() &&
+      now - position_send_time_ >= position_refresh_interval) {
     next_position_waiters_.emplace_back([](bool) {});
-  return position_.get();
+  }
+  return is_recent ? position_.get() : nullptr;
 }
 
-std::optional<TimePoint> Router::get_home_closed_time(LogicalTime timestamp) const {
-  for (const mvcc::ClockSample& sample : home_clock_samples_ | std::views::reverse) {
-    if (sample.timestamp <= timestamp) return sample.time;
-  }
-  return std::nullopt;
+std::optional<LogicalTime> Router::find_home_timestamp_since(TimePoint time) const {
+  const auto sample =
+      std::ranges::lower_bound(home_clock_samples_, time, {}, &mvcc::ClockSample::time);
+  return sample == home_clock_samples_.end() ? std::nullopt : std::optional(sample->timestamp);
 }
 
 Task<> Router::wait_for_view(SiteId site, const std::shared_ptr<const mirror::SiteView>& seen_view,

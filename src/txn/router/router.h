@@ -99,8 +99,8 @@ class Router {
   // For stale reads, which wait for no request. Returns the newest position, or null if that is not
   // recent. While it is called, positions are requested often enough to stay recent.
   const proto::ReadPosition* use_recent_position();
-  // As mvcc::VersionView::get_closed_time(), for the home site and from the recent positions.
-  std::optional<TimePoint> get_home_closed_time(LogicalTime timestamp) const;
+  // As mvcc::VersionView::find_timestamp_since(), for the home site and from the recent positions.
+  std::optional<LogicalTime> find_home_timestamp_since(TimePoint time) const;
   // Returns once `site` has another view than `seen_view`, at `deadline`, or, if `needs_position`,
   // once there is a new position.
   Task<> wait_for_view(SiteId site, const std::shared_ptr<const mirror::SiteView>& seen_view,

@@ -127,23 +127,26 @@ bool SnapshotReader::choose_local_stale_timestamp(const kv::Round& round) {
   if (!round.commit && !round.get_read_options().is_whole_transaction) return false;
   const proto::ReadPosition* position = round.commit ? router_.use_recent_position() : nullptr;
   if (position != nullptr && !has_catalog_of(*position, round)) position = nullptr;
-  LogicalTime timestamp = position != nullptr ? position->catalog_timestamp() : UINT64_MAX;
-  absl::InlinedVector<std::shared_ptr<const mirror::SiteView>, 8> views;
-  for (const kv::Part& part : round.parts) {
-    const auto& view = views.emplace_back(router_.mirrors.get_view(part.site));
-    if (!view || (part.site == router_.home_site && position == nullptr)) return false;
-    timestamp = std::min({timestamp, get_closed_timestamp(part.site, *view->versions),
-                          view->versions->get_last_decided_timestamp()});
-  }
+  LogicalTime newest = position != nullptr ? position->catalog_timestamp() : UINT64_MAX;
+  LogicalTime decided = UINT64_MAX;
+  LogicalTime oldest = 0;
   const TimePoint oldest_time = router_.environment.get_time() - max_staleness_ + staleness_margin;
-  for (std::size_t index = 0; const kv::Part& part : round.parts) {
-    const mvcc::VersionView& versions = *views[index++]->versions;
-    const std::optional<TimePoint> closed_time = part.site == router_.home_site
-                                                     ? router_.get_home_closed_time(timestamp)
-                                                     : versions.get_closed_time(timestamp);
-    if (!closed_time || *closed_time < oldest_time) return false;
+  for (const kv::Part& part : round.parts) {
+    const bool is_home = part.site == router_.home_site;
+    const auto view = router_.mirrors.get_view(part.site);
+    if (!view || (is_home && position == nullptr)) return false;
+    const std::optional<LogicalTime> allowed =
+        is_home ? router_.find_home_timestamp_since(oldest_time)
+                : view->versions->find_timestamp_since(oldest_time);
+    if (!allowed) return false;
+    oldest = std::max(oldest, *allowed);
+    newest = std::min(newest, get_closed_timestamp(part.site, *view->versions));
+    decided = std::min(decided, view->versions->get_last_decided_timestamp());
   }
-  timestamp_ = timestamp;
+  // One slow commit can keep every allowed timestamp from being decided. Few reads meet its rows,
+  // and the oldest timestamp has the fewest such commits. A later round could not choose again.
+  if (oldest > newest || (decided < oldest && !round.commit)) return false;
+  timestamp_ = std::clamp(decided, oldest, newest);
   precedes_catalog_change_ = position != nullptr;
   return true;
 }

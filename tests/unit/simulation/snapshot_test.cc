@@ -218,15 +218,42 @@ TEST_F(SnapshotTest, StaleReadsPassRowsInDoubtForAsLongAsTheirAgeAllows) {
   EXPECT_EQ(fetch_value(reader, home_query), "12");
 }
 
-TEST_F(SnapshotTest, StaleReadPassesRowsInDoubtThatNoMirrorHas) {
+class MirroredSnapshotTest : public SnapshotTest {
+ protected:
+  MirroredSnapshotTest() : SnapshotTest(make_scenario()) {}
+
+  static Scenario make_scenario() {
+    Scenario scenario = make_healthy_scenario(3, 3, 80ms);
+    scenario.has_mirrors = scenario.has_mirrors_on_followers = true;
+    return scenario;
+  }
+};
+
+TEST_F(MirroredSnapshotTest, StaleReadPassesRowsInDoubtThatNoMirrorHas) {
   cluster.run_setup(
       "CREATE TABLE fares (site integer PRIMARY KEY) WITH (site_column = 'site', mirrored = true)");
   fetch_value(reader, "SET interlock.max_staleness = '2min'");
+  run_for(3s);  // The mirrors become ready.
   leave_in_doubt("UPDATE items SET amount = 0 WHERE site = 2", 5min);
   for (int step = 0; step < 10; ++step, run_for(500ms)) {
     EXPECT_EQ(fetch_value(reader, "SELECT count(*) FROM fares WHERE site = 2"), "0");
     EXPECT_EQ(fetch_value(reader, sum_query + " WHERE site = 2"), "2");
   }
+}
+
+TEST_F(MirroredSnapshotTest, StaleSearchesStayLocalBesideACommitThatIsOlderThanTheirLimit) {
+  cluster.run_setup("ALTER TABLE items SET (mirrored = true)");
+  cluster.run_setup("INSERT INTO items VALUES (1, 2, 8), (2, 2, 16)");
+  run_for(3s);
+  fetch_value(reader, "SET interlock.max_staleness = '1s'");
+  leave_in_doubt("UPDATE items SET amount = 0 WHERE site IN (1, 2) AND id = 1", 5min);
+  for (int step = 0; step < 100; ++step, run_for(50ms)) {
+    fetch_value(writer, fmt::format("INSERT INTO items VALUES (2, {}, 0)", step + 3));
+    const TimePoint start_time = get_time();
+    EXPECT_EQ(fetch_value(reader, sum_query + " WHERE site IN (1, 2) AND id = 2"), "24");
+    if (step > 20) ASSERT_LT(get_time() - start_time, 20ms) << step;
+  }
+  EXPECT_THAT(fetch_value(reader, sum_query + " WHERE site = 2"), HasSubstr("40001"));
 }
 
 TEST_F(SnapshotTest, StaleSearchesDoNotWaitForTheLeader) {
