@@ -121,5 +121,9 @@ With 6 ms added to each sync, as a model of distant followers, 1,500/s had a p50
 | GnuTLS 3.7 for records | A request of 120 bytes and a reply of 60, over 300 sessions: 1.9 µs, against 3.5 to 5.9 with OpenSSL 3.0. With cold caches, 8 to 10 against 13 to 17. That is 20 to 60 µs of a `statements` booking, for a second TLS library |
 | `SSL_set_read_ahead()` | Within the noise of the same benchmark |
 
-**What remains.** The two syncs of a tick take 0.8 cores at any load, 65 µs a booking at 12,000/s; only a longer interval lowers that. An idle site still sends about 500 messages a second,
-a quarter of them acknowledgements of bytes, and misses the aim of 0.3 cores for 8 sites. With mirrors it also sends an empty batch to each leader every 20 ms, and the cluster took 0.67 cores, against 1.03 before (one run each on the busy machine, with the mirrors' own changes in between).
+**What remains.** The two syncs of a tick take 0.8 cores at any load, 65 µs a booking at 12,000/s; only a longer interval lowers that.
+
+**An idle cluster** of 24 nodes should take under 0.3 cores, and **misses that**. On a 32-core machine whose host was busy, 3b7881a1 took 0.39, 0.42 and 0.40, and 0e8f62b1 took 0.35, 0.37 and 0.34.
+Half of the gain is from threads without connections, which no longer run the network's timers, and the rest presumably from the cheaper TLS records. With mirrors it went from 0.88 to 0.63, in one run each: a leader without demand now gets an idle
+source's empty batches every 100 ms instead of 20. A longer interval would count as lag, so the first transaction after each pause could not speculate.
+What remains is about 500 messages a second at each site, and 300 more with mirrors. Their intervals set the times in which failures are detected, and were not changed.

@@ -24,7 +24,16 @@ With the second the rate collapsed. One run each:
 | `procedure --mirrored`; 1,500 | 1 ms | 1,215; 3,289 | 1,517; 678 |
 | `service --mirrored`; 1,500 | 1 ms | 361; 7,713 | 775; 5,954 |
 
-The last row was then limited by the machine's processors. There were four causes, which were not timed apart:
+Without the delay, the busy machine could not run `statements --mirrored` at 3,000/s either. So two runs were repeated on a separate 32-core machine, with a delay of 1 ms:
+
+| Workload; offered a second | Before: commits/s; p99, ms; µs a booking | After |
+|---|---|---|
+| `booking` on 8 sites; 12,000 | 11,871; 369; 975 | 11,991; 315; 1,150 |
+| `statements --mirrored` on 4 sites; 6,000 | 3,476; 10,247 | 3,999; 6,278 |
+
+There `booking` had just kept its rate, and the overlap costs 18% more CPU time in wake-ups. **Bookings of single statements still miss the peak on a slow disk,** for a cause that was not found.
+
+The collapse had four causes, which were not timed apart:
 
 | Cause | Change |
 |---|---|

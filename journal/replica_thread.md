@@ -96,6 +96,16 @@ Each had 4 sites at 1,500 bookings/s each on a busy machine, and changed two sit
 So the cost is paid for each booking, in some hundreds of separate cache misses. Of the leader's samples, the kernel has 20%, RocksDB 13%, Protocol Buffers 10%, TLS 5%, the allocator 3%, and the rest of the code 49%, in which no function
 reaches 2%. A read of an uncached row takes about 18 us, 30% of its instructions in LZ4. Reaching 90 us needs a transaction's state in one contiguous record, from its message to its log entry. That was not built.
 
+On a 32-core machine, with 8 sites, 4 million rows a site and 12,000/s offered, 3b7881a1 and 0e8f62b1 ran alternately. Between them are the last two rows of the first table above, the follower's batches, and cheaper TLS records.
+The host was busy, and had two speeds, so only runs at the same speed compare: the gain is about 4%. The targets of 380 and 90 us are **missed**.
+
+| us a booking | 3b7881a1 | 0e8f62b1 |
+|---|---|---|
+| All threads | 803, 798, 597 | 766, 579, 755 |
+| Leaders' replica threads | 346, 350, 246 | 331, 243, 333 |
+| Followers' replica threads | 87, 87, 71 | 78, 62, 76 |
+| p99, ms | 375, 761, 295 | 345, 298, 342 |
+
 ## Statement by statement
 
 With speculation on the gateways, the replica thread is 46% busy at 1,400 bookings/s a site, against 81% before. The limit is now the four
