@@ -2,6 +2,7 @@
 
 #include "pgwire/copy_format.h"
 #include "sql/parse/nodes.h"
+#include "sql/parse/option_text.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/setting_definitions.h"
 #include "sql/types/text_format.h"

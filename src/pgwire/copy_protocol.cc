@@ -39,17 +39,17 @@ void write_copy_complete(std::string& output, std::uint64_t row_count) {
 
 // True if the end of a chunk, which completes its write, could tell that later rows are missing.
 bool needs_single_chunk(const sql::Table& table) {
-  return std::ranges::any_of(table.triggers, &sql::Trigger::runs_after_insert) ||
+  return std::ranges::any_of(table.triggers, &sql::Trigger::needs_all_inserted_rows) ||
          std::ranges::count(table.foreign_keys, table.id, &sql::ForeignKey::parent_id) != 0;
 }
 
 void reserve_row_memory(MemoryReservation& memory, std::span<const sql::Value> row) {
   if (memory.try_resize(memory.get_size() + sql::estimate_row_bytes(row))) return;
-  Error error(
-      error_code::out_of_memory,
-      fmt::format("out of memory: COPY into a table with an AFTER INSERT trigger or a reference to "
-                  "itself holds all its rows, which need more than {} MiB",
-                  memory.get_size() >> 20));
+  Error error(error_code::out_of_memory,
+              fmt::format("out of memory: COPY into a table with an AFTER INSERT or statement "
+                          "trigger or a reference to "
+                          "itself holds all its rows, which need more than {} MiB",
+                          memory.get_size() >> 20));
   error.hint = "Copy fewer rows at a time, or raise node.query_memory_mib.";
   throw std::move(error);
 }

@@ -9,6 +9,7 @@
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/text_references.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/overloads.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
@@ -94,7 +95,7 @@ BindContext BindContext::make_nested(std::string_view description,
                                      const NameBindings* bindings) const {
   constexpr std::size_t max_depth = 32;
   if (std::ranges::count(enclosing_objects, description) != 0) {
-    throw_unsupported(fmt::format("the recursive {}", description));
+    throw_unsupported(fmt::format("the recursive {}", get_shared_name(description)));
   }
   if (enclosing_objects.size() == max_depth) {
     throw_error(error_code::statement_too_complex,
@@ -239,8 +240,13 @@ std::string BindContext::resolve_relation(const PgQuery__RangeVar& relation) con
   return resolve_name(NameKind::relation, get_qualified_name(relation));
 }
 
-std::shared_ptr<const Routine> BindContext::find_routine(NodeList name) const {
-  return catalog.find_routine(resolve_name(NameKind::routine, get_qualified_name(name)));
+Overloads BindContext::list_routines(NodeList name) const {
+  const std::string shared_name = resolve_name(NameKind::routine, get_qualified_name(name));
+  // Stored text keeps its meaning when an overload is created.
+  Overloads bound = stored_bindings != nullptr
+                        ? list_bound_overloads(catalog, shared_name, *stored_bindings)
+                        : Overloads();
+  return bound.empty() ? list_overloads(catalog, shared_name) : bound;
 }
 
 std::shared_ptr<const UserType> BindContext::find_user_type(

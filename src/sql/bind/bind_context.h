@@ -101,6 +101,8 @@ struct PlanUnderConstruction {
   bool is_write = false;           // The statement being bound writes or locks rows.
   bool has_routine_write = false;  // A statement of a routine does.
   bool has_routine = false;
+  std::size_t late_routine_count = 0;  // See late_binding.h.
+  bool may_change_schema = false;      // One of those may.
   // For OriginTracer: the relation and number of each column of a view, the domains that casts
   // name, and the columns of views whose row type is used.
   absl::flat_hash_map<ColumnId, ColumnOrigin> view_columns;
@@ -136,8 +138,9 @@ struct BindContext {
   // only the session's path.
   std::string resolve_name(NameKind kind, QualifiedName name) const;
   std::string resolve_relation(const PgQuery__RangeVar& relation) const;
-  // These two return nullptr if there is none.
-  std::shared_ptr<const Routine> find_routine(NodeList name) const;
+  // Returns the routines that a call of `name` can mean.
+  std::vector<std::shared_ptr<const Routine>> list_routines(NodeList name) const;
+  // Returns nullptr if there is none.
   std::shared_ptr<const UserType> find_user_type(const PgQuery__TypeName& type_name) const;
   // As bind_type(), with enums and domains. It refuses a domain that has constraints.
   Type resolve_type(const PgQuery__TypeName& type_name) const;

@@ -13,6 +13,7 @@
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/routine_lookup.h"
 #include "sql/bind/text_references.h"
 #include "sql/bind/window.h"
 #include "sql/catalog/extensions.h"
@@ -158,7 +159,7 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
   if (is_system_schema(schema)) return false;
   if (!schema.empty() && !context_.catalog.has_schema(schema)) throw_undefined_schema(schema);
   const std::shared_ptr<const Routine> routine =
-      call.over == nullptr ? context_.find_routine({call.funcname, call.n_funcname}) : nullptr;
+      call.over == nullptr ? find_called_routine(call) : nullptr;
   if (!schema.empty() && call.over == nullptr) {
     // The extension pgcrypto has this function too, so dumps name it with the extension's schema.
     // Stored text of an earlier release may qualify any built-in function in that way.
@@ -176,6 +177,16 @@ bool ExpressionBinder::is_routine_call(const PgQuery__FuncCall& call) {
   if (context_.text_references != nullptr)
     context_.text_references->builtin_calls.insert(call.location);
   return false;
+}
+
+std::shared_ptr<const Routine> ExpressionBinder::find_called_routine(
+    const PgQuery__FuncCall& call) {
+  const Overloads overloads = context_.list_routines({call.funcname, call.n_funcname});
+  if (overloads.empty()) return nullptr;
+  const std::vector<const Node*> values = list_argument_values(call);
+  const auto types = overloads.size() > 1 ? find_argument_types(values) : std::nullopt;
+  const auto best = types ? select_routine(overloads, call, values, *types) : nullptr;
+  return best ? best : overloads.front();
 }
 
 bool ExpressionBinder::takes_call(const Routine& routine, const PgQuery__FuncCall& call) {
@@ -464,8 +475,7 @@ BoundQuery ExpressionBinder::bind_series(const PgQuery__FuncCall& call) {
 
 BoundQuery ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, bool is_procedure) {
   const std::string_view kind = is_procedure ? "procedure" : "function";
-  const std::shared_ptr<const Routine> routine =
-      context_.find_routine({call.funcname, call.n_funcname});
+  const std::shared_ptr<const Routine> routine = find_called_routine(call);
   if (routine != nullptr && routine->is_procedure != is_procedure) {
     throw_error(error_code::wrong_object_type, "{} is not a {}", routine->name, kind);
   }

@@ -112,6 +112,8 @@ class ExpressionBinder {
   bool is_routine_call(const PgQuery__FuncCall& call);
   // Decides between `routine`, which has the name in `call`, and pg_catalog.
   bool takes_call(const Routine& routine, const PgQuery__FuncCall& call);
+  // Returns the routine that matches best. If none matches, it returns any, or null.
+  std::shared_ptr<const Routine> find_called_routine(const PgQuery__FuncCall& call);
   // Returns nullopt if an argument is a row, which no routine accepts.
   std::optional<std::vector<TypeId>> find_argument_types(std::span<const Node* const> arguments);
   // Binds (call).name.

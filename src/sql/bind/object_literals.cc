@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "sql/catalog/overloads.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/text_format.h"
@@ -162,9 +163,12 @@ void record_object_literals(const Node& node, const Catalog& catalog, NameBindin
       if (literal.kind == NameKind::relation) {
         bindings.relations[get_binding_key(name, bindings.search_path)].current_name =
             std::move(stored_name);
+      } else if (literal.kind == NameKind::type) {
+        bindings.types.insert(std::move(stored_name));
       } else {
-        (literal.kind == NameKind::routine ? bindings.routines : bindings.types)
-            .insert(std::move(stored_name));
+        // The literal is resolved again when it is evaluated, so it depends on each overload.
+        for (const auto& routine : list_overloads(catalog, stored_name))
+          bindings.routines.insert(routine->name);
       }
       continue;
     }

@@ -7,12 +7,15 @@
 #include <ranges>
 
 #include "sql/bind/expression_binder.h"
+#include "sql/bind/late_binding.h"
 #include "sql/bind/plpgsql_expressions.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/deparser.h"
+#include "sql/parse/option_text.h"
+#include "sql/parse/quoting.h"
 
 namespace interlock::sql {
 namespace {
@@ -38,11 +41,39 @@ bool may_reach_end(std::span<const Statement> statements) {
   return last.kind != StatementKind::jump || last.sql[0].has_value();
 }
 
+// Returns SET or RESET as a call of set_config().
+ParsedStatement convert_setting(const PgQuery__VariableSetStmt& node) {
+  const bool has_value = node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE;
+  refuse_if(!has_value && node.kind != PG_QUERY__VARIABLE_SET_KIND__VAR_SET_DEFAULT &&
+                node.kind != PG_QUERY__VARIABLE_SET_KIND__VAR_RESET,
+            "this form of SET or RESET in PL/pgSQL");
+  return parse_query(fmt::format("SELECT pg_catalog.set_config({}, {}, {})",
+                                 quote_literal(node.name),
+                                 has_value ? quote_literal(get_assigned_text(node)) : "NULL",
+                                 node.is_local != 0))
+      .front();
+}
+
+// What the late statements of a routine share.
+struct LateRoutine {
+  SavedRoutineContext context;
+  Signature signature;
+};
+
 // Lowers the control flow to procedure::Step.
 class ProcedureBinder {
  public:
-  ProcedureBinder(BindContext& context, const Signature& signature, LogicalNode& node)
-      : context_(context), signature_(signature), builder_(context, node) {}
+  // `late_routine` is null unless the routine is late. `source` owns the statements.
+  ProcedureBinder(BindContext& context, const Signature& signature, LogicalNode& node,
+                  std::shared_ptr<const LateRoutine> late_routine,
+                  std::shared_ptr<const void> source)
+      : context_(context),
+        signature_(signature),
+        builder_(context, node),
+        late_routine_(std::move(late_routine)),
+        sources_{std::move(source)} {
+    builder_.is_late = late_routine_ != nullptr;
+  }
 
   // Returns the variables of the results.
   ColumnIds bind_program(const plpgsql::Program& program) {
@@ -50,15 +81,16 @@ class ProcedureBinder {
     Steps& steps = builder_.procedure.block.body;
     declare_parameters(steps);
     if (signature_.has_row_flag()) {
-      row_flag_ = builder_.allocate_variable(TypeId::boolean);
-      if (!needs_value()) steps.push_back(make_assignment(*row_flag_, make_boolean(true)));
+      state_.row_flag = builder_.allocate_variable(TypeId::boolean);
+      if (!needs_value()) steps.push_back(make_assignment(*state_.row_flag, make_boolean(true)));
     }
-    found_ = builder_.declare_variable("found", builder_.allocate_variable(TypeId::boolean)).value;
-    row_count_ = builder_.allocate_variable(TypeId::bigint);
-    builder_.procedure.found = found_.index;
-    builder_.procedure.row_count = row_count_.index;
-    steps.push_back(make_assignment(found_, make_boolean(false)));
-    steps.push_back(make_assignment(row_count_, make_constant(Value(0), TypeId::bigint)));
+    state_.found =
+        builder_.declare_variable("found", builder_.allocate_variable(TypeId::boolean)).value;
+    state_.row_count = builder_.allocate_variable(TypeId::bigint);
+    builder_.procedure.found = state_.found.index;
+    builder_.procedure.row_count = state_.row_count.index;
+    steps.push_back(make_assignment(state_.found, make_boolean(false)));
+    steps.push_back(make_assignment(state_.row_count, make_constant(Value(0), TypeId::bigint)));
     try {
       bind_statement(program.block, steps);
     } catch (const Error& error) {
@@ -71,8 +103,8 @@ class ProcedureBinder {
                                    "control reached end of function without RETURN"));
     }
     ColumnIds ids;
-    for (const Variable& result : results_) ids.push_back(result.value.index);
-    if (row_flag_) ids.push_back(row_flag_->index);
+    for (const Variable& result : state_.results) ids.push_back(result.value.index);
+    if (state_.row_flag) ids.push_back(state_.row_flag->index);
     return ids;
   }
 
@@ -82,6 +114,121 @@ class ProcedureBinder {
     std::uint32_t number = 0;
     bool is_loop = false;
   };
+
+  // What a statement has of the enclosing ones, besides their variables.
+  struct State {
+    std::vector<Variable> results;
+    std::optional<Expression> row_flag;  // See Signature::has_row_flag().
+    Expression found;
+    Expression row_count;
+    std::vector<Expression> current_error;  // The error_fields, inside a handler.
+    std::vector<Label> labels;
+  };
+
+  // The values of USING, which are consecutive variables.
+  struct DynamicParameters {
+    ColumnId first_id = 0;
+    std::vector<Type> types;
+  };
+
+  using LateBinder = std::function<void(ProcedureBinder&, const Row& values, Steps&)>;
+
+  // Returns a step that calls `bind` when it is reached, with a binder in the state of this one.
+  Step make_late_step(LateBinder bind) {
+    const auto bind_call = [bind = std::move(bind), routine = late_routine_, sources = sources_,
+                            scope = builder_.scope, label_count = builder_.label_count,
+                            state = state_](BindContext& context, const LateInput& input) {
+      routine->context.restore_context(context);
+      LogicalNode node{logical::Call{.is_volatile = routine->signature.is_volatile}};
+      bind_in_routine(context, routine->signature, [&] {
+        ProcedureBinder binder(context, routine->signature, node, routine, nullptr);
+        binder.sources_ = sources;
+        binder.state_ = state;
+        ProcedureBuilder& builder = binder.builder_;
+        builder.is_trigger = routine->signature.returns_trigger;
+        builder.label_count = label_count;
+        builder.scope.conflict_rule = scope.conflict_rule;
+        builder.procedure.found = state.found.index;
+        builder.procedure.row_count = state.row_count.index;
+        builder.restore_variables(scope.variables, input.records, builder.procedure.block.body);
+        bind(binder, input.values, builder.procedure.block.body);
+        builder.replace_refused_queries();
+        context.variables = nullptr;
+      });
+      refuse_if(
+          routine->context.has_own_scope() && !context.shared->scopes.get_changes().changes.empty(),
+          "changing search_path or role in a routine with EXECUTE and its own search_path");
+      return node;
+    };
+    builder_.procedure.is_late = true;
+    return {.kind = StepKind::bind_late,
+            .late_statement = std::make_shared<LateStatement>(LateStatement{.bind = bind_call})};
+  }
+
+  // Evaluates the text and the parameters of EXECUTE. A late step then binds that text.
+  void bind_dynamic_sql(const Statement& statement, Steps& steps) {
+    const Expression text = builder_.bind_value(statement.dynamic_sql[0], TypeId::text, steps);
+    steps.push_back(make_branch(make_is_null(text),
+                                {make_failure(error_code::null_value_not_allowed,
+                                              "query string argument of EXECUTE is null")}));
+    std::vector<Expression> arguments;
+    for (const plpgsql::Sql& argument : std::span(statement.dynamic_sql).subspan(1))
+      arguments.push_back(builder_.bind_value(argument, {}, steps));
+    DynamicParameters parameters{context_.get_plan().frame_size};
+    for (const Expression& argument : arguments) {
+      parameters.types.push_back(argument.type);
+      steps.push_back(make_assignment(builder_.allocate_variable(argument.type), argument));
+    }
+    Step step = make_late_step(
+        [&statement, parameters](ProcedureBinder& binder, const Row& values, Steps& body) {
+          const auto commands = plpgsql::parse_dynamic_sql(values.front().get_string());
+          if (commands.size() != 1 && statement.kind != StatementKind::query)
+            throw Error(error_code::invalid_cursor_definition, "a cursor needs exactly one query");
+          if (commands.empty() && !statement.targets.empty()) throw make_into_error();
+          for (const ParsedStatement& command : commands) {
+            const auto copy = std::make_shared<Statement>(statement);
+            copy->dynamic_sql.clear();
+            copy->sql[0] = command;
+            if (&command != &commands.back()) *copy = {.kind = copy->kind, .sql = {command}};
+            binder.bind_command(copy, parameters, commands.size() > 1, body);
+          }
+        });
+    step.values = {text};
+    steps.push_back(std::move(step));
+  }
+
+  // `statement` has the text of EXECUTE. With `is_late`, an earlier command may change its meaning.
+  void bind_command(const std::shared_ptr<const Statement>& statement,
+                    const DynamicParameters& parameters, bool is_late, Steps& steps) {
+    if (is_late) {
+      return steps.push_back(make_late_step([=](ProcedureBinder& binder, const Row&, Steps& body) {
+        binder.bind_command(statement, parameters, false, body);
+      }));
+    }
+    sources_.push_back(statement);
+    dynamic_parameters_ = parameters;
+    if (statement->kind != StatementKind::query) return bind_variant(*statement, steps);
+    const Expression was_found = builder_.allocate_variable(TypeId::boolean);
+    steps.push_back(make_assignment(was_found, state_.found));
+    bind_variant(*statement, steps);
+    steps.push_back(make_assignment(state_.found, was_found));
+  }
+
+  // Binds sql[0] of `statement`. The text of EXECUTE sees its parameters instead of the variables.
+  BoundQuery bind_source(const Statement& statement) {
+    const Node& node = *statement.sql[0].value().node;
+    if (!dynamic_parameters_) return sql::bind_statement(context_, node);
+    BindContext context = context_;
+    context.variables = nullptr;
+    context.first_parameter = dynamic_parameters_->first_id;
+    context.parameter_types = dynamic_parameters_->types;
+    context.parameter_names.assign(context.parameter_types.size(), "");
+    return sql::bind_statement(context, node);
+  }
+
+  static Error make_into_error() {
+    return {error_code::syntax_error, "INTO used with a command that cannot return data"};
+  }
 
   bool needs_value() const {
     return !signature_.results.empty() && signature_.output_parameters.empty();
@@ -105,22 +252,23 @@ class ProcedureBinder {
     for (std::size_t index = 0; index < records.size(); ++index) {
       Variable& record = builder_.declare_variable(index == 0 ? "old" : "new",
                                                    builder_.allocate_variable(TypeId::boolean));
-      steps.push_back(
-          make_assignment(record.value, make_boolean(record.name != signature_.null_record)));
+      steps.push_back(make_assignment(
+          record.value,
+          make_boolean(signature_.null_record.find(record.name) == std::string_view::npos)));
       record.kind = Variable::Kind::row;
       record.fields = std::move(records.at(index));
     }
     for (const auto& [name, type] : signature_.results)
-      results_.push_back({name, builder_.allocate_variable(type)});
+      state_.results.push_back({name, builder_.allocate_variable(type)});
   }
 
   void return_unless_null(const plpgsql::Sql& sql, Steps& steps) {
     BoundQuery row = builder_.bind_row(sql);
     if (row.outputs.empty()) return;
     check_result_types(row);
-    Expression is_row = builder_.assign_row_value(results_, sql, std::move(row), steps);
+    Expression is_row = builder_.assign_row_value(state_.results, sql, std::move(row), steps);
     Step step{StepKind::return_row};
-    for (const Variable& result : results_) step.values.push_back(result.value);
+    for (const Variable& result : state_.results) step.values.push_back(result.value);
     steps.push_back(make_branch(std::move(is_row), {std::move(step), {StepKind::finish}}));
   }
 
@@ -160,17 +308,19 @@ class ProcedureBinder {
       builder_.check_constraints(builder_.scope.variables.front(), steps);
     }
     for (const auto& [name, type] : signature_.results) {
-      const bool is_input = !needs_value() && signature_.output_parameters[results_.size()];
-      results_.push_back(
-          {name, is_input ? arguments[signature_.output_parameters[results_.size()].value_or(0)]
-                          : builder_.allocate_variable(type)});
-      const std::size_t index = results_.size() - 1;
-      results_.back().domain = signature_.result_domains[index];
-      if (!needs_value()) declare_parameter(results_.back(), signature_.output_numbers[index]);
+      const bool is_input = !needs_value() && signature_.output_parameters[state_.results.size()];
+      state_.results.push_back(
+          {name, is_input
+                     ? arguments[signature_.output_parameters[state_.results.size()].value_or(0)]
+                     : builder_.allocate_variable(type)});
+      const std::size_t index = state_.results.size() - 1;
+      state_.results.back().domain = signature_.result_domains[index];
+      if (!needs_value())
+        declare_parameter(state_.results.back(), signature_.output_numbers[index]);
     }
     if (!signature_.is_strict) return;
     Step finish{StepKind::finish};
-    for (const Variable& result : results_) {
+    for (const Variable& result : state_.results) {
       finish.targets.push_back(result.value.index);
       finish.values.push_back(make_constant({}, result.value.type));
     }
@@ -180,9 +330,9 @@ class ProcedureBinder {
   // Until the result is destroyed, jumps can refer to `step`, and declarations are local.
   auto enter_scope(const Statement& statement, Step& step) {
     step.label = builder_.allocate_label();
-    labels_.push_back({statement.label, step.label, statement.kind != StatementKind::block});
+    state_.labels.push_back({statement.label, step.label, statement.kind != StatementKind::block});
     return absl::Cleanup([this, size = builder_.scope.variables.size()] {
-      labels_.pop_back();
+      state_.labels.pop_back();
       while (builder_.scope.variables.size() > size) builder_.scope.variables.pop_front();
     });
   }
@@ -198,10 +348,17 @@ class ProcedureBinder {
   }
 
   void bind_statement(const Statement& statement, Steps& steps) {
+    if (late_routine_) {
+      return steps.push_back(
+          make_late_step([&statement](ProcedureBinder& binder, const Row&, Steps& body) {
+            binder.bind_variant(statement, body);
+          }));
+    }
     builder_.bind_variants(steps, [&](Steps& variant) { bind_variant(statement, variant); });
   }
 
   void bind_variant(const Statement& statement, Steps& steps) {
+    if (!statement.dynamic_sql.empty()) return bind_dynamic_sql(statement, steps);
     switch (statement.kind) {
       case StatementKind::assignment:
         return builder_.defer_errors(steps, [&] { builder_.bind_assignment(statement, steps); });
@@ -252,6 +409,10 @@ class ProcedureBinder {
     const auto scope = enter_scope(statement, block);
     for (const Statement& member : statement.body) {
       if (member.kind == StatementKind::declaration) {
+        // It would have to stay open until the next iteration, beyond the plan of its block.
+        refuse_if(late_routine_ && member.word == "cursor" && member.sql[1] &&
+                      std::ranges::any_of(state_.labels, &Label::is_loop),
+                  "declaring a cursor with a query inside a loop of a routine with EXECUTE");
         builder_.bind_declaration(member, statement.label, steps);
       } else {
         bind_statement(member, block.body);
@@ -263,13 +424,13 @@ class ProcedureBinder {
       builder_.records.merge_region(region);
     if (statement.alternatives.empty()) return steps.push_back(std::move(block));
 
-    const std::vector<Expression> outer_error = std::exchange(current_error_, {});
-    while (current_error_.size() < procedure::error_fields.size()) {
+    const std::vector<Expression> outer_error = std::exchange(state_.current_error, {});
+    while (state_.current_error.size() < procedure::error_fields.size()) {
       block.targets.push_back(
-          current_error_.emplace_back(builder_.allocate_variable(TypeId::text)).index);
+          state_.current_error.emplace_back(builder_.allocate_variable(TypeId::text)).index);
     }
-    builder_.declare_variable("sqlstate", current_error_[0]);
-    builder_.declare_variable("sqlerrm", current_error_[1]);
+    builder_.declare_variable("sqlstate", state_.current_error[0]);
+    builder_.declare_variable("sqlerrm", state_.current_error[1]);
     for (const Statement& handler : statement.alternatives) {
       Step& alternative = block.alternatives.emplace_back();
       for (const std::string& condition : handler.words) {
@@ -280,13 +441,22 @@ class ProcedureBinder {
     }
     builder_.records.set_layouts(std::move(final_layouts));
     if (!statement.label.empty()) builder_.records.merge_region(region);
-    current_error_ = outer_error;
+    state_.current_error = outer_error;
     steps.push_back(std::move(block));
   }
 
   // The condition has its own variants, so that they do not copy the statements that it controls.
   Expression bind_condition(const plpgsql::Sql& sql, Steps& steps) {
     std::optional<Expression> result;
+    if (late_routine_) {
+      result = builder_.allocate_variable(TypeId::boolean);
+      steps.push_back(make_late_step(
+          [&sql, target = *result](ProcedureBinder& binder, const Row&, Steps& body) {
+            Expression value = binder.builder_.bind_value(sql, TypeId::boolean, body);
+            body.push_back(make_assignment(target, std::move(value)));
+          }));
+      return *result;
+    }
     builder_.bind_variants(steps, [&](Steps& variant) {
       Expression value = builder_.bind_value(sql, TypeId::boolean, variant);
       if (!builder_.records.has_variants()) {
@@ -376,7 +546,7 @@ class ProcedureBinder {
     bind_iterations(loop, [&](Steps& body) { bind_statements(statement.body, body); });
     const Expression has_run = builder_.allocate_variable(TypeId::boolean);
     steps.push_back(make_assignment(has_run, has_next));
-    loop.alternatives.push_back(make_assignment(found_, has_run));
+    loop.alternatives.push_back(make_assignment(state_.found, has_run));
     steps.push_back(std::move(loop));
   }
 
@@ -411,7 +581,7 @@ class ProcedureBinder {
                   "cursor \"{}\" needs exactly one query, and an argument for each parameter",
                   statement.words.back());
     }
-    if (statement.sql[0]) return sql::bind_statement(context_, *statement.sql[0]->node);
+    if (statement.sql[0]) return bind_source(statement);
     std::vector<Expression> arguments;
     for (const plpgsql::Sql& argument : std::span(statement.sql).subspan(1))
       arguments.push_back(builder_.bind_value(argument, {}, steps));
@@ -447,6 +617,9 @@ class ProcedureBinder {
                                     fmt::format("cursor variable \"{}\" is null", cursor.name))}));
     }
     step.cursor = cursor.value.index;
+    if (late_routine_ && step.kind == StepKind::fetch_row) {
+      for (const Variable& field : cursor.read_fields()) step.targets.push_back(field.value.index);
+    }
     steps.push_back(std::move(step));
     if (statement.word == "open") builder_.mark_assigned(cursor, steps);
     if (statement.word == "close")
@@ -464,10 +637,9 @@ class ProcedureBinder {
   }
 
   void bind_query_loop(const Statement& statement, Steps& steps) {
-    BoundQuery query = statement.word == "array" ? bind_elements(statement.sql[0], steps)
-                       : statement.word == "cursor"
-                           ? bind_cursor_query(statement, steps)
-                           : sql::bind_statement(context_, *statement.sql[0]->node);
+    BoundQuery query = statement.word == "array"    ? bind_elements(statement.sql[0], steps)
+                       : statement.word == "cursor" ? bind_cursor_query(statement, steps)
+                                                    : bind_source(statement);
     Step labeled;
     const auto scope = enter_scope(statement, labeled);
     if (statement.word == "cursor") {
@@ -498,10 +670,11 @@ class ProcedureBinder {
 
   void bind_jump(const Statement& statement, Steps& steps) {
     const bool is_exit = statement.word == "exit";
-    const auto target = std::find_if(labels_.rbegin(), labels_.rend(), [&](const Label& label) {
-      return statement.label.empty() ? label.is_loop : label.name == statement.label;
-    });
-    if (target == labels_.rend() || (!is_exit && !target->is_loop)) {
+    const auto target =
+        std::find_if(state_.labels.rbegin(), state_.labels.rend(), [&](const Label& label) {
+          return statement.label.empty() ? label.is_loop : label.name == statement.label;
+        });
+    if (target == state_.labels.rend() || (!is_exit && !target->is_loop)) {
       throw_error(error_code::syntax_error, "{} {} has no enclosing loop or block",
                   is_exit ? "EXIT" : "CONTINUE", statement.label);
     }
@@ -529,15 +702,38 @@ class ProcedureBinder {
     return names;
   }
 
+  void bind_setting(const PgQuery__VariableSetStmt& node, Steps& steps) {
+    refuse_if(!signature_.is_volatile, "SET in a non-volatile function");
+    steps.push_back(
+        builder_.add_query(sql::bind_statement(context_, *convert_setting(node).node), {}));
+    steps.push_back(make_assignment(state_.row_count, make_constant(Value(0), TypeId::bigint)));
+  }
+
+  void bind_utility(const ParsedStatement& utility, Steps& steps) const {
+    if (!signature_.is_volatile || late_routine_->context.has_own_scope()) {
+      throw_unsupported(
+          fmt::format("{} in a routine that is not VOLATILE, or has its own role or search_path,",
+                      describe_node(*utility.node)));
+    }
+    steps.push_back(
+        {.kind = StepKind::bind_late,
+         .late_statement = std::make_shared<LateStatement>(LateStatement{.utility = utility})});
+  }
+
   void bind_sql(const Statement& statement, Steps& steps) {
     const Node& node = *statement.sql[0]->node;
-    const bool is_call = node.node_case == PG_QUERY__NODE__NODE_CALL_STMT;
-    BoundQuery query = sql::bind_statement(context_, node);
-    if (!is_call && statement.word != "perform" &&
-        statement.targets.empty() != query.outputs.empty()) {
-      throw Error(error_code::syntax_error,
-                  statement.targets.empty() ? "query has no destination for result data"
-                                            : "INTO used with a command that cannot return data");
+    const bool is_setting = node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT;
+    if (is_setting || is_utility_statement(node)) {
+      if (!statement.targets.empty()) throw make_into_error();
+      return is_setting ? bind_setting(*node.variable_set_stmt, steps)
+                        : bind_utility(*statement.sql[0], steps);
+    }
+    const bool is_call = node.node_case == PG_QUERY__NODE__NODE_CALL_STMT && !dynamic_parameters_;
+    BoundQuery query = bind_source(statement);
+    if (!is_call && !statement.targets.empty() && query.outputs.empty()) throw make_into_error();
+    if (!is_call && statement.word != "perform" && !dynamic_parameters_ &&
+        statement.targets.empty() && !query.outputs.empty()) {
+      throw Error(error_code::syntax_error, "query has no destination for result data");
     }
     const std::vector<Variable> targets = builder_.resolve_targets(
         is_call ? list_output_variables(*node.call_stmt->funccall, query) : statement.targets,
@@ -546,7 +742,8 @@ class ProcedureBinder {
     step.sets_status = !is_call && node.node_case != PG_QUERY__NODE__NODE_NOTIFY_STMT;
     step.needs_row = statement.word == "strict";
     step.refuses_second_row =
-        step.needs_row || (!targets.empty() && node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
+        step.needs_row || (!targets.empty() && !dynamic_parameters_ &&
+                           node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
     builder_.check_targets(statement.targets, targets, steps);
     builder_.mark_assigned(statement.targets, steps);
   }
@@ -556,19 +753,19 @@ class ProcedureBinder {
       return output.type.get_oid() == result.value.type.get_oid() ||
              (output.type.id == TypeId::unknown && result.value.type.id == TypeId::text);
     };
-    if (!std::ranges::equal(query.outputs, results_, has_type)) {
+    if (!std::ranges::equal(query.outputs, state_.results, has_type)) {
       throw_error(error_code::datatype_mismatch,
                   "structure of query does not match function result type");
     }
   }
 
   void bind_return_query(const Statement& statement, Steps& steps) {
-    BoundQuery query = sql::bind_statement(context_, *statement.sql[0]->node);
+    BoundQuery query = bind_source(statement);
     check_result_types(query);
     std::vector<Variable> targets;
-    targets.reserve(results_.size());
+    targets.reserve(state_.results.size());
     Step row{StepKind::return_row};
-    for (const Variable& result : results_) {
+    for (const Variable& result : state_.results) {
       targets.push_back(
           {.value = row.values.emplace_back(builder_.allocate_variable(result.value.type))});
     }
@@ -595,21 +792,23 @@ class ProcedureBinder {
       BoundQuery row = builder_.bind_row(statement.sql[0]);
       if (!row.outputs.empty()) check_result_types(row);
       Expression state =
-          builder_.assign_row_value(results_, statement.sql[0], std::move(row), steps);
-      if (row_flag_) steps.push_back(make_assignment(*row_flag_, std::move(state)));
+          builder_.assign_row_value(state_.results, statement.sql[0], std::move(row), steps);
+      if (state_.row_flag) steps.push_back(make_assignment(*state_.row_flag, std::move(state)));
     }
     if (statement.sql[0] && !signature_.returns_row) {
-      step.values.push_back(builder_.bind_value(statement.sql[0], results_[0].value.type, steps));
-      step.targets.push_back(results_[0].value.index);
-      builder_.check_constraints({.value = step.values[0], .domain = results_[0].domain}, steps);
+      step.values.push_back(
+          builder_.bind_value(statement.sql[0], state_.results[0].value.type, steps));
+      step.targets.push_back(state_.results[0].value.index);
+      builder_.check_constraints({.value = step.values[0], .domain = state_.results[0].domain},
+                                 steps);
     } else if (is_row) {
-      for (const Variable& result : results_) step.values.push_back(result.value);
+      for (const Variable& result : state_.results) step.values.push_back(result.value);
     }
     steps.push_back(std::move(step));
   }
 
   const std::vector<Expression>& get_current_error(std::string_view construct) const {
-    if (!current_error_.empty()) return current_error_;
+    if (!state_.current_error.empty()) return state_.current_error;
     throw_error(error_code::stacked_diagnostics_accessed_without_active_handler,
                 "{} cannot be used outside an exception handler", construct);
   }
@@ -623,7 +822,7 @@ class ProcedureBinder {
       builder_.assign_value(
           builder_.get_target(statement.targets[index]),
           item == "row_count"
-              ? row_count_
+              ? state_.row_count
               : get_current_error("GET STACKED DIAGNOSTICS")[field - diagnostic_names.begin()],
           steps);
     }
@@ -632,21 +831,54 @@ class ProcedureBinder {
   BindContext& context_;
   const Signature& signature_;
   ProcedureBuilder builder_;
-  std::vector<Variable> results_;
-  std::optional<Expression> row_flag_;  // See Signature::has_row_flag().
-  Expression found_;
-  Expression row_count_;
-  std::vector<Expression> current_error_;  // The error_fields, inside a handler.
-  std::vector<Label> labels_;
+  State state_;
+  const std::shared_ptr<const LateRoutine> late_routine_;
+  std::vector<std::shared_ptr<const void>> sources_;
+  std::optional<DynamicParameters> dynamic_parameters_;  // Set if it binds the text of EXECUTE.
 };
 
 }  // namespace
 
 void bind_procedure(BindContext& context, const Signature& signature, LogicalNode& node) {
-  const plpgsql::Program program = plpgsql::parse_program(signature.source_text);
-  node.get_if<logical::Call>()->result_columns =
-      ProcedureBinder(context, signature, node).bind_program(program);
-  context.variables = nullptr;
+  const auto program =
+      std::make_shared<const plpgsql::Program>(plpgsql::parse_program(signature.source_text));
+  auto& call = *node.get_if<logical::Call>();
+  const auto bind_program = [&](std::shared_ptr<const LateRoutine> late_routine) {
+    const absl::Cleanup remove_variables = [&] { context.variables = nullptr; };
+    call.result_columns =
+        ProcedureBinder(context, signature, node, std::move(late_routine), program)
+            .bind_program(*program);
+  };
+  PlanUnderConstruction& shared = *context.shared;
+  const LateNeeds needs = find_late_needs(program->block);
+  if (!needs.is_late) {
+    const std::vector<PathFrameId>& changes = shared.scopes.get_changes().changes;
+    // Nothing runs beside the client's DO block, so it need not predict its search path.
+    const bool follows_scope = context.enclosing_objects == std::vector<std::string>{"DO block"};
+    const auto count_causes = [&] {
+      return shared.late_routine_count +
+             (follows_scope ? std::ranges::count(changes, session_path_frame) : 0);
+    };
+    const std::size_t earlier_count = count_causes();
+    try {
+      bind_program(nullptr);
+      if (count_causes() == earlier_count) return;
+    } catch (const Error&) {
+      if (count_causes() == earlier_count) throw;
+    }
+    node.inputs.clear();
+    call.statements.clear();
+    context.common_tables.clear();
+    context.subquery_depth = 0;
+    shared.is_write = shared.has_routine_write = false;
+  }
+  bind_program(std::make_shared<LateRoutine>(LateRoutine{SavedRoutineContext(context), signature}));
+  ++shared.late_routine_count;
+  shared.may_change_schema |= needs.may_change_schema && signature.is_volatile;
+  shared.has_routine_write |= signature.is_volatile;
+  // It may change the search path or the role, so later statements of the plan verify theirs.
+  if (context.path_frame == session_path_frame)
+    shared.scopes.add_change(session_path_frame, {}, {});
 }
 
 }  // namespace interlock::sql

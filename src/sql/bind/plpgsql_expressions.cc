@@ -179,9 +179,40 @@ Variable ProcedureBuilder::make_record(const plpgsql::Statement& declaration, Va
         variable.value, {{.kind = StepKind::close_cursor, .cursor = variable.value.index}}));
   }
   records.assign_fields(*variable.record, {});
-  steps.push_back(records.make_layout_assignment(*variable.record));
+  steps.push_back(make_record_store(variable));
   steps.push_back(make_assignment(variable.value, make_constant({}, TypeId::boolean)));
   return variable;
+}
+
+Step ProcedureBuilder::make_record_store(const Variable& record) const {
+  if (!is_late) return records.make_layout_assignment(*record.record);
+  Step step{.kind = StepKind::store_record, .cursor = record.value.index};
+  step.layout =
+      std::make_shared<RecordLayout>(RecordLayout{records.get_assigned_fields(*record.record)});
+  for (const Variable& field : step.layout->fields) step.values.push_back(field.value);
+  return step;
+}
+
+void ProcedureBuilder::restore_variables(std::list<Variable> variables, const RecordValues& values,
+                                         Steps& steps) {
+  scope.variables = std::move(variables);
+  for (Variable& variable : scope.variables) {
+    if (variable.kind != Variable::Kind::record && variable.kind != Variable::Kind::cursor)
+      continue;
+    variable.record = &records.declare_record(*variable.declaration, {});
+    std::vector<Variable> fields;
+    if (const auto stored = values.find(variable.value.index); stored != values.end()) {
+      fields = stored->second.layout->fields;
+      for (std::size_t index = 0; index < fields.size(); ++index) {
+        Expression& value = fields[index].value;
+        value = allocate_variable(value.type);
+        steps.push_back(
+            make_assignment(value, make_constant(stored->second.fields[index], value.type)));
+      }
+    }
+    records.assign_fields(*variable.record, std::move(fields));
+    records.allow_unassigned(*variable.record);
+  }
 }
 
 Variable& ProcedureBuilder::get_target(const plpgsql::Name& name) {
@@ -244,6 +275,7 @@ void ProcedureBuilder::require_current_catalog() {
 }
 
 void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind) {
+  if (is_late) return check_records(steps, bind);
   const bool had_routine_write = context_.shared->has_routine_write;
   try {
     check_records(steps, bind);
@@ -395,7 +427,7 @@ void ProcedureBuilder::assign_record(Variable& target, const plpgsql::Sql& sourc
   for (const Variable& field : fields) {
     if (is_converted) check_constraints(field, steps);
   }
-  if (defines_fields) steps.push_back(records.make_layout_assignment(*target.record));
+  if (defines_fields) steps.push_back(make_record_store(target));
   if (is_null) state = make_constant({}, TypeId::boolean);
   if (may_be_unassigned && target.kind == Variable::Kind::record) {
     records.allow_unassigned(*target.record);
@@ -542,7 +574,7 @@ void ProcedureBuilder::mark_assigned(std::span<const plpgsql::Name> names, Steps
 
 void ProcedureBuilder::mark_assigned(const Variable& record, Steps& steps) const {
   steps.push_back(make_assignment(record.value, make_constant(Value(true), TypeId::boolean)));
-  if (record.record != nullptr) steps.push_back(records.make_layout_assignment(*record.record));
+  if (record.record != nullptr) steps.push_back(make_record_store(record));
 }
 
 Step ProcedureBuilder::add_query(BoundQuery query, std::span<const Variable> targets) {
@@ -585,29 +617,20 @@ Expression ProcedureBuilder::bind_raise_argument(const plpgsql::Sql& sql, Steps&
 
 // Each % of the format takes one argument, and %% stands for itself.
 Expression ProcedureBuilder::format_message(const plpgsql::Statement& statement, Steps& steps) {
-  const Expression literal = bind_value(statement.sql[0], TypeId::text, steps);
-  if (literal.kind != ExpressionKind::constant || literal.value.is_null()) {
-    throw_error(error_code::syntax_error, "the format of RAISE must be a string literal");
-  }
-  const auto argument_count = static_cast<std::size_t>(std::ranges::count(statement.words, ""));
+  const std::string_view literal = get_only_target(statement.sql[0]).a_const->sval->sval;
   std::vector<Expression> parts;
   std::size_t used_count = 0;
   std::string text;
-  for (std::string_view format = literal.value.get_string(); !format.empty();
-       format.remove_prefix(1)) {
+  for (std::string_view format = literal; !format.empty(); format.remove_prefix(1)) {
     if (format.front() != '%' || format.starts_with("%%")) {
       text += format.front();
       if (format.front() == '%') format.remove_prefix(1);
-    } else if (++used_count <= argument_count) {
-      const Expression argument = bind_raise_argument(statement.sql[used_count], steps);
+    } else {
+      const Expression argument = bind_raise_argument(statement.sql.at(++used_count), steps);
       parts.push_back(make_text(std::exchange(text, {})));
       parts.push_back(make_case(
           {make_is_null(argument), make_text("<NULL>"), make_call("concat", {argument})}));
     }
-  }
-  if (used_count != argument_count) {
-    throw_error(error_code::syntax_error, "too {} parameters specified for RAISE",
-                used_count > argument_count ? "few" : "many");
   }
   parts.push_back(make_text(text));
   return make_call("concat", std::move(parts));

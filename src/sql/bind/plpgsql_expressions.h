@@ -2,12 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <span>
 #include <tuple>
 #include <vector>
 
 #include "base/error.h"
 #include "sql/bind/bind_context.h"
+#include "sql/bind/late_binding.h"
 #include "sql/bind/plpgsql_records.h"
 #include "sql/bind/plpgsql_variables.h"
 #include "sql/logical/procedure.h"
@@ -28,7 +30,7 @@ class ProcedureBuilder {
                         Steps& steps);
   // Returns an unassigned variable of the `kind` record or cursor.
   Variable make_record(const plpgsql::Statement& declaration, Variable::Kind kind, Steps& steps);
-  std::uint32_t allocate_label() { return ++label_count_; }
+  std::uint32_t allocate_label() { return ++label_count; }
   // See RecordTracker::bind_variants().
   void bind_variants(Steps& steps, absl::FunctionRef<void(Steps&)> bind) {
     records.bind_variants(steps, allocate_label(), bind);
@@ -80,7 +82,12 @@ class ProcedureBuilder {
 
   void bind_raise(const plpgsql::Statement& statement, Steps& steps);
 
+  // Declares the variables of an enclosing late statement, and assigns the fields of their records.
+  void restore_variables(std::list<Variable> variables, const RecordValues& values, Steps& steps);
+
   bool is_trigger = false;
+  bool is_late = false;
+  std::uint32_t label_count = 0;
   std::optional<Error> first_deferred_error;
   VariableScope scope;
   RecordTracker records;
@@ -103,6 +110,8 @@ class ProcedureBuilder {
   Expression bind_changed_array(const plpgsql::Statement& statement, const Variable& target,
                                 Steps& steps);
   void assign_record(Variable& target, const plpgsql::Sql& source, Steps& steps);
+  // Follows each assignment of `record` or of a field.
+  procedure::Step make_record_store(const Variable& record) const;
   // Returns nullptr unless `node` names a variable that is no scalar.
   Variable* find_record(const Node& node);
   Expression bind_raise_argument(const plpgsql::Sql& sql, Steps& steps);
@@ -110,7 +119,6 @@ class ProcedureBuilder {
 
   BindContext& context_;
   LogicalNode& node_;
-  std::uint32_t label_count_ = 0;
   std::size_t first_privilege_ = context_.shared->privileges.get_count();  // Of the next query.
   absl::flat_hash_map<std::size_t, Error> refusals_;                       // By Step::index.
   // A record's field is the same variable in every query that gives it the same type.

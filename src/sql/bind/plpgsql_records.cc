@@ -73,6 +73,11 @@ Step RecordTracker::make_layout_assignment(const TrackedRecord& record) const {
                          make_layout_constant(numbers.empty() ? unassigned_layout : numbers[0]));
 }
 
+const std::vector<Variable>& RecordTracker::get_assigned_fields(const TrackedRecord& record) const {
+  const std::vector<int> numbers = list_layouts(record);
+  return record.layouts[numbers.empty() ? unassigned_layout : numbers[0]];
+}
+
 void RecordTracker::allow_unassigned(const TrackedRecord& record) {
   layouts_.insert(assignments_.emplace_back(record.id, unassigned_layout));
 }

@@ -52,6 +52,8 @@ class RecordTracker {
   procedure::Step make_layout_assignment(const TrackedRecord& record) const;
   void allow_unassigned(const TrackedRecord& record);
   bool may_be_unassigned(const TrackedRecord& record) const;
+  // Follows assign_fields(), and returns its fields.
+  const std::vector<Variable>& get_assigned_fields(const TrackedRecord& record) const;
   // Returns the fields in the variant that is being bound; none if no path assigns `record`.
   // Layouts that differ only in modifiers and domains share a variant, so those are arbitrary.
   std::vector<Variable>& read_fields(TrackedRecord& record) { return select_layout(record, false); }

@@ -15,6 +15,7 @@
 #include "sql/bind/query_binder.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/overloads.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/plpgsql_parser.h"
@@ -236,23 +237,10 @@ BoundQuery bind_body(BindContext& context, const PgQuery__CreateFunctionStmt& no
     context.parameter_names.push_back(parameter.name);
   }
 
-  ScopeAssumptions assumptions;
-  context.assumptions = &assumptions;
-  context.shared->has_routine = true;
-  begin_statement(context);
-  context.update_search_path();
-  const bool was_write = std::exchange(context.shared->is_write, false);
-  const bool had_routine_write = std::exchange(context.shared->has_routine_write, false);
-  if (signature.is_plpgsql) {
-    bind_procedure(context, signature, query.node);
-  } else {
+  bind_in_routine(context, signature, [&] {
+    if (signature.is_plpgsql) return bind_procedure(context, signature, query.node);
     bind_sql_body(context, node, signature, query.node);
-  }
-  refuse_if(context.shared->has_routine_write && !signature.is_volatile,
-            "writing in a non-volatile function");
-  context.assumptions = nullptr;
-  context.shared->is_write = was_write;
-  context.shared->has_routine_write |= had_routine_write;
+  });
   for (const ResultColumn& column : signature.results) {
     query.outputs.push_back(make_column(call.result_columns[query.outputs.size()], column.type));
     query.names.push_back(column.name);
@@ -273,6 +261,23 @@ void apply_search_path(BindContext& context, std::string_view stored_name,
 }
 
 }  // namespace
+
+void bind_in_routine(BindContext& context, const Signature& signature,
+                     absl::FunctionRef<void()> bind) {
+  ScopeAssumptions assumptions;
+  context.assumptions = &assumptions;
+  context.shared->has_routine = true;
+  begin_statement(context);
+  context.update_search_path();
+  const bool was_write = std::exchange(context.shared->is_write, false);
+  const bool had_routine_write = std::exchange(context.shared->has_routine_write, false);
+  bind();
+  refuse_if(context.shared->has_routine_write && !signature.is_volatile,
+            "writing in a non-volatile function");
+  context.assumptions = nullptr;
+  context.shared->is_write = was_write;
+  context.shared->has_routine_write |= had_routine_write;
+}
 
 ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, LogicalNode& call) {
   const ColumnIds outputs = compute_outputs(context, statement);
@@ -365,7 +370,7 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
         call.returns_rows
             ? make_column(call.result_columns[0], TypeId::void_type)
             : make_constant(call.procedure ? Value(std::string()) : Value(), TypeId::void_type));
-    query.names.push_back(routine->name);
+    query.names.emplace_back(get_shared_name(routine->name));
   }
   return query;
 }
@@ -406,7 +411,9 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
     });
   }
   std::optional<NameBindings> bindings;
-  BindContext nested = context.make_nested("routine " + stored_name, nullptr);
+  const std::string overload_name = make_overload_name(
+      context.catalog, {.name = stored_name, .parameters = signature.parameters});
+  BindContext nested = context.make_nested("routine " + overload_name, nullptr);
   if (node.sql_body != nullptr) {
     // As in PostgreSQL, such a body has the session's path, whatever the routine sets.
     bindings.emplace().search_path = context.get_search_path();

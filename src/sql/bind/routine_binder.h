@@ -21,6 +21,10 @@ BoundQuery bind_routine_body(BindContext& context, const std::shared_ptr<const R
 // columns of its outputs.
 ColumnIds add_routine_statement(BindContext& context, BoundQuery statement, LogicalNode& call);
 
+// Calls `bind`, which binds statements of the routine with `signature` in `context`.
+void bind_in_routine(BindContext& context, const Signature& signature,
+                     absl::FunctionRef<void()> bind);
+
 // Returns the logical::Call for DO.
 BoundQuery bind_anonymous_block(BindContext& context, const PgQuery__DoStmt& node);
 

@@ -34,7 +34,7 @@ struct Signature {
   bool returns_trigger = false;
   // Of the table whose trigger calls it. The first parameters are then the fields of OLD and NEW.
   std::size_t trigger_column_count = 0;
-  std::string_view null_record;  // "old" for an INSERT, and "new" for a DELETE.
+  std::string_view null_record;  // "old" for an INSERT, "new" for a DELETE, or both.
   bool returns_set = false;
   bool is_volatile = true;
   bool is_security_definer = false;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,11 +17,13 @@
 #include "sql/bind/trigger_inlining.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/logical/referential_action.h"
 #include "sql/logical/tree_summary.h"
 
 namespace interlock::sql {
 namespace {
 
+using logical::TriggerSource;
 using procedure::Step;
 using procedure::StepKind;
 using Values = std::vector<Expression>;  // One for each column of the table.
@@ -40,17 +43,18 @@ class TriggerBinder {
     }
   }
 
-  LogicalNode bind_insert(LogicalNode write) {
+  // `node` is a logical::Triggers. BEFORE row triggers become part of its write.
+  void bind_insert(LogicalNode& node) {
+    LogicalNode write = std::move(node.inputs.front());
     auto& insert = *write.get_if<logical::Insert>();
+    add_calls(node, TriggerSource::before_statement, nulls_, nulls_);
     if (insert.conflict_action == ConflictAction::do_update) {
       TriggerBinder update(context_, target_, Trigger::on_update, insert.assignments);
-      update.is_conflict_update_ = true;
-      LogicalNode input = make_single_row();
-      insert.assignments = update.fire_before_modify(input);
-      refuse_if(!is_single_row(input) || !update.list_triggers(false).empty() ||
-                    !list_triggers(false).empty(),
-                "ON CONFLICT DO UPDATE with an AFTER trigger, or an UPDATE trigger that does more "
-                "than assign to NEW,");
+      insert.assignments = update.inline_before_update("ON CONFLICT DO UPDATE");
+      update.add_calls(node, TriggerSource::before_statement, nulls_, nulls_);
+      for (TriggerBinder* binder : {this, &update})
+        insert.reports_whole_rows |= binder->add_reported_calls(node, TriggerSource::upserted_row);
+      update.add_calls(node, TriggerSource::after_statement, nulls_, nulls_);
     }
     if (!list_triggers(true).empty()) {
       if (insert.templates.size() > 1) {
@@ -67,10 +71,15 @@ class TriggerBinder {
       fire_before(write.inputs.front(), nulls_, insert.templates.front().columns);
       if (is_single_row(write.inputs.front())) write.inputs.clear();
     }
-    return fire_after(std::move(write), nulls_, columns_);
+    if (insert.conflict_action != ConflictAction::do_update)
+      add_calls(node, TriggerSource::written_row, nulls_, columns_);
+    add_calls(node, TriggerSource::after_statement, nulls_, nulls_);
+    node.inputs.front() = std::move(write);
   }
 
-  LogicalNode bind_modify(LogicalNode write) {
+  void bind_modify(LogicalNode& node) {
+    LogicalNode write = std::move(node.inputs.front());
+    add_calls(node, TriggerSource::before_statement, nulls_, nulls_);
     LogicalNode& input = write.inputs.front();
     bool has_join = false;
     visit_tree(std::as_const(input), [&](const LogicalNode& node) {
@@ -87,14 +96,51 @@ class TriggerBinder {
                                 make_logical_node(std::move(sort), std::move(input)));
     }
     write.get_if<logical::Modify>()->assignments = fire_before_modify(input);
-    if (event_ == Trigger::on_delete || list_triggers(false).empty())
-      return fire_after(std::move(write), columns_, nulls_);
-    Values old_row;
-    std::vector<ComputedColumn> copies;
-    for (const Expression& column : columns_)
-      copies.push_back({old_row.emplace_back(context_.allocate_column(column.type)).index, column});
-    input = make_project(std::move(input), std::move(copies));
-    return fire_after(std::move(write), old_row, columns_);
+    Values old_row = columns_;
+    if (event_ == Trigger::on_update && !list_triggers(false).empty()) {
+      std::vector<ComputedColumn> copies;
+      for (Expression& column : old_row) {
+        const Expression copy = context_.allocate_column(column.type);
+        copies.push_back({copy.index, std::exchange(column, copy)});
+      }
+      input = make_project(std::move(input), std::move(copies));
+    }
+    add_calls(node, TriggerSource::written_row, old_row,
+              event_ == Trigger::on_delete ? nulls_ : columns_);
+    add_calls(node, TriggerSource::after_statement, nulls_, nulls_);
+    node.inputs.front() = std::move(write);
+  }
+
+  // Returns the assignments after the BEFORE row triggers, for an update that cannot call them.
+  std::vector<Assignment> inline_before_update(std::string_view construct) {
+    can_only_inline_ = true;
+    LogicalNode input = make_single_row();
+    std::vector<Assignment> assignments = fire_before_modify(input);
+    if (is_single_row(input)) return assignments;
+    throw_unsupported(fmt::format(
+        "{} with a BEFORE UPDATE trigger on table \"{}\" that does more than assign to NEW",
+        construct, table_.name));
+  }
+
+  // Adds the AFTER row triggers for changes that sites report. Returns false if there are none.
+  bool add_reported_calls(LogicalNode& node, TriggerSource source) {
+    if (list_triggers(false).empty()) return false;
+    const auto is_added = [&](const logical::TriggerCall& call) {
+      return call.source == source && call.event == event_ && call.rows.table->id == table_.id;
+    };
+    if (std::ranges::any_of(node.get_if<logical::Triggers>()->calls, is_added)) return true;
+    const ColumnId first_column = context_.get_plan().allocate_columns(2 * columns_.size());
+    Values old_row = nulls_;
+    Values new_row = nulls_;
+    for (std::uint32_t position = 0; position < columns_.size(); ++position) {
+      const Type type = columns_[position].type;
+      if (event_ != Trigger::on_insert)
+        old_row[position] = make_column(first_column + position, type);
+      if (event_ != Trigger::on_delete)
+        new_row[position] = make_column(first_column + columns_.size() + position, type);
+    }
+    add_calls(node, source, old_row, new_row, first_column);
+    return true;
   }
 
  private:
@@ -104,7 +150,7 @@ class TriggerBinder {
       return std::ranges::count(assignments_, column, &Assignment::column) != 0;
     };
     const auto may_assign_any_column = [](const Trigger& trigger) {
-      return (~trigger.type & (Trigger::before | Trigger::on_update)) == 0;
+      return (~trigger.type & (Trigger::for_each_row | Trigger::before | Trigger::on_update)) == 0;
     };
     const std::optional<Expression>& value = table_.columns[position].generated_value;
     return is_assigned(position) ||
@@ -118,7 +164,7 @@ class TriggerBinder {
     return event_ == Trigger::on_update && table_.columns[position].generated_value;
   }
 
-  std::vector<const Trigger*> list_triggers(bool is_before) const {
+  std::vector<const Trigger*> list_triggers(bool is_before, bool is_for_row = true) const {
     std::vector<const Trigger*> triggers;
     for (const Trigger& trigger : table_.triggers) {
       const bool matches_columns = event_ != Trigger::on_update || trigger.columns.empty() ||
@@ -126,7 +172,8 @@ class TriggerBinder {
                                      return is_updated_column(column);
                                    });
       if ((trigger.type & event_) != 0 && ((trigger.type & Trigger::before) != 0) == is_before &&
-          matches_columns)
+          ((trigger.type & Trigger::for_each_row) != 0) == is_for_row && matches_columns &&
+          !trigger.is_disabled)
         triggers.push_back(&trigger);
     }
     return triggers;
@@ -135,7 +182,9 @@ class TriggerBinder {
   // Its outputs are the visible columns.
   BoundQuery bind_call(const Trigger& trigger, const Values& old_row, const Values& new_row) {
     Signature signature;
-    signature.null_record = event_ == Trigger::on_insert   ? "old"
+    const bool is_for_row = (trigger.type & Trigger::for_each_row) != 0;
+    signature.null_record = !is_for_row                    ? "old new"
+                            : event_ == Trigger::on_insert ? "old"
                             : event_ == Trigger::on_delete ? "new"
                                                            : "";
     std::vector<std::optional<Expression>> arguments;
@@ -160,7 +209,7 @@ class TriggerBinder {
     const QualifiedName table_name = context_.catalog.split_name(table_.name);
     add_text("tg_name", trigger.name);
     add_text("tg_when", (trigger.type & Trigger::before) != 0 ? "BEFORE" : "AFTER");
-    add_text("tg_level", "ROW");
+    add_text("tg_level", is_for_row ? "ROW" : "STATEMENT");
     add_text("tg_op", event_ == Trigger::on_insert   ? "INSERT"
                       : event_ == Trigger::on_delete ? "DELETE"
                                                      : "UPDATE");
@@ -241,13 +290,13 @@ class TriggerBinder {
   // Returns the outputs of `call` as expressions that fail whenever the call would.
   std::optional<Values> try_inline_call(const LogicalNode& call, bool is_last) const {
     // The reads of a trigger see the earlier writes of the statement, unlike inlined ones.
-    if (!is_conflict_update_ && !summarize_tree(context_.get_plan(), call).scans.empty())
+    if (!can_only_inline_ && !summarize_tree(context_.get_plan(), call).scans.empty())
       return std::nullopt;
     const auto can_omit_check = [&](const Expression& check, const Values& row) {
       return is_last && is_checked_by_write(check, row);
     };
     // Any other write can call the trigger instead.
-    const bool allows_let = is_conflict_update_;
+    const bool allows_let = can_only_inline_;
     std::optional<InlinedTrigger> inlined = inline_trigger(
         *call.get_if<logical::Call>(), event_ != Trigger::on_delete, allows_let, can_omit_check);
     if (!inlined) return std::nullopt;
@@ -366,13 +415,15 @@ class TriggerBinder {
     return assignments;
   }
 
-  LogicalNode fire_after(LogicalNode write, const Values& old_row, const Values& new_row) {
-    const std::vector<const Trigger*> triggers = list_triggers(false);
-    if (triggers.empty()) return write;
-    LogicalNode node = make_logical_node(logical::AfterTriggers{}, std::move(write));
-    for (const Trigger* trigger : triggers)
+  void add_calls(LogicalNode& node, TriggerSource source, const Values& old_row,
+                 const Values& new_row, ColumnId first_reported_column = 0) {
+    const bool is_before = source == TriggerSource::before_statement;
+    const bool is_for_row = !is_before && source != TriggerSource::after_statement;
+    for (const Trigger* trigger : list_triggers(is_before, is_for_row)) {
       node.inputs.push_back(bind_call(*trigger, old_row, new_row).node);
-    return node;
+      node.get_if<logical::Triggers>()->calls.push_back(
+          {source, event_, {target_.table, first_reported_column}});
+    }
   }
 
   // The gate makes the join lateral even if the call uses no column of `rows`.
@@ -390,23 +441,91 @@ class TriggerBinder {
   const std::vector<Assignment> assignments_;
   Values columns_;
   Values nulls_;
-  bool is_conflict_update_ = false;  // It cannot call a trigger, but only inline one.
+  bool can_only_inline_ = false;
+};
+
+// Binds the triggers of the tables that the actions of foreign keys write.
+class ActionBinder {
+ public:
+  // `node` is a logical::Triggers.
+  ActionBinder(BindContext& context, LogicalNode& node) : context_(context), node_(node) {}
+
+  // `parent` is updated by `assignments`, or loses rows if there are none.
+  void bind_actions(const Table& parent, std::span<const Assignment> assignments) {
+    const bool is_delete = assignments.empty();
+    const auto may_change = [&](std::uint32_t column) {
+      return is_delete || parent.columns[column].generated_value ||
+             std::ranges::count(assignments, column, &Assignment::column) != 0;
+    };
+    if (std::ranges::none_of(parent.referenced_columns, may_change)) return;
+    for (const auto& [name, child] : context_.catalog.get_tables()) {
+      for (const ForeignKey& key : child->foreign_keys) {
+        if (key.parent_id == parent.id && has_action(key, is_delete) &&
+            std::ranges::any_of(key.parent_columns, may_change) &&
+            visited_.emplace(key.id, is_delete).second) {
+          bind_actions(*child, bind_action(child, parent, key, is_delete));
+        }
+      }
+    }
+  }
+
+ private:
+  // Returns assignments to the columns that the action sets.
+  std::vector<Assignment> bind_action(const std::shared_ptr<const Table>& child,
+                                      const Table& parent, const ForeignKey& key, bool is_delete) {
+    if (child->triggers.empty()) return make_action_assignments(*child, parent, key, is_delete, 0);
+    const ColumnId first_parameter = context_.get_plan().allocate_columns(key.columns.size());
+    const TableColumns rows = context_.allocate_columns(child);
+    ActionTriggers action{make_action_assignments(*child, parent, key, is_delete, first_parameter)};
+    TriggerBinder binder(context_, rows,
+                         action.assignments.empty() ? Trigger::on_delete : Trigger::on_update,
+                         action.assignments);
+    if (!action.assignments.empty())
+      action.assignments = binder.inline_before_update("a foreign key's action");
+    for (Assignment& assignment : action.assignments) {
+      rewrite_nodes(assignment.value, [&](Expression& part) {
+        if (part.kind == ExpressionKind::column) part.index -= rows.first_column;
+        if (part.kind == ExpressionKind::parameter)
+          part.index += key.columns.size() - first_parameter;
+      });
+    }
+    action.reports_whole_rows = binder.add_reported_calls(node_, TriggerSource::action_row);
+    return (context_.get_plan().action_triggers[{key.id, is_delete}] = std::move(action))
+        .assignments;
+  }
+
+  BindContext& context_;
+  LogicalNode& node_;
+  std::set<ActionTriggerMap::key_type> visited_;
 };
 
 }  // namespace
 
 LogicalNode add_triggers(BindContext& context, LogicalNode write) {
-  if (const auto* insert = write.get_if<logical::Insert>()) {
-    if (insert->table->triggers.empty()) return write;
-    TriggerBinder binder(context, *insert, Trigger::on_insert);
-    return binder.bind_insert(std::move(write));
+  LogicalNode node = make_logical_node(logical::Triggers{}, std::move(write));
+  if (const auto* insert = node.inputs.front().get_if<logical::Insert>()) {
+    if (!insert->table->triggers.empty())
+      TriggerBinder(context, *insert, Trigger::on_insert).bind_insert(node);
+  } else if (const auto& modify = *node.inputs.front().get_if<logical::Modify>();
+             !modify.table->triggers.empty()) {
+    TriggerBinder(context, modify,
+                  modify.assignments.empty() ? Trigger::on_delete : Trigger::on_update,
+                  modify.assignments)
+        .bind_modify(node);
   }
-  const auto& modify = *write.get_if<logical::Modify>();
-  if (modify.table->triggers.empty()) return write;
-  TriggerBinder binder(context, modify,
-                       modify.assignments.empty() ? Trigger::on_delete : Trigger::on_update,
-                       modify.assignments);
-  return binder.bind_modify(std::move(write));
+  // The calls are appended to the node, which moves its write.
+  const auto bind_actions = [&](const auto& bound) {
+    const std::shared_ptr<const Table> table = bound.table;
+    if (!table->referenced_columns.empty())
+      ActionBinder(context, node).bind_actions(*table, std::vector(bound.assignments));
+  };
+  if (const auto* modify = node.inputs.front().get_if<logical::Modify>()) {
+    bind_actions(*modify);
+  } else if (const auto& insert = *node.inputs.front().get_if<logical::Insert>();
+             !insert.assignments.empty()) {
+    bind_actions(insert);
+  }
+  return node.inputs.size() > 1 ? std::move(node) : std::move(node.inputs.front());
 }
 
 }  // namespace interlock::sql

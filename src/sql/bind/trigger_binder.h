@@ -8,7 +8,7 @@ namespace interlock::sql {
 // has the rows and columns of `write`. An Insert must have no identity_columns. Throws Error.
 //
 // A BEFORE trigger is joined to the write's input, and an AFTER trigger is an input of
-// logical::AfterTriggers. A BEFORE trigger that only assigns to NEW becomes part of the write's
+// logical::Triggers. A BEFORE trigger that only assigns to NEW becomes part of the write's
 // expressions instead, and so adds no round.
 LogicalNode add_triggers(BindContext& context, LogicalNode write);
 

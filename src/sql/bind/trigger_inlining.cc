@@ -210,7 +210,7 @@ bool returns_argument(const logical::Call& call, std::size_t index, const Expres
     return source.kind == ExpressionKind::parameter && argument != call.arguments.end() &&
            argument->value == value && list_assigned_values(block, source.index).empty();
   };
-  bool is_copy = true;
+  bool is_copy = !call.procedure.value().is_late;
   absl::flat_hash_set<ColumnId> results;
   procedure::visit_steps(block, [&](const Step& step) {
     if (!is_copy || step.kind != StepKind::return_row || is_argument(step.values[index])) return;

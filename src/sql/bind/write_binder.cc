@@ -571,7 +571,8 @@ logical::RowTemplate make_row_template(const BindContext& context, const Table& 
     if (is_given || column.identity == Identity::none) continue;
     // The executor assigns identity values too late for a trigger.
     if (std::ranges::any_of(table.triggers, [](const Trigger& trigger) {
-          return (~trigger.type & (Trigger::before | Trigger::on_insert)) == 0;
+          return (~trigger.type & (Trigger::for_each_row | Trigger::before | Trigger::on_insert)) ==
+                 0;
         })) {
       const std::string& name =
           context.catalog.get_sequences().find_by_id(get_sequence_id(table, position))->name;

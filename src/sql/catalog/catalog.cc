@@ -11,6 +11,7 @@
 #include "kv/topology.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/overloads.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/parse/quoting.h"
 
@@ -152,6 +153,8 @@ bool Catalog::is_missing_schema(std::string_view name) const {
 }
 
 QualifiedName Catalog::split_name(std::string_view stored_name) const {
+  if (stored_name.find(overload_separator) != std::string_view::npos && find_routine(stored_name))
+    stored_name = get_shared_name(stored_name);
   const std::size_t dot = stored_name.find('.');
   if (dot == std::string_view::npos || !schemas_.contains(to_absl(stored_name.substr(0, dot))))
     return {public_schema, stored_name};
@@ -181,7 +184,8 @@ std::string Catalog::resolve_bound_name(NameKind kind, QualifiedName name,
   } else if (name.schema.empty()) {
     for (const std::string& schema : bindings.search_path) {
       std::string candidate = resolve_name(kind, {schema, name.name});
-      if ((kind == NameKind::routine ? bindings.routines : bindings.types).contains(candidate))
+      if (kind == NameKind::routine ? !list_bound_overloads(*this, candidate, bindings).empty()
+                                    : bindings.types.contains(candidate))
         return candidate;
     }
   }
@@ -205,6 +209,9 @@ std::string Catalog::make_new_name(QualifiedName name) const {
   }
   if (!has_schema(schema)) throw_undefined_schema(schema);
   std::string stored_name = make_stored_name(schema, name.name);
+  if (stored_name.find(overload_separator) != std::string::npos)
+    throw Error(error_code::feature_not_supported,
+                "a name with the character U+001F is not supported");
   if (split_name(stored_name).schema == schema) return stored_name;
   throw_error(error_code::feature_not_supported,
               "the name \"{}\", which starts with that of a schema, is not supported", name.name);
@@ -212,8 +219,9 @@ std::string Catalog::make_new_name(QualifiedName name) const {
 
 std::string Catalog::format_name(NameKind kind, std::string_view stored_name) const {
   const std::string_view name = split_name(stored_name).name;
-  return resolve_name(kind, {"", name}) == stored_name ? quote_identifier(name)
-                                                       : format_qualified_name(stored_name);
+  return resolve_name(kind, {"", name}) == get_shared_name(stored_name)
+             ? quote_identifier(name)
+             : format_qualified_name(stored_name);
 }
 
 std::string Catalog::format_qualified_name(std::string_view stored_name) const {
@@ -222,7 +230,7 @@ std::string Catalog::format_qualified_name(std::string_view stored_name) const {
 }
 
 bool Catalog::has_object(NameKind kind, std::string_view stored_name) const {
-  if (kind == NameKind::routine) return find_routine(stored_name) != nullptr;
+  if (kind == NameKind::routine) return !list_overloads(*this, stored_name).empty();
   if (kind == NameKind::type) return find_type(stored_name) != nullptr;
   return find_table(stored_name) || find_view(stored_name) ||
          sequences_.find_by_name(stored_name) || find_indexed_table(stored_name);

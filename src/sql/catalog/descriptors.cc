@@ -101,6 +101,7 @@ void encode_trigger(const Trigger& trigger, proto::Trigger& encoded) {
   encoded.set_name(trigger.name);
   encoded.set_function_name(trigger.function_name);
   encoded.set_type(trigger.type);
+  encoded.set_is_disabled(trigger.is_disabled);
   encode_list(trigger.columns, *encoded.mutable_columns());
   if (trigger.condition) encode_stored_expression(*trigger.condition, *encoded.mutable_condition());
   encode_list(trigger.arguments, *encoded.mutable_arguments());
@@ -114,6 +115,7 @@ Trigger decode_trigger(const proto::Trigger& encoded) {
                   {},
                   decode_list(encoded.arguments())};
   if (encoded.has_condition()) trigger.condition = decode_stored_expression(encoded.condition());
+  trigger.is_disabled = encoded.is_disabled();
   return trigger;
 }
 

@@ -151,7 +151,10 @@ struct Trigger {
   static constexpr std::uint32_t on_update = 16;
 
   bool uses_column(std::uint32_t column) const;
-  bool runs_after_insert() const { return (type & (on_insert | before)) == on_insert; }
+  // True unless an INSERT can be split into several statements without changing its calls.
+  bool needs_all_inserted_rows() const {
+    return (type & on_insert) != 0 && (~type & (before | for_each_row)) != 0 && !is_disabled;
+  }
 
   std::string name;
   std::string function_name;
@@ -161,6 +164,7 @@ struct Trigger {
   // first_expression_column.
   std::optional<StoredExpression> condition;
   std::vector<std::string> arguments;
+  bool is_disabled = false;
 };
 
 // Columns are only ever appended, so their positions are stable.

@@ -9,6 +9,7 @@
 
 #include "base/ascii.h"
 #include "sql/catalog/access.h"
+#include "sql/catalog/overloads.h"
 #include "sql/catalog/role_privileges.h"
 
 namespace interlock::sql {
@@ -40,9 +41,11 @@ NameChange compare_object(NameKind kind, std::string_view name, const Catalog& b
                           get_access(after, identify_object(*object)).owner;
   };
   if (kind == NameKind::routine) {
-    const auto routine = before.find_routine(name);
-    return to_change(have_same_encoding(routine, after.find_routine(name), encode_routine) &&
-                     has_same_owner(routine));
+    const auto is_same = [&](const auto& earlier, const auto& later) {
+      return have_same_encoding(earlier, later, encode_routine) && has_same_owner(earlier);
+    };
+    return to_change(
+        std::ranges::equal(list_overloads(before, name), list_overloads(after, name), is_same));
   }
   if (kind == NameKind::type) {
     return to_change(

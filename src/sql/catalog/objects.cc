@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "sql/catalog/keys.h"
+#include "sql/catalog/overloads.h"
 #include "sql/catalog/pending_change.h"
 
 namespace interlock::sql {
@@ -83,7 +84,9 @@ std::string CatalogObject::get_identity() const {
   if (table != nullptr) return fmt::format("{}{:x}.{}", tag, table->id, name.name);
   if (kind == ObjectClass::domain_constraint)
     return fmt::format("{}{}.{}", tag, type->name, position);
-  return fmt::format("{}{}.{}", tag, name.schema, name.name);
+  const std::string suffix =
+      routine != nullptr ? routine->name.substr(get_shared_name(routine->name).size()) : "";
+  return fmt::format("{}{}.{}{}", tag, name.schema, name.name, suffix);
 }
 
 std::optional<OwnedObject> CatalogObject::find_owned_object() const {

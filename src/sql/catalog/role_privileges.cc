@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "sql/catalog/overloads.h"
 
 namespace interlock::sql {
 namespace {
@@ -60,7 +61,8 @@ bool is_on_dropped_column(const Grant& grant, const Table& table) {
 
 Error make_permission_error(const OwnedObject& object) {
   return {error_code::insufficient_privilege,
-          fmt::format("permission denied for {} {}", get_kind_name(object.kind), object.name)};
+          fmt::format("permission denied for {} {}", get_kind_name(object.kind),
+                      get_shared_name(object.name))};
 }
 
 Error make_requirement_error(const RequiredPrivilege& required) {
@@ -214,7 +216,7 @@ void RolePrivileges::check_schema_usage(std::string_view stored_name) const {
 void RolePrivileges::check_owner(const OwnedObject& object) const {
   if (has_privileges_of(get_access(catalog_, object).owner)) return;
   throw_error(error_code::insufficient_privilege, "must be owner of {} {}",
-              get_kind_name(object.kind), object.name);
+              get_kind_name(object.kind), get_shared_name(object.name));
 }
 
 }  // namespace interlock::sql

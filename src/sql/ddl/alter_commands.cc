@@ -71,6 +71,18 @@ void apply_command(SchemaContext& context, TableEditor& editor,
       return editor.validate_constraint(command.name);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
       return editor.alter_constraint(*command.def->constraint);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigAll:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigUser:
+      return set_triggers_disabled(context, editor.get_table(), command.name, false);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigAll:
+      // In PostgreSQL that suspends those keys too.
+      refuse_if(!table.foreign_keys.empty() || !table.referenced_columns.empty(),
+                "DISABLE TRIGGER ALL, unlike USER, on a table with a foreign key");
+      [[fallthrough]];
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigUser:
+      return set_triggers_disabled(context, editor.get_table(), command.name, true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
       return alter_table_options(editor, command);
@@ -104,7 +116,8 @@ AlterPhase get_alter_phase(const Node* node) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return AlterPhase::set_not_null;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
-      return command.def->constraint->n_keys + command.def->constraint->n_exclusions != 0
+      return command.def->constraint->n_keys + command.def->constraint->n_exclusions != 0 ||
+                     is_set(command.def->constraint->indexname)
                  ? AlterPhase::add_key
                  : AlterPhase::add_rule;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:

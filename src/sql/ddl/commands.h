@@ -26,6 +26,7 @@ Task<> alter_table(SchemaContext& context);
 
 // In rename_commands.cc.
 Task<> rename_relation(SchemaContext& context);
+Task<> set_table_schema(SchemaContext& context);
 Task<> rename_column(SchemaContext& context);
 Task<> rename_constraint(SchemaContext& context);
 
@@ -44,6 +45,9 @@ Task<> drop_extension(SchemaContext& context, std::string name);
 // In trigger_commands.cc.
 Task<> create_trigger(SchemaContext& context);
 Task<> drop_trigger(SchemaContext& context);
+// An empty `name` stands for all triggers.
+void set_triggers_disabled(SchemaContext& context, Table& table, const char* name,
+                           bool is_disabled);
 // Completes `change`: refuses it, or cascades, if it drops the function of a trigger.
 void update_triggers(SchemaContext& context, CatalogChange& change);
 
@@ -56,9 +60,6 @@ Task<> drop_indexes(SchemaContext& context);
 Task<> drop_views(SchemaContext& context);
 Task<> drop_routines(SchemaContext& context);
 Task<> truncate_tables(SchemaContext& context);
-// True if `routine` has the argument types of `object`, if it gives any.
-bool matches_routine(const BindContext& context, const PgQuery__ObjectWithArgs& object,
-                     PgQuery__ObjectType kind, const Routine& routine);
 
 // Reports an object that DROP did not find: a notice with IF EXISTS, otherwise an error.
 void report_missing(SchemaContext& context, std::string_view code, std::string_view kind,

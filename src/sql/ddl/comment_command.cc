@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/bind/routine_lookup.h"
 #include "sql/bind/write_binder.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
@@ -60,12 +61,11 @@ class ObjectFinder {
       case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
       case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
       case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE: {
-        const std::string name = context_.resolve_name(
-            NameKind::routine, {node.object_with_args->objname, node.object_with_args->n_objname});
-        if (const CatalogObject* object =
-                find_object(context_.get_catalog().split_name(name), {routine}))
-          return *object;
-        throw_error(error_code::undefined_function, "function {} does not exist", name);
+        const PgQuery__ObjectWithArgs& name = *node.object_with_args;
+        if (const auto found = find_named_routine(context_.get_catalog(), name, object_type))
+          return *std::ranges::find(objects_, found.get(), &CatalogObject::routine);
+        throw_error(error_code::undefined_function, "function {} does not exist",
+                    get_qualified_name({name.objname, name.n_objname}).name);
       }
       default:
         throw_unsupported("COMMENT on this kind of object");

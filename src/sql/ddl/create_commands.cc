@@ -7,12 +7,15 @@
 #include "sql/bind/object_literals.h"
 #include "sql/bind/query_binder.h"
 #include "sql/bind/routine_binder.h"
+#include "sql/bind/routine_lookup.h"
 #include "sql/bind/view_binder.h"
 #include "sql/bind/write_binder.h"
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/overloads.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/index_definition.h"
+#include "sql/ddl/like_clause.h"
 #include "sql/ddl/mirrored_option.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/sequence_options.h"
@@ -87,15 +90,47 @@ void check_routine_name(SchemaContext& context, const Routine& routine) {
   throw std::move(error);
 }
 
+// True if a stored definition calls the routine `stored_name`.
+bool has_stored_caller(const Catalog& catalog, const std::string& stored_name) {
+  const auto is_caller = [&](const std::optional<NameBindings>& bindings) {
+    return bindings && bindings->routines.contains(stored_name);
+  };
+  return std::ranges::any_of(catalog.get_views(),
+                             [&](const auto& entry) {
+                               return entry.second->bindings.routines.contains(stored_name);
+                             }) ||
+         std::ranges::any_of(
+             catalog.get_routines(),
+             [&](const auto& entry) { return is_caller(entry.second->bindings); }) ||
+         std::ranges::any_of(catalog.get_tables(), [&](const auto& entry) {
+           return std::ranges::any_of(entry.second->columns, [&](const Column& column) {
+             return column.has_text_default() && is_caller(column.default_bindings);
+           });
+         });
+}
+
+// `routine` is new, and may take calls from `other`, which has the same name.
+void check_overload(SchemaContext& context, const Routine& routine, const Routine& other) {
+  refuse_if(context.get_session().get_cluster_version() < ClusterVersion::v5,
+            "overloading the name of a routine before every node is upgraded");
+  // Otherwise it could take the calls of that owner's SECURITY DEFINER routines.
+  RolePrivileges(context.get_catalog(), context.get_role()).check_owner(identify_object(other));
+  // A definition is printed without casts, so a restored dump could call the new routine.
+  refuse_if(
+      have_common_arity(routine, other) && has_stored_caller(context.get_catalog(), other.name),
+      "overloading, for as many arguments, a routine that a view, a default or a RETURN or "
+      "BEGIN ATOMIC body calls");
+}
+
 BindContext make_definition_context(SchemaContext& context) {
   BindContext definition = context.get_bind_context();
   definition.text_owner = context.get_role();
   return definition;
 }
 
-// Unless `query` is nullptr, its columns precede those of `node`.
+// Unless `query` is nullptr, its columns precede those of `node`. Fills `like_clauses`.
 Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
-                  const BoundQuery* query = nullptr) {
+                  std::vector<LikeClause>& like_clauses, const BoundQuery* query = nullptr) {
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
   const SiteId home_site = context.get_session().get_home_site();
   // The layout of a column's sequence depends on fixed_site.
@@ -108,6 +143,10 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   apply_replicated_option({node.options, node.n_options}, editor.get_table());
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
+    if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
+      like_clauses.emplace_back(context, editor, *element->table_like_clause);
+      continue;
+    }
     if (element->node_case == PG_QUERY__NODE__NODE_CONSTRAINT) {
       constraints.push_back({*element->constraint});
       constraints.back().constraint.skip_validation = 0;  // There is no row.
@@ -132,11 +171,13 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   const auto others = std::ranges::stable_partition(constraints, [](const auto& declared) {
     return declared.constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   });
-  if (others.size() == constraints.size()) editor.add_hidden_key();
+  for (LikeClause& clause : like_clauses) clause.copy_primary_key(editor);
   for (const auto& [constraint, column] : std::span(constraints.begin(), others.begin())) {
     editor.add_constraint(constraint, column);
   }
+  if (editor.get_table().indexes.empty()) editor.add_hidden_key();
   if (!site_column.empty()) editor.set_site_column(site_column);
+  for (LikeClause& clause : like_clauses) clause.copy_constraints(editor);
   for (const auto& [constraint, column] : others) editor.add_constraint(constraint, column);
   if (const auto* option = find_option({node.options, node.n_options}, expiry_option_name))
     editor.set_expiry(*option);
@@ -169,9 +210,12 @@ Task<> create_table(SchemaContext& context) {
                                   node.if_not_exists != 0)) {
     co_return;
   }
+  std::vector<LikeClause> like_clauses;
+  const Table table = build_table(context, node, like_clauses);
   CatalogChange change;
-  change.put_table(build_table(context, node));
+  change.put_table(table);
   co_await context.apply_change(context.get_session(), std::move(change));
+  for (const LikeClause& clause : like_clauses) co_await clause.copy_comments(table.id);
 }
 
 std::optional<Table> define_table_as(SchemaContext& context) {
@@ -195,7 +239,8 @@ std::optional<Table> define_table_as(SchemaContext& context) {
   definition.relation = target.rel;
   definition.options = target.options;
   definition.n_options = target.n_options;
-  return build_table(context, definition, &query);
+  std::vector<LikeClause> like_clauses;
+  return build_table(context, definition, like_clauses, &query);
 }
 
 TableQuery make_table_query(const SchemaContext& context, Table table) {
@@ -280,21 +325,26 @@ Task<> create_routine(SchemaContext& context) {
                                             context.checks_function_bodies());
   if (routine.bindings) record_environment(context, *routine.bindings);
   record_environment(context, routine.header->bindings);
-  const std::shared_ptr<const Routine> existing = context.get_catalog().find_routine(routine.name);
+  std::string stored_name = make_overload_name(context.get_catalog(), routine);
+  const std::shared_ptr<const Routine> existing = context.get_catalog().find_routine(stored_name);
   if (existing == nullptr) check_routine_name(context, routine);
+  for (const auto& other : list_overloads(context.get_catalog(), routine.name)) {
+    // A replacement can add defaults.
+    if (existing == nullptr ||
+        (have_common_arity(routine, *other) && !have_common_arity(*existing, *other)))
+      check_overload(context, routine, *other);
+  }
   routine.header->is_catalog_overload =
       existing != nullptr ? existing->header && existing->header->is_catalog_overload
                           : is_catalog_name(context.get_catalog().split_name(routine.name).name);
   if (existing != nullptr) {
-    refuse_if(!std::ranges::equal(existing->parameters, routine.parameters, {},
-                                  &RoutineParameter::type, &RoutineParameter::type),
-              "overloading the name of a routine");
     if (node.replace == 0 || existing->is_procedure != routine.is_procedure) {
       throw_error(error_code::duplicate_function,
                   "function \"{}\" already exists with same argument types", routine.name);
     }
     check_replacement(context.get_bind_context(), *existing, node);
   }
+  routine.name = std::move(stored_name);
   CatalogChange change;
   change.put_routine(routine);
   co_await context.apply_change(context.get_session(), std::move(change));

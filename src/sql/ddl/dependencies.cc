@@ -43,6 +43,10 @@ std::optional<std::string> follow_change(SchemaContext& context, NameBindings& b
       if (context.get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT) {
         relation.current_name =
             after.make_sibling_name(relation.current_name, context.get_node().rename_stmt->newname);
+      } else if (context.get_node().node_case == PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT) {
+        relation.current_name =
+            after.make_new_name({context.get_node().alter_object_schema_stmt->newschema,
+                                 before.split_name(relation.current_name).name});
       } else if (before.find_indexed_table(relation.current_name) == nullptr) {
         // An index has no dependents, so that a failed build can always remove it.
         return (before.find_view(relation.current_name) ? "view " : "sequence ") +

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/bind/routine_lookup.h"
 #include "sql/bind/routine_signature.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
@@ -18,21 +19,6 @@ void check_no_other_relation(const SchemaContext& context, std::string_view name
 }
 
 }  // namespace
-
-bool matches_routine(const BindContext& context, const PgQuery__ObjectWithArgs& object,
-                     PgQuery__ObjectType kind, const Routine& routine) {
-  if (kind != PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE &&
-      (kind == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE) != routine.is_procedure) {
-    throw_error(error_code::wrong_object_type, "{} is a {}", routine.name,
-                routine.is_procedure ? "procedure" : "function");
-  }
-  return object.args_unspecified != 0 ||
-         std::ranges::equal(NodeList(object.objargs, object.n_objargs), routine.parameters,
-                            [&](const Node* argument, const RoutineParameter& parameter) {
-                              return bind_parameter_type(context, *argument->type_name).id ==
-                                     parameter.type.id;
-                            });
-}
 
 Task<> drop_tables(SchemaContext& context) {
   CatalogChange change;
@@ -91,13 +77,11 @@ Task<> drop_routines(SchemaContext& context) {
   CatalogChange change;
   for (const Node* node : get_dropped_objects(context)) {
     const PgQuery__ObjectWithArgs& object = *node->object_with_args;
-    const std::string name =
-        context.resolve_name(NameKind::routine, {object.objname, object.n_objname});
-    const std::shared_ptr<const Routine> routine = context.get_catalog().find_routine(name);
-    if (routine != nullptr && matches_routine(context.get_bind_context(), object, kind, *routine)) {
-      change.drop_routine(name);
+    if (const auto routine = find_named_routine(context.get_catalog(), object, kind)) {
+      change.drop_routine(routine->name);
     } else {
-      report_missing(context, error_code::undefined_function, "routine", name);
+      report_missing(context, error_code::undefined_function, "routine",
+                     context.resolve_name(NameKind::routine, {object.objname, object.n_objname}));
     }
   }
   if (!change.writes.empty())

@@ -51,7 +51,7 @@ void check_key_types(const Table& child, const Table& parent, const ForeignKey& 
 }
 
 // An action is a program at the child's sites, which can call neither a sequence nor a routine.
-void check_actions(const Table& child, const ForeignKey& key) {
+void check_actions(const Table& child, const ForeignKey& key, ClusterVersion version) {
   using enum ReferentialAction;
   const bool updates = key.delete_action == set_null || key.delete_action == set_default ||
                        (key.update_action != no_action && key.update_action != restrict);
@@ -69,7 +69,16 @@ void check_actions(const Table& child, const ForeignKey& key) {
   const std::uint32_t events =
       (updates ? Trigger::on_update : 0) | (key.delete_action == cascade ? Trigger::on_delete : 0);
   for (const Trigger& trigger : child.triggers) {
-    refuse_if((trigger.type & events) != 0,
+    const auto may_assign = [&](std::uint32_t column) {
+      return std::ranges::count(key.columns, column) != 0 || child.columns[column].generated_value;
+    };
+    // The changes that a site reports do not tell which action has made them.
+    const bool can_fire = (trigger.type & Trigger::before) != 0
+                              ? (trigger.type & events & Trigger::on_delete) == 0
+                              : !updates || std::ranges::none_of(trigger.columns, may_assign);
+    const bool is_supported =
+        can_fire && (trigger.type & Trigger::for_each_row) != 0 && version >= ClusterVersion::v5;
+    refuse_if((trigger.type & events) != 0 && !is_supported,
               fmt::format(R"(firing trigger "{}" from the action of foreign key "{}")",
                           trigger.name, key.name));
   }
@@ -246,7 +255,7 @@ void update_foreign_keys(SchemaContext& context, CatalogChange& change) {
         continue;
       }
       check_key_types(*child, *parent, key);
-      check_actions(*child, key);
+      check_actions(*child, key, context.get_session().get_cluster_version());
       references[parent->id].key_ids.insert(key.id);
       references[parent->id].columns.insert(key.parent_columns.begin(), key.parent_columns.end());
     }

@@ -7,6 +7,7 @@
 
 #include "base/big_endian.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_lookup.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/role_privileges.h"
 
@@ -59,7 +60,7 @@ std::optional<OwnedObject> find_named_object(const Catalog& catalog, NameKind ki
   if (kind == NameKind::relation) return find_owned_relation(catalog, stored_name);
   if (!catalog.has_object(kind, stored_name)) return std::nullopt;
   return kind == NameKind::type ? identify_object(*catalog.find_type(stored_name))
-                                : identify_object(*catalog.find_routine(stored_name));
+                                : identify_object(*list_overloads(catalog, stored_name).front());
 }
 
 // Returns the objects that `statement` drops, renames or extends. Their owner may do so whoever
@@ -80,6 +81,9 @@ std::vector<OwnedObject> list_targets(const Catalog& catalog, const Node& statem
                node.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN) {
       add_target(NameKind::type, get_qualified_name(get_items(*node.object)));
     }
+  } else if (statement.node_case == PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT) {
+    add_target(NameKind::relation,
+               get_qualified_name(*statement.alter_object_schema_stmt->relation));
   } else if (statement.node_case == PG_QUERY__NODE__NODE_DROP_STMT) {
     const PgQuery__DropStmt& node = *statement.drop_stmt;
     for (const Node* name : NodeList(node.objects, node.n_objects)) {
@@ -97,8 +101,8 @@ std::vector<OwnedObject> list_targets(const Catalog& catalog, const Node& statem
         case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
         case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
         case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE:
-          add_target(NameKind::routine, get_qualified_name({name->object_with_args->objname,
-                                                            name->object_with_args->n_objname}));
+          if (const auto routine = find_named_routine(catalog, *name->object_with_args))
+            targets.push_back(identify_object(*routine));
           break;
         default:
           break;
@@ -167,6 +171,7 @@ bool is_checked_by_ownership(const Node& statement) {
     case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
     case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
     case PG_QUERY__NODE__NODE_RENAME_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
     case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
     case PG_QUERY__NODE__NODE_DROP_STMT:
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
@@ -177,7 +182,6 @@ bool is_checked_by_ownership(const Node& statement) {
     case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
     case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
-    case PG_QUERY__NODE__NODE_DO_STMT:
       return true;
     default:
       return false;
@@ -209,8 +213,9 @@ void check_change_permitted(const SchemaContext& context, const CatalogChange& c
   if (privileges.is_superuser()) return;
   const Node& node = context.get_node();
   if (node.node_case == PG_QUERY__NODE__NODE_CREATE_TRIG_STMT) {
-    const auto routine = context.get_catalog().find_routine(context.resolve_name(
-        NameKind::routine, {node.create_trig_stmt->funcname, node.create_trig_stmt->n_funcname}));
+    const auto routine =
+        find_trigger_function(context.get_catalog(),
+                              {node.create_trig_stmt->funcname, node.create_trig_stmt->n_funcname});
     privileges.check_privilege({identify_object(*routine), privilege::execute});
   }
   // check_statement_permitted() has checked their owners.

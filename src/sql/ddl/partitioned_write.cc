@@ -122,6 +122,11 @@ std::shared_ptr<const Statement> prepare_partitioned_write(ParsedStatement parse
   std::shared_ptr<const Table> table =
       BindContext{*environment.catalog, *environment.system_objects, budget}.get_table(
           is_update ? *node.update_stmt->relation : *node.delete_stmt->relation);
+  const std::uint32_t event = is_update ? Trigger::on_update : Trigger::on_delete;
+  for (const Trigger& trigger : table->triggers) {
+    refuse_if((trigger.type & (event | Trigger::for_each_row)) == event && !trigger.is_disabled,
+              "a statement trigger, which would fire for each range, in a partitioned statement");
+  }
   // This reports the errors that each chunk would have.
   environment.target_range = {table->id, make_constant(Value(true), TypeId::boolean)};
   prepare_chunk_statement(parsed, environment, description.parameter_types);

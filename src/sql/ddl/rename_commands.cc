@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "sql/bind/write_binder.h"
+#include "sql/catalog/role_privileges.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/table_change.h"
@@ -174,6 +175,38 @@ Task<> rename_constraint(SchemaContext& context) {
   Task<> storing =
       table.has_constraint(name) ? rename_index(context, table, name) : store_table(context, table);
   co_await storing;
+}
+
+// The table takes its indexes and its own sequences along.
+Task<> set_table_schema(SchemaContext& context) {
+  const PgQuery__AlterObjectSchemaStmt& node = *context.get_node().alter_object_schema_stmt;
+  const auto original = find_altered_table(context, *node.relation, node.missing_ok != 0);
+  if (original == nullptr) co_return;
+  const auto make_name = [&](std::string_view stored_name) {
+    const Catalog& catalog = context.get_catalog();
+    return catalog.make_new_name({node.newschema, catalog.split_name(stored_name).name});
+  };
+  Table table = *original;
+  table.name = make_name(table.name);
+  const RolePrivileges privileges(context.get_catalog(), context.get_role());
+  privileges.check_privilege({identify_schema(node.newschema), privilege::create});
+  if (table.name == original->name) co_return;
+  context.check_new_relation(table.name, false);
+  for (const Index& index : table.indexes)
+    context.check_new_relation(context.get_catalog().make_sibling_name(table.name, index.name),
+                               false);
+
+  std::map<std::uint64_t, std::string> sequence_names;
+  for (const auto& [id, sequence] : context.get_catalog().get_sequences().get_all()) {
+    if (sequence->owner_table_id == table.id) sequence_names[id] = make_name(sequence->name);
+  }
+  store_owned_sequences(context, table, false);
+  Task<> storing = store_table(context, std::move(table));
+  co_await storing;
+  for (const auto& [id, name] : sequence_names) {
+    Task<> renaming = set_sequence_name(context, id, name);
+    co_await renaming;
+  }
 }
 
 }  // namespace interlock::sql

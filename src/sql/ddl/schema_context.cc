@@ -169,8 +169,6 @@ Task<StatementResult> SchemaContext::run_query(std::string text,
   if (const std::size_t count = statement->get_description().parameter_types.size(); count != 0)
     throw_error(error_code::undefined_parameter, "there is no parameter ${}", count);
   check_plan_privileges(statement->get_description(), *environment.catalog, exempt_tables);
-  has_side_effects |= statement->get_description().effect != StatementEffect::read ||
-                      statement->get_description().pauses_before_rows;
   Task<StatementResult> execution = statement->execute(session_, {});
   co_return co_await execution;
 }
@@ -246,19 +244,6 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
 void SchemaContext::set_catalog(Catalog catalog) {
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   session_.set_transaction_catalog(catalog_);
-}
-
-void SchemaContext::update_scope() {
-  const SessionScope scope = session_.get_session_scope();
-  role_ = scope.role;
-  if (scope.catalog->get_search_path() == catalog_->get_search_path() &&
-      scope.catalog->get_role_schemas() == catalog_->get_role_schemas()) {
-    return;
-  }
-  const auto catalog = std::make_shared<Catalog>(*catalog_);
-  catalog->set_search_path(scope.catalog->get_search_path());
-  catalog->set_role_schemas(scope.catalog->get_role_schemas());
-  catalog_ = catalog;
 }
 
 std::string SchemaContext::make_relation_name(const PgQuery__RangeVar& relation) const {

@@ -88,11 +88,7 @@ class SchemaContext {
   // completes `change`, and waits until no read-only transaction has locked one of its tables.
   Task<SiteOperations> build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
-  // Takes the session's current role and search path, which set_config() can change.
-  void update_scope();
 
-  // It has run a query, or sent a warning, that planning it again would repeat.
-  bool has_side_effects = false;
   bool is_load = false;         // It only publishes rows, so its role need not own the table.
   std::uint64_t row_count = 0;  // For the command tag.
   std::string_view tag;         // See StatementResult::tag.

@@ -4,7 +4,6 @@
 
 #include "sql/ddl/commands.h"
 #include "sql/ddl/ownership.h"
-#include "sql/ddl/schema_block.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/type_commands.h"
 
@@ -96,6 +95,10 @@ std::optional<Command> find_command(const Node& node) {
       return Command{"ALTER SEQUENCE", alter_sequence};
     case PG_QUERY__NODE__NODE_RENAME_STMT:
       return get_rename_command(*node.rename_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_OBJECT_SCHEMA_STMT:
+      refuse_if(node.alter_object_schema_stmt->object_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE,
+                "SET SCHEMA for this kind of object");
+      return Command{"ALTER TABLE", set_table_schema};
     case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
       return Command{"CREATE SCHEMA", create_schema};
     case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
@@ -111,8 +114,6 @@ std::optional<Command> find_command(const Node& node) {
       return Command{"CREATE DOMAIN", create_domain};
     case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
       return Command{"CREATE TRIGGER", create_trigger};
-    case PG_QUERY__NODE__NODE_DO_STMT:
-      return is_schema_block(node) ? std::optional(Command{"DO", run_schema_block}) : std::nullopt;
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
       return Command{"COMMENT", set_comment};
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
@@ -156,10 +157,6 @@ std::shared_ptr<const Statement> prepare_schema_statement(const ParsedStatement&
   const std::optional<Command> command = find_command(*parsed.node);
   if (!command) return nullptr;
   return std::make_shared<SchemaStatement>(*command, parsed, environment);
-}
-
-bool is_schema_statement(const Node& node) {
-  return node.node_case != PG_QUERY__NODE__NODE_DO_STMT && find_command(node).has_value();
 }
 
 Task<> execute_schema_statement(SchemaContext& context) {

@@ -14,8 +14,6 @@ std::shared_ptr<const Statement> prepare_schema_statement(const ParsedStatement&
 
 class SchemaContext;
 
-// For the statements of a DO block. The second requires the first. Both throw Error.
-bool is_schema_statement(const Node& node);
 Task<> execute_schema_statement(SchemaContext& context);
 
 }  // namespace interlock::sql

@@ -251,13 +251,18 @@ Task<> rename_sequence(SchemaContext& context) {
   const auto original =
       find_sequence(context, context.resolve_relation(*node.relation), node.missing_ok != 0);
   if (original == nullptr) co_return;
+  Task<> renaming = set_sequence_name(
+      context, original->id, context.get_catalog().make_sibling_name(original->name, node.newname));
+  co_await renaming;
+}
 
+Task<> set_sequence_name(SchemaContext& context, std::uint64_t id, std::string name) {
+  context.check_new_relation(name, false);
   Sequence sequence =
-      resolve_site_count(*original, context.get_session().get_site_map().get_founding_site_count());
-  sequence.name = context.get_catalog().make_sibling_name(sequence.name, node.newname);
-  context.check_new_relation(sequence.name, false);
-  Task<> storing = store_sequence(context, std::move(sequence));
-  co_await storing;
+      resolve_site_count(*context.get_catalog().get_sequences().find_by_id(id),
+                         context.get_session().get_site_map().get_founding_site_count());
+  sequence.name = std::move(name);
+  return store_sequence(context, std::move(sequence));
 }
 
 void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change) {

@@ -15,6 +15,9 @@ Task<> alter_sequence(SchemaContext& context);
 Task<> rename_sequence(SchemaContext& context);
 Task<> drop_sequences(SchemaContext& context);
 
+// Gives the sequence `id` the stored name `name`.
+Task<> set_sequence_name(SchemaContext& context, std::uint64_t id, std::string name);
+
 void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change);
 
 // The next three change `table`, and record their sequences in SchemaContext::put_sequence().

@@ -316,16 +316,22 @@ void TableEditor::add_check(const PgQuery__Constraint& constraint) {
   if (columns.size() != 1) columns.clear();
   const std::string name =
       is_set(constraint.conname) ? constraint.conname : generate_name(columns, "check");
-  check_new_constraint(name);
   CheckConstraint check{name, std::move(condition), deparse_expression(*constraint.raw_expr),
                         constraint.skip_validation != 0};
   if (!check.is_not_valid) {
     edit_.validations.push_back(make_check_validation(table, check));
   }
+  insert_check(std::move(check));
+}
+
+void TableEditor::insert_check(CheckConstraint check) {
+  Table& table = edit_.table;
+  check_new_constraint(check.name);
   const auto follows = [&](const CheckConstraint& other) {
-    return other.domain_name.empty() && other.name > name;
+    return other.domain_name.empty() && other.name > check.name;
   };
-  table.checks.insert(std::ranges::find_if(table.checks, follows), std::move(check));
+  const auto position = std::ranges::find_if(table.checks, follows);
+  table.checks.insert(position, std::move(check));
 }
 
 void TableEditor::add_foreign_key(const PgQuery__Constraint& constraint,
@@ -387,10 +393,9 @@ void TableEditor::alter_constraint(const PgQuery__Constraint& constraint) {
 void TableEditor::add_key(const PgQuery__Constraint& constraint,
                           std::optional<std::uint32_t> column) {
   refuse_if(constraint.nulls_not_distinct != 0, "NULLS NOT DISTINCT");
-
-  refuse_if(
-      constraint.n_options != 0 || is_set(constraint.indexspace) || is_set(constraint.indexname),
-      "WITH or USING INDEX in a constraint");
+  refuse_if(constraint.n_options != 0 || is_set(constraint.indexspace),
+            "WITH or TABLESPACE in a constraint");
+  if (is_set(constraint.indexname)) return adopt_index(constraint);
   Table& table = edit_.table;
   IndexDefinition definition{.name = constraint.conname, .is_unique = true, .is_constraint = true};
   definition.columns =
@@ -399,18 +404,48 @@ void TableEditor::add_key(const PgQuery__Constraint& constraint,
   if (constraint.n_including != 0)
     definition.included_columns =
         resolve_columns(table, get_strings({constraint.including, constraint.n_including}));
-  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
-    // Rows keep their hidden key, so a primary key added later is a unique index on NOT NULL
-    // columns.
-    if (std::ranges::any_of(table.indexes, &Index::is_primary)) {
-      throw_error(error_code::invalid_table_definition,
-                  "multiple primary keys for table \"{}\" are not allowed", table.name);
-    }
-    definition.is_primary = true;
-    if (definition.name.empty()) definition.name = generate_name({}, "pkey");
-    for (const std::uint32_t position : definition.columns) set_not_null(position, true);
-  }
+  definition.is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   add_index(std::move(definition));
+}
+
+// Rows keep their hidden key, so a primary key added later is a unique index on NOT NULL columns.
+void TableEditor::prepare_primary_key(std::span<const std::uint32_t> columns) {
+  if (std::ranges::any_of(edit_.table.indexes, &Index::is_primary)) {
+    throw_error(error_code::invalid_table_definition,
+                "multiple primary keys for table \"{}\" are not allowed", edit_.table.name);
+  }
+  for (const std::uint32_t position : columns) set_not_null(position, true);
+}
+
+void TableEditor::adopt_index(const PgQuery__Constraint& constraint) {
+  refuse_if(original_.indexes.empty(), "USING INDEX in CREATE TABLE");
+  std::vector<Index>& indexes = edit_.table.indexes;
+  const std::string_view name = constraint.indexname;
+  const auto index = std::ranges::find(indexes, name, &Index::name);
+  // The first index is a constraint already, or hidden.
+  if (index == indexes.end() || (index == indexes.begin() && !index->is_constraint))
+    throw_error(error_code::undefined_object, "index \"{}\" does not exist", name);
+  if (index->is_constraint || index->state != IndexState::ready) {
+    throw_error(error_code::object_not_in_prerequisite_state, "index \"{}\" is {}", name,
+                index->is_constraint ? "already associated with a constraint" : "not valid");
+  }
+  if (!index->is_unique || !index->is_plain() || index->order != IndexOrder()) {
+    throw_error(error_code::wrong_object_type,
+                "index \"{}\" must be unique, and have no expression, predicate or sort option",
+                name);
+  }
+  if (is_set(constraint.conname) && constraint.conname != name) {
+    if (is_name_used(constraint.conname))
+      throw_error(error_code::duplicate_table, "relation \"{}\" already exists",
+                  constraint.conname);
+    index->name = constraint.conname;
+  }
+  check_new_constraint(index->name);
+  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
+    prepare_primary_key(index->columns);
+    index->is_primary = true;
+  }
+  index->is_constraint = true;
 }
 
 void TableEditor::add_hidden_key() {
@@ -430,7 +465,10 @@ void TableEditor::add_index(IndexDefinition definition) {
                 "a table can have at most {} indexes, of at most {} columns each", max_index_count,
                 max_index_column_count);
   }
-  if (definition.name.empty()) {
+  if (definition.is_primary) prepare_primary_key(definition.columns);
+  if (definition.name.empty() && definition.is_primary) {
+    definition.name = generate_name({}, "pkey");
+  } else if (definition.name.empty()) {
     std::vector<std::uint32_t> columns = definition.columns;
     columns.insert(columns.end(), definition.included_columns.begin(),
                    definition.included_columns.end());
@@ -541,9 +579,13 @@ void TableEditor::set_default(std::uint32_t position, const Node* expression) {
   const Scope scope;
   ExpressionBinder binder(nested, scope, {"DEFAULT", true});
   Expression value = binder.cast_for_column(binder.bind_expression(*expression), column);
-  // Each plan binds the text of a default that calls a session function.
+  // Each plan binds the text of a default that calls a routine or a session function.
   if (has_subquery(value)) {
-    refuse_if(!bindings.routines.empty() || !bindings.types.empty(), "a SQL function in DEFAULT");
+    refuse_if(!bindings.types.empty(),
+              "a user's type beside a routine or session function in DEFAULT");
+    refuse_if(!bindings.routines.empty() &&
+                  context_.get_session().get_cluster_version() < ClusterVersion::v5,
+              "a routine in DEFAULT before every node is upgraded");
     // update_dependents() completes them, because a literal may name a sequence or table that this
     // statement creates.
     bindings.search_path = nested.get_search_path();

@@ -49,6 +49,8 @@ class TableEditor {
   std::uint32_t append_column(Column column);
   // Adds a CHECK constraint or any kind of key. `column` is set for a column constraint.
   void add_constraint(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
+  // `check` is bound already, and existing rows are not validated.
+  void insert_check(CheckConstraint check);
   void add_hidden_key();
   void add_index(IndexDefinition definition);
   // `constraint` is GENERATED AS IDENTITY.
@@ -105,6 +107,8 @@ class TableEditor {
   void check_new_constraint(std::string_view name) const;
   void check_constraint_exists(std::string_view name) const;
   void add_key(const PgQuery__Constraint& constraint, std::optional<std::uint32_t> column);
+  void adopt_index(const PgQuery__Constraint& constraint);  // For USING INDEX.
+  void prepare_primary_key(std::span<const std::uint32_t> columns);
   void apply_column_constraint(const PgQuery__Constraint& constraint, std::uint32_t column);
   bool is_name_used(std::string_view name) const;
   // Returns a name such as bookings_price_check, with a number if that is in use.

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "sql/bind/routine_lookup.h"
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
@@ -21,6 +22,10 @@ StoredExpression bind_trigger_condition(SchemaContext& context, const Table& tab
                                         std::uint32_t type, const Node& node) {
   Expression condition = make_condition(bind_trigger_expression(context, table, node), "WHEN");
   for (const std::uint32_t column : get_used_columns(condition)) {
+    if ((type & Trigger::for_each_row) == 0) {
+      throw Error(error_code::invalid_object_definition,
+                  "statement trigger's WHEN condition cannot reference column values");
+    }
     const bool is_old = column < first_expression_column;
     if ((type & (is_old ? Trigger::on_insert : Trigger::on_delete)) == 0) continue;
     throw_error(error_code::invalid_object_definition,
@@ -31,9 +36,10 @@ StoredExpression bind_trigger_condition(SchemaContext& context, const Table& tab
 }
 
 std::string resolve_trigger_function(SchemaContext& context, NodeList names) {
-  std::string name = context.resolve_name(NameKind::routine, names);
-  const std::shared_ptr<const Routine> routine = context.get_catalog().find_routine(name);
-  if (routine == nullptr || !routine->parameters.empty())
+  const std::string name = context.resolve_name(NameKind::routine, names);
+  const std::shared_ptr<const Routine> routine =
+      find_trigger_function(context.get_catalog(), names);
+  if (routine == nullptr)
     throw_error(error_code::undefined_function, "function {}() does not exist", name);
   const ParsedStatement parsed = parse_query(routine->definition).front();
   const PgQuery__TypeName* result = parsed.node->create_function_stmt->return_type;
@@ -41,7 +47,7 @@ std::string resolve_trigger_function(SchemaContext& context, NodeList names) {
     throw_error(error_code::invalid_object_definition, "function {} must return type trigger",
                 name);
   }
-  return name;
+  return routine->name;
 }
 
 Task<> store_triggers(SchemaContext& context, Table table) {
@@ -56,10 +62,12 @@ Task<> store_triggers(SchemaContext& context, Table table) {
 
 Task<> create_trigger(SchemaContext& context) {
   const PgQuery__CreateTrigStmt& node = *context.get_node().create_trig_stmt;
-  refuse_if(node.row == 0, "a trigger FOR EACH STATEMENT");
+  refuse_if(node.row == 0 && context.get_session().get_cluster_version() < ClusterVersion::v5,
+            "a trigger FOR EACH STATEMENT before every node is upgraded");
   refuse_if(node.isconstraint != 0, "CREATE CONSTRAINT TRIGGER");
   refuse_if(node.n_transition_rels != 0, "REFERENCING in a trigger");
-  const auto type = static_cast<std::uint32_t>(node.timing | node.events) | Trigger::for_each_row;
+  const auto type = static_cast<std::uint32_t>(node.timing | node.events) |
+                    (node.row != 0 ? Trigger::for_each_row : 0);
   refuse_if(type >= 2 * Trigger::on_update, "an INSTEAD OF or TRUNCATE trigger");
   Table table = *context.get_bind_context().get_table(*node.relation);
   Trigger trigger{node.trigname,
@@ -95,6 +103,19 @@ Task<> drop_trigger(SchemaContext& context) {
   }
   Task<> storing = store_triggers(context, std::move(table));
   co_await storing;
+}
+
+void set_triggers_disabled(SchemaContext& context, Table& table, const char* name,
+                           bool is_disabled) {
+  refuse_if(is_disabled && context.get_session().get_cluster_version() < ClusterVersion::v5,
+            "DISABLE TRIGGER before every node is upgraded");
+  if (is_set(name) && std::ranges::count(table.triggers, name, &Trigger::name) == 0) {
+    throw_error(error_code::undefined_object, R"(trigger "{}" for table "{}" does not exist)", name,
+                table.name);
+  }
+  for (Trigger& trigger : table.triggers) {
+    if (!is_set(name) || trigger.name == name) trigger.is_disabled = is_disabled;
+  }
 }
 
 void update_triggers(SchemaContext& context, CatalogChange& change) {

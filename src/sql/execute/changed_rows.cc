@@ -54,8 +54,8 @@ ChangeReporter::ChangeReporter(const Table& table, const ProgramDefinition& defi
       report_columns(columns);
   }
   if (may_evade_job && is_needed()) report_columns(table.get_primary_key().columns);
-  if (find_shadow_table(table, /*moves_rows=*/true) != nullptr &&
-      definition.kind != ProgramKind::backfill) {
+  if (definition.reports_whole_rows || (find_shadow_table(table, /*moves_rows=*/true) != nullptr &&
+                                        definition.kind != ProgramKind::backfill)) {
     is_reported_.assign(table.columns.size(), true);
   }
 

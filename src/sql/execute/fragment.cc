@@ -50,7 +50,7 @@ auto list_fields(T& value) {
     return std::tie(use, inputs, operand_count, query, result, is_call);
   } else {
     static_assert(
-        OneOf<T, ExternalScan, Insert, Modify, logical::Call, AfterTriggers, UnwrittenRows, Zip>);
+        OneOf<T, ExternalScan, Insert, Modify, logical::Call, Triggers, UnwrittenRows, Zip>);
     throw_malformed_encoding();
     return std::tie();
   }

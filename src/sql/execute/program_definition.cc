@@ -82,6 +82,7 @@ void encode_definition(const ProgramDefinition& definition, proto::Program& enco
   encoded.set_moves_conflicting_rows(definition.moves_conflicting_rows);
   encoded.set_reports_rejected_rows(definition.reports_rejected_rows);
   encoded.set_reports_old_keys(definition.reports_old_keys);
+  encoded.set_reports_whole_rows(definition.reports_whole_rows);
   encoded.set_advances_clock(definition.advances_clock);
   if (const auto& positions = definition.conflict_index_positions; !positions.empty()) {
     encoded.set_conflict_index_position(positions.front());
@@ -105,7 +106,8 @@ ProgramDefinition decode_definition(const proto::Program& encoded) {
       .moves_conflicting_rows = encoded.moves_conflicting_rows(),
       .reports_rejected_rows = encoded.reports_rejected_rows(),
       .reports_old_keys = encoded.reports_old_keys(),
-      .advances_clock = encoded.advances_clock()};
+      .advances_clock = encoded.advances_clock(),
+      .reports_whole_rows = encoded.reports_whole_rows()};
   if (encoded.has_filter()) definition.filter = decode_expression(encoded.filter());
   for (const auto& output : encoded.outputs()) {
     definition.outputs.push_back(decode_expression(output));

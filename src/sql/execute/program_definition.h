@@ -75,6 +75,7 @@ struct ProgramDefinition {
   bool reports_old_keys = false;
   // clock_timestamp() grows by a microsecond after each written row (plan/clock_wait.h).
   bool advances_clock = false;
+  bool reports_whole_rows = false;  // It reports each change with all columns, for AFTER triggers.
 };
 
 // True if ON CONFLICT applies to the unique index at `position`.

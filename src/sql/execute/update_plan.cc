@@ -154,7 +154,7 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
 
   reserving = ReservingUpdate{ReservationRule(table, definition.assignments)};
   // In a wide table, columns that share a bit can make the access conflict with itself.
-  if (!generated_columns.empty() ||
+  if (!generated_columns.empty() || definition.reports_whole_rows ||
       !plan_reserving_update(definition, checks, assigned, reads, *reserving) ||
       reserving->access.conflicts_with_own_reservation()) {
     reserving.reset();

@@ -19,6 +19,11 @@ void visit_table_columns(const Table& table, ColumnId first_column, ColumnVisito
 
 }  // namespace
 
+bool is_late_call(const LogicalNode& node) {
+  const auto* call = node.get_if<logical::Call>();
+  return call != nullptr && call->procedure && call->procedure->is_late;
+}
+
 void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> visitor) {
   check_stack_depth();
   const auto visit_list = [&](std::vector<Expression>& list) {
@@ -138,6 +143,16 @@ void visit_defined_columns(const LogicalNode& node, ColumnVisitor visitor) {
             std::ranges::for_each(window.functions, visitor, &logical::WindowFunction::result);
           },
           [&](const logical::TableReference& reference) { visit_list(reference.columns); },
+          [&](const logical::Triggers& triggers) {
+            for (const auto& [source, event, rows] : triggers.calls) {
+              if (source != logical::TriggerSource::upserted_row &&
+                  source != logical::TriggerSource::action_row)
+                continue;
+              visit_table_columns(*rows.table, rows.first_column, visitor);
+              visit_table_columns(*rows.table, rows.first_column + rows.table->columns.size(),
+                                  visitor);
+            }
+          },
           [&](const logical::Call& call) {
             visit_computed(call.arguments);
             if (call.procedure) visit_list(call.procedure->variables);

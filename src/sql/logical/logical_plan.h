@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -256,7 +257,8 @@ struct Insert : TableColumns {
   std::vector<Expression> conditions;
   ColumnId first_excluded_column = 0;
   WriteMode mode = WriteMode::batch;
-  bool logs_keys = false;  // As in Modify.
+  bool logs_keys = false;           // As in Modify.
+  bool reports_whole_rows = false;  // For TriggerSource::upserted_row.
 };
 
 // UPDATE, or DELETE if there are no `assignments`. The one input contains the Scan, usually with
@@ -275,9 +277,28 @@ struct Modify : TableColumns {
   bool logs_keys = false;
 };
 
-// The first input is a write, whose rows and columns it returns. The others are calls, which run
-// for each of those rows at the end of the statement, after its WITH queries and foreign keys.
-struct AfterTriggers {};
+// What one call of a trigger runs for.
+enum class TriggerSource : std::uint8_t {
+  before_statement,
+  written_row,   // The call uses the columns of the write.
+  upserted_row,  // This and the next are changes that sites report (sql/execute/changed_rows.h).
+  action_row,    // A foreign key's action has changed it.
+  after_statement,
+};
+
+struct TriggerCall {
+  TriggerSource source{};
+  std::uint32_t event = 0;  // A bit of Trigger::type.
+  // For a reported change: the columns of the old row, which those of the new one follow.
+  TableColumns rows;
+};
+
+// The first input is a write, whose rows and columns it returns. The others are the triggers, apart
+// from BEFORE row triggers. Those AFTER it run at the end of the statement, after its WITH queries
+// and foreign keys.
+struct Triggers {
+  std::vector<TriggerCall> calls;  // One for each input after the first.
+};
 
 // One input, with the rows of a Modify's table. Omits those that another write of the statement has
 // changed (sql/plan/written_keys.h).
@@ -327,7 +348,7 @@ struct LogicalNode {
                logical::ExternalScan, logical::Filter, logical::Project, logical::Join,
                logical::Group, logical::Sort, logical::Limit, logical::Unique, logical::Append,
                logical::Window, logical::With, logical::Recursion, logical::TableReference,
-               logical::Insert, logical::Modify, logical::Call, logical::AfterTriggers,
+               logical::Insert, logical::Modify, logical::Call, logical::Triggers,
                logical::UnwrittenRows, logical::Zip>
       operation;
   std::vector<LogicalNode> inputs;
@@ -362,6 +383,16 @@ struct Subquery {
   bool is_site_lookup = false;  // See route_by_global_keys().
 };
 
+// What the triggers of a table add to one action of a foreign key.
+struct ActionTriggers {
+  // Unless empty, they replace those of make_action_assignments(), with the same numbering.
+  std::vector<Assignment> assignments;
+  bool reports_whole_rows = false;
+};
+
+// By ForeignKey::id, and whether the parent's row is deleted.
+using ActionTriggerMap = std::map<std::pair<std::uint64_t, bool>, ActionTriggers>;
+
 struct LogicalPlan {
   ColumnId allocate_columns(std::uint32_t count = 1) { return (frame_size += count) - count; }
 
@@ -374,6 +405,7 @@ struct LogicalPlan {
   // Likewise at cluster version 4, for the names that its search path has passed over.
   std::vector<KeyValue> name_checks;
   std::uint32_t frame_size = 0;  // Starts at the number of the client's parameters.
+  ActionTriggerMap action_triggers;
   std::shared_ptr<const Catalog> catalog;
   std::shared_ptr<const ScopeChanges> scope_changes;  // Null if no routine can run after one.
   // A scan with statement_index 0 can follow a write of the plan, and not only one beside a cursor.
@@ -383,6 +415,9 @@ struct LogicalPlan {
   bool is_staged = false;                   // Likewise.
   std::string_view version_5_feature;  // If not empty, a type or function that needs that version.
 };
+
+// True if `node` is a Call whose procedure is_late.
+bool is_late_call(const LogicalNode& node);
 
 // Visits the roots of the node's own expressions.
 void visit_expressions(LogicalNode& node, absl::FunctionRef<void(Expression&)> visitor);

@@ -261,7 +261,7 @@ constexpr auto condition_names = std::to_array<std::pair<std::string_view, std::
 }  // namespace
 
 bool has_side_effects(const Procedure& procedure) {
-  bool is_found = false;
+  bool is_found = procedure.is_late;
   visit_steps(procedure.block, [&](const Step& step) {
     is_found |= step.kind == StepKind::send_notice || step.kind == StepKind::send_warning ||
                 !step.conditions.empty();

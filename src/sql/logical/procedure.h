@@ -2,12 +2,18 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "sql/expression/expression.h"
+
+namespace interlock::sql {
+struct LateStatement;  // See sql/bind/late_binding.h.
+struct RecordLayout;
+}  // namespace interlock::sql
 
 // The control flow of a PL/pgSQL routine. Its variables are elements of the frame, which
 // expressions read as parameters. Its SQL statements are the inputs of its logical::Call, and so
@@ -42,6 +48,10 @@ enum class StepKind {
   send_warning,
   commit,
   rollback,
+  // Binds `late_statement`, which gets `values`, and runs its steps. They may use any variable.
+  bind_late,
+  // Keeps `values`, which have `layout`, as the fields of the record `cursor` for later bind_late.
+  store_record,
 };
 
 struct Step {
@@ -63,6 +73,9 @@ struct Step {
   bool refuses_second_row = false;
   bool keeps_targets = false;   // A loop without rows does not set its `targets` to NULL.
   bool is_cursor_loop = false;  // A FOR loop over a cursor variable.
+
+  std::shared_ptr<const LateStatement> late_statement;
+  std::shared_ptr<const RecordLayout> layout;
 };
 
 struct Procedure {
@@ -70,6 +83,8 @@ struct Procedure {
   std::vector<Variable> variables;  // Besides the arguments. Each starts as NULL.
   Variable found = 0;
   Variable row_count = 0;
+  bool is_late =
+      false;  // It has a bind_late, and so may read any table. If VOLATILE, it may write any.
 };
 
 // Visits `step` and the steps inside it.
@@ -80,8 +95,8 @@ void visit_steps(StepType& step, const Visitor& visitor) {
   for (StepType& inner : step.alternatives) visit_steps(inner, visitor);
 }
 
-// True if it sends a notice, sets a savepoint or ends a transaction, so that it must run exactly
-// when it is called.
+// True if it is_late, sends a notice, sets a savepoint or ends a transaction, so that it must run
+// exactly when it is called.
 bool has_side_effects(const Procedure& procedure);
 
 // True if it has COMMIT or ROLLBACK.

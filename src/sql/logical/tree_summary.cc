@@ -39,6 +39,11 @@ class Summarizer {
       defined_tables_.push_back(recursion->table_index);
     }
     summary_.has_write |= is_write;
+    if (is_late_call(node)) {
+      summary_.has_write |= is_in_volatile_routine_;
+      summary_.has_routine_read |= is_in_volatile_routine_;
+      summary_.reads_clock = summary_.has_upsert = true;
+    }
     if (const auto* insert = node.get_if<logical::Insert>())
       summary_.has_upsert |= insert->conflict_action == ConflictAction::do_update;
     summary_.has_side_effects |= is_write || (call != nullptr && call->procedure &&

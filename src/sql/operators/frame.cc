@@ -24,6 +24,13 @@ Frame::Frame(Row initial_values, Environment& environment, kv::QueryResources& r
       resources_(resources),
       subqueries_(subqueries) {}
 
+void Frame::swap_plan_state(PlanState& other) {
+  values.swap(other.values);
+  std::swap(subqueries_, other.subqueries);
+  states_.swap(other.states);
+  context_.columns = context_.parameters = values;
+}
+
 Value Frame::evaluate_subquery(const Expression& subquery, const EvaluationContext& context) {
   check_stack_depth();
   const auto scope = add_later_work(*this, Continuation::more_rounds);

@@ -67,6 +67,14 @@ class Frame : public SubqueryEvaluator {
     if (!state) state = std::make_shared<State>(std::forward<Arguments>(arguments)...);
     return *static_cast<State*>(state.get());
   }
+  // What belongs to one plan. A late statement runs in the frame of its routine with its own.
+  struct PlanState {
+    Row values;
+    const SubqueryPlans* subqueries = nullptr;
+    absl::flat_hash_map<const void*, std::shared_ptr<void>> states;
+  };
+  void swap_plan_state(PlanState& other);
+
   // Makes the next evaluation of each of `subqueries` run its query again.
   void clear_subquery_results(std::span<const std::uint32_t> subqueries) {
     for (const std::uint32_t index : subqueries) states_.erase((*subqueries_)[index].get());

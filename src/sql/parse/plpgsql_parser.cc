@@ -45,16 +45,7 @@ std::vector<Token> split_tokens(std::string_view text) {
   return tokens;
 }
 
-Sql parse_sql(std::string_view text) {
-  std::vector<ParsedStatement> statements;
-  try {
-    statements = parse_query(text);
-  } catch (Error& error) {
-    error.position = 0;  // It refers to text that the client has not seen.
-    throw;
-  }
-  return std::move(statements.at(0));
-}
+Sql parse_sql(std::string_view text) { return parse_dynamic_sql(text).at(0); }
 
 Sql parse_select(std::string_view text) { return parse_sql(fmt::format("SELECT {}", text)); }
 
@@ -244,8 +235,7 @@ class Parser {
     statement.words = read_name();
     statement.sql = {Sql()};
     if (accept("for")) {
-      refuse_dynamic_sql();
-      statement.sql = {parse_sql(read_text({";"}))};
+      if (!read_dynamic_sql(statement)) statement.sql = {parse_sql(read_text({";"}))};
     } else if (accept("(")) {
       do statement.sql.push_back(read_expression({",", ")"}));
       while (accept(","));
@@ -328,7 +318,7 @@ class Parser {
     if (accept("get")) return read_diagnostics();
     if (accept("perform"))
       return {.kind = Kind::query, .word = "perform", .sql = {read_expression({";"})}};
-    refuse_dynamic_sql();
+    if (Statement query{.kind = Kind::query}; read_dynamic_sql(query)) return query;
     if (is_at({"commit", "rollback"})) {
       Statement end{.kind = Kind::transaction_end, .word = read_identifier()};
       // Every transaction is serializable, so a chained one differs in nothing.
@@ -362,7 +352,23 @@ class Parser {
     return assignment;
   }
 
-  void refuse_dynamic_sql() const { refuse_if(is_at({"execute"}), "EXECUTE in PL/pgSQL"); }
+  // Reads EXECUTE and its clauses, if it is next.
+  bool read_dynamic_sql(Statement& statement) {
+    if (!accept("execute")) return false;
+    statement.sql = {Sql()};
+    statement.dynamic_sql = {read_expression({";", "into", "using", "loop"})};
+    while (true) {
+      if (statement.kind == Kind::query && statement.targets.empty() && accept("into")) {
+        if (accept("strict")) statement.word = "strict";
+        statement.targets = read_targets();
+      } else if (statement.dynamic_sql.size() == 1 && accept("using")) {
+        do statement.dynamic_sql.push_back(read_expression({",", ";", "into", "loop"}));
+        while (accept(","));
+      } else {
+        return true;
+      }
+    }
+  }
 
   Statement read_query() {
     Statement query{.kind = Kind::query};
@@ -417,9 +423,9 @@ class Parser {
   void read_for_clause(Statement& loop) {
     loop.targets = read_targets();
     expect("in");
-    refuse_dynamic_sql();
+    loop.kind = Kind::query_loop;
+    if (read_dynamic_sql(loop)) return;
     if (is_at_cursor_loop()) {
-      loop.kind = Kind::query_loop;
       loop.word = "cursor";
       return read_cursor_source(loop);
     }
@@ -457,9 +463,8 @@ class Parser {
   Statement read_return() {
     Statement statement{.kind = Kind::return_value};
     if (is_at({"next", "query"})) statement.word = read_identifier();
-    refuse_dynamic_sql();
     if (statement.word == "query") {
-      statement.sql = {parse_sql(read_text({";"}))};
+      if (!read_dynamic_sql(statement)) statement.sql = {parse_sql(read_text({";"}))};
     } else {
       statement.sql = {is_at({";"}) ? Sql() : read_expression({";"})};
     }
@@ -471,6 +476,22 @@ class Parser {
     raise.sql.push_back(std::move(value));
   }
 
+  // `query` selects the format of RAISE. Each % takes one argument, and %% stands for itself.
+  static void check_format(const Node& query, std::size_t argument_count) {
+    const PgQuery__SelectStmt& select = *query.select_stmt;
+    const Node& literal =
+        select.n_target_list == 1 ? *select.target_list[0]->res_target->val : query;
+    if (literal.node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        literal.a_const->val_case != PG_QUERY__A__CONST__VAL_SVAL)
+      throw Error(error_code::syntax_error, "the format of RAISE must be a string literal");
+    const std::size_t count =
+        std::ranges::count(absl::StrReplaceAll(literal.a_const->sval->sval, {{"%%", ""}}), '%');
+    if (count != argument_count) {
+      throw_error(error_code::syntax_error, "too {} parameters specified for RAISE",
+                  count > argument_count ? "few" : "many");
+    }
+  }
+
   Statement read_raise() {
     Statement raise{.kind = Kind::raise};
     if (is_at({";"})) return raise;
@@ -480,6 +501,7 @@ class Parser {
         (is_at({"e"}) && peek(1).kind == TokenKind::special_string)) {
       add_option(raise, "format", read_expression({",", ";", "using"}));
       while (accept(",")) add_option(raise, "", read_expression({",", ";", "using"}));
+      check_format(*raise.sql[0]->node, raise.sql.size() - 1);
     } else if (!is_at({"using"})) {
       raise.label = read_condition();
     }
@@ -523,5 +545,14 @@ class Parser {
 }  // namespace
 
 Program parse_program(std::string_view text) { return Parser(text).read_program(); }
+
+std::vector<ParsedStatement> parse_dynamic_sql(std::string_view text) {
+  try {
+    return parse_query(text);
+  } catch (Error& error) {
+    error.position = 0;  // It refers to text that the client has not seen.
+    throw;
+  }
+}
 
 }  // namespace interlock::sql::plpgsql

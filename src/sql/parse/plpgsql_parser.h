@@ -49,6 +49,9 @@ struct Statement {
   std::vector<std::string> words;
   std::vector<Name> targets;
   std::vector<Sql> sql;
+  // For EXECUTE in a query, a query_loop, OPEN or RETURN QUERY: the expression whose value replaces
+  // sql[0], and then those of USING.
+  std::vector<Sql> dynamic_sql;
   std::vector<Statement> body;
   std::vector<Statement> alternatives;
   bool is_constant = false;
@@ -65,5 +68,8 @@ inline constexpr std::string_view case_operand_name = "CASE operand";
 
 // Throws Error: 42601, or 0A000 for a statement that is not supported.
 Program parse_program(std::string_view text);
+
+// Parses the text of EXECUTE. Throws Error.
+std::vector<ParsedStatement> parse_dynamic_sql(std::string_view text);
 
 }  // namespace interlock::sql::plpgsql

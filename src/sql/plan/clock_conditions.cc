@@ -88,7 +88,7 @@ void ClockConditions::add_query(const LogicalNode& query) {
   visit_statement_nodes(query, [&](const LogicalNode& node) {
     if (const auto* scan = node.get_if<logical::Scan>()) scans.push_back(scan->first_column);
     const auto* call = node.get_if<logical::Call>();
-    if (call != nullptr || node.get_if<logical::AfterTriggers>() != nullptr) {
+    if (call != nullptr || node.get_if<logical::Triggers>() != nullptr) {
       has_volatile_call |= call != nullptr && call->is_volatile;
       for (std::size_t index = call != nullptr ? 0 : 1; index < node.inputs.size(); ++index)
         add_query(node.inputs[index]);

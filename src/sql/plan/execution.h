@@ -143,7 +143,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   void begin_routine(const logical::Call& call);
   void begin_routine_statement(const logical::RoutineStatement& statement) const;
   // Precedes a write, or anything else that must happen only once in a statement.
-  void record_effect() const {
+  void record_effect() {
+    has_effect = true;
     if (scope_tracker) scope_tracker->forbid_repetition();
   }
 
@@ -167,7 +168,9 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_staged = false;  // See staged_insert.h.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
-  int clock_observer_count = 0;  // While it is not 0, wait_for_sent_locks() follows each round.
+  bool has_effect = false;         // See record_effect().
+  bool may_change_schema = false;  // No running statement uses a table. See late_plan.h.
+  int clock_observer_count = 0;    // While it is not 0, wait_for_sent_locks() follows each round.
   CursorState cursor_state;
   // Not 0 while the cursor of a routine runs (routine_cursor.h): the rows that its fetch lacks.
   std::uint64_t routine_fetch_count = 0;
@@ -181,6 +184,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   ReadMemo* probe_memo = nullptr;  // Takes new reads while is_probing.
 
  private:
+  friend class LatePlan;
   class Coroutine;
 
   template <typename T>

@@ -19,6 +19,7 @@
 #include "sql/catalog/global_keys.h"
 #include "sql/execute/changed_rows.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/logical/referential_action.h"
 #include "sql/plan/global_key_plan.h"
 #include "sql/types/text_format.h"
 
@@ -29,27 +30,14 @@ bool has_null(const Row& key) { return std::ranges::any_of(key, &Value::is_null)
 
 std::optional<KeyedProgram> make_action_program(const std::shared_ptr<const Table>& child,
                                                 const Table& parent, const ForeignKey& key,
-                                                bool is_delete) {
-  const ReferentialAction action = is_delete ? key.delete_action : key.update_action;
-  if (action == ReferentialAction::no_action || action == ReferentialAction::restrict)
-    return std::nullopt;
-  if (is_delete && action == ReferentialAction::cascade) {
-    return KeyedProgram(child, key.columns, {.kind = ProgramKind::erase});
-  }
-  ProgramDefinition definition{.kind = ProgramKind::update};
-  const auto& columns =
-      is_delete && !key.cleared_columns.empty() ? key.cleared_columns : key.columns;
-  for (std::uint32_t index = 0; index < columns.size(); ++index) {
-    const Column& column = child->columns[columns[index]];
-    Expression value = make_constant({}, column.type);
-    if (action == ReferentialAction::cascade) {
-      value = make_cast(
-          make_parameter(columns.size() + index, parent.columns[key.parent_columns[index]].type),
-          column.type, CastContext::assignment);
-    } else if (action == ReferentialAction::set_default && column.default_value) {
-      value = *column.default_value;
-    }
-    definition.assignments.push_back({columns[index], std::move(value)});
+                                                bool is_delete, const ActionTriggerMap& triggers) {
+  if (!has_action(key, is_delete)) return std::nullopt;
+  ProgramDefinition definition{
+      .assignments = make_action_assignments(*child, parent, key, is_delete, key.columns.size())};
+  definition.kind = definition.assignments.empty() ? ProgramKind::erase : ProgramKind::update;
+  if (const auto entry = triggers.find({key.id, is_delete}); entry != triggers.end()) {
+    definition.reports_whole_rows = entry->second.reports_whole_rows;
+    if (!entry->second.assignments.empty()) definition.assignments = entry->second.assignments;
   }
   return KeyedProgram(child, key.columns, std::move(definition));
 }
@@ -75,12 +63,12 @@ KeyedProgram make_entry_lookup(const std::shared_ptr<const Table>& entries, cons
 }  // namespace
 
 ForeignKeyPlan::ForeignKeyPlan(const Catalog& catalog, std::shared_ptr<const Table> child_table,
-                               const ForeignKey& key)
+                               const ForeignKey& key, const ActionTriggerMap& triggers)
     : child(std::move(child_table)),
       parent(catalog.find_table_by_id(key.parent_id)),
       definition(key),
-      delete_program(make_action_program(child, *parent, key, true)),
-      update_program(make_action_program(child, *parent, key, false)),
+      delete_program(make_action_program(child, *parent, key, true, triggers)),
+      update_program(make_action_program(child, *parent, key, false, triggers)),
       index_position_(get_referenced_index(*parent, key)),
       entry_table_(has_invalid_parent_key()
                        ? nullptr

@@ -25,7 +25,7 @@ class ForeignKeyPlan {
  public:
   // `key` is one of child_table->foreign_keys.
   ForeignKeyPlan(const Catalog& catalog, std::shared_ptr<const Table> child_table,
-                 const ForeignKey& key);
+                 const ForeignKey& key, const ActionTriggerMap& triggers = {});
 
   // Returns the key that `child_row` refers to, or nullopt if it has a NULL and so needs no parent.
   // With MATCH FULL it also returns a key that is only partly NULL, which fails every check.

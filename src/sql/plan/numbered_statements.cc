@@ -55,15 +55,30 @@ void NumberedStatements::begin_cursor(Execution& execution) {
   begin_statement(execution, 0);
 }
 
+void NumberedStatements::visit_entries(absl::FunctionRef<void(const Entry&)> visitor) const {
+  std::ranges::for_each(statements_, visitor);
+  for (const std::vector<Entry>* entries : other_entries_) std::ranges::for_each(*entries, visitor);
+}
+
+bool NumberedStatements::has_reader() const {
+  bool is_found = false;
+  visit_entries([&](const Entry& statement) { is_found |= statement.may_read; });
+  return is_found;
+}
+
 void NumberedStatements::annotate_writes(SiteOperations& operations) const {
-  if (statements_.empty()) return;
-  std::uint64_t min_number = std::ranges::max(statements_, {}, &Entry::number).number + 1;
+  if (statements_.empty() && other_entries_.empty()) return;
+  std::uint64_t last_number = 0;
+  std::uint64_t min_number = UINT64_MAX;
   std::uint64_t max_number = 0;
-  for (const Entry& statement : statements_) {
-    if (!statement.may_read) continue;
+  visit_entries([&](const Entry& statement) {
+    last_number = std::max(last_number, statement.number);
+    if (!statement.may_read) return;
     min_number = std::min(min_number, statement.number);
     max_number = std::max(max_number, statement.number);
-  }
+  });
+  if (last_number == 0) return;
+  min_number = std::min(min_number, last_number + 1);
   for (SiteOperation& added : operations) {
     added.operation.statement_number = max_number;
     added.operation.min_read_statement_number = min_number;

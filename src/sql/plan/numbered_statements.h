@@ -18,6 +18,12 @@ class Execution;
 // Those of one Execution, by logical::Scan::statement_index.
 class NumberedStatements {
  public:
+  struct Entry {
+    std::uint64_t number = 0;
+    std::uint64_t initial_write_count = 0;
+    bool may_read = false;
+  };
+
   // For a query without a write. Its number, and those of its routines' statements, also apply to
   // the writes of the session's later statements.
   void begin_cursor(Execution& execution);
@@ -31,14 +37,19 @@ class NumberedStatements {
   std::uint64_t get_read_number(const Execution& execution,
                                 std::optional<std::uint32_t> index) const;
 
+  bool has_reader() const;
+
+  // The plan of each late statement has its own indexes. Its `entries` count for writes until they
+  // are removed, and swap_entries() makes them the current ones or restores those.
+  void add_entries(const std::vector<Entry>& entries) { other_entries_.push_back(&entries); }
+  void remove_entries(const std::vector<Entry>& entries) { std::erase(other_entries_, &entries); }
+  void swap_entries(std::vector<Entry>& entries) { statements_.swap(entries); }
+
  private:
-  struct Entry {
-    std::uint64_t number = 0;
-    std::uint64_t initial_write_count = 0;
-    bool may_read = false;
-  };
+  void visit_entries(absl::FunctionRef<void(const Entry&)> visitor) const;
 
   std::vector<Entry> statements_;
+  std::vector<const std::vector<Entry>*> other_entries_;
   bool is_cursor_ = false;
 };
 

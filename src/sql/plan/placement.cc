@@ -35,7 +35,7 @@ bool has_interleaved_write(const LogicalPlan& plan) {
   visit_tree(plan.root, [&](const LogicalNode& node) {
     is_found =
         is_found || get_write_mode(node) != logical::WriteMode::batch ||
-        node.get_if<logical::AfterTriggers>() != nullptr ||
+        node.get_if<logical::Triggers>() != nullptr ||
         ((node.get_if<logical::Join>() != nullptr || node.get_if<logical::Zip>() != nullptr) &&
          has_write(node));
   });
@@ -121,7 +121,7 @@ bool must_run_to_end(const LogicalNode& statement) {
     return must_run_to_end(statement.inputs.back());
   }
   return find_written_table(statement) != nullptr ||
-         statement.get_if<logical::AfterTriggers>() != nullptr;
+         statement.get_if<logical::Triggers>() != nullptr;
 }
 
 GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version, SiteId only_site,
@@ -133,6 +133,8 @@ GatewayCompiler::GatewayCompiler(const LogicalPlan& plan, ClusterVersion version
       is_for_cursor_(is_for_cursor),
       clock_conditions_(plan, version),
       statements_{{&plan.root, plan.reads_after_write ? std::optional(0U) : std::nullopt}} {
+  if (!plan.version_5_feature.empty() && version < ClusterVersion::v5)
+    throw_unsupported(fmt::format("{} before cluster version 5", plan.version_5_feature));
   const TreeSummary summary = summarize(plan.root);
   has_scan_that_omits_rows_ =
       std::ranges::any_of(summary.scans, &logical::Scan::omits_changed_rows);
@@ -254,7 +256,7 @@ OperatorPointer GatewayCompiler::compile_in_parts(const LogicalNode& node, const
   if (OperatorPointer placed = place_single_row(node, demand)) return placed;
   if (OperatorPointer placed = place_limited_filter(node, demand)) return placed;
   if (node.get_if<logical::Call>() != nullptr) return compile_call(node, demand);
-  if (node.get_if<logical::AfterTriggers>() != nullptr) return compile_after_triggers(node, demand);
+  if (node.get_if<logical::Triggers>() != nullptr) return compile_triggers(node, demand);
   if (const auto* rows = node.get_if<logical::UnwrittenRows>())
     return add_written_row_filter(compile(node.inputs[0], make_input_demand(node, demand)), *rows);
   if (node.get_if<logical::Zip>() != nullptr) {

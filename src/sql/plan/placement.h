@@ -68,7 +68,7 @@ class GatewayCompiler final : public PlanCompiler {
   OperatorPointer compile_insert(const LogicalNode& node, Returning returning,
                                  SubqueryExtractor& subqueries,
                                  const WriteCompletion::TablePlan* completion);
-  OperatorPointer compile_after_triggers(const LogicalNode& node, const Demand& demand);
+  OperatorPointer compile_triggers(const LogicalNode& node, const Demand& demand);
   OperatorPointer place_series_insert(const LogicalNode& node, ProgramDefinition definition,
                                       const ColumnIds& columns);
   OperatorPointer add_write_fragment(const LogicalNode& node, const Returning& returning,

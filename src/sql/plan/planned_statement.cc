@@ -44,20 +44,6 @@ struct ExecutablePlan : CompiledPlan {
   std::optional<Expression> single_round_limit;       // A LIMIT above that, which has one row.
 };
 
-std::optional<kv::Operation> make_definition_check(const LogicalPlan& logical,
-                                                   ClusterVersion version) {
-  proto::Operation check;
-  for (const auto& [key, row] : logical.definitions)
-    check.MergeFrom(make_check_operation(key, row));
-  // A schema change checks the whole catalog, and may itself have created a name.
-  if (version < ClusterVersion::v5 && !logical.is_nested) {
-    for (const auto& [key, row] : logical.name_checks)
-      check.MergeFrom(make_check_operation(key, row));
-  }
-  if (check.version_checks().empty()) return std::nullopt;
-  return kv::Operation(std::move(check));
-}
-
 // Sets the members of `plan` for build_single_round(), if it needs no Execution.
 void find_single_round(const LogicalPlan& logical, ExecutablePlan& plan) {
   if (plan.reads_clock || plan.scope_changes) return;
@@ -222,6 +208,7 @@ class PlannedStatement final : public Statement {
     execution->reads_clock = plan->reads_clock;
     execution->is_nested = plan->is_nested;
     execution->is_staged = plan->is_staged;
+    execution->may_change_schema = description_.may_change_schema && !plan->is_nested;
     if (plan->has_locked_row_check) execution->write_footprint = std::make_unique<WriteFootprint>();
     if (plan->is_nested || plan->is_staged) execution->continuation = Continuation::more_rounds;
     if (!plan->scope_changes || explain_mode_ == ExplainMode::plan)
@@ -237,17 +224,18 @@ class PlannedStatement final : public Statement {
   Task<StatementResult> run_or_repeat(std::shared_ptr<Execution> execution,
                                       StatementContext& context, SessionScope scope, Row parameters,
                                       int repeat_count) const {
+    // A late statement that has failed leaves its own tracker in the execution.
+    const ScopeTracker& tracker = *execution->scope_tracker;
     try {
       Task<StatementResult> attempt = run_execution(execution, context);
       co_return co_await attempt;
     } catch (const Error& error) {
-      if (!execution->scope_tracker->needs_repetition() || error.code != error_code::internal_error)
-        throw;
+      if (!tracker.needs_repetition() || error.code != error_code::internal_error) throw;
     }
     scope.restore_settings();
     std::shared_ptr<const Statement> statement;
     std::function<void()> step = [&] {
-      statement = rebind_(execution->scope_tracker->get_observations());
+      statement = rebind_(tracker.get_observations());
       statement->precompile_plan(context.get_cluster_version(), context.get_site_map());
     };
     Task<> planning = context.run_planning_step(std::move(step));
@@ -292,8 +280,6 @@ class PlannedStatement final : public Statement {
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): another session may reset it.
     const std::shared_ptr<const LogicalPlan> original = logical_plan_;
     const LogicalPlan& logical = *original;
-    if (!logical.version_5_feature.empty() && version < ClusterVersion::v5)
-      throw_unsupported(fmt::format("{} before cluster version 5", logical.version_5_feature));
     GatewayCompiler compiler(logical, version, sites.find_only_site(), is_for_cursor);
     const Demand demand{{logical.result_columns.begin(), logical.result_columns.end()}};
     auto plan = std::make_shared<ExecutablePlan>(
@@ -374,6 +360,20 @@ class ReadOnlyStatement final : public Statement {
 };
 
 }  // namespace
+
+std::optional<kv::Operation> make_definition_check(const LogicalPlan& logical,
+                                                   ClusterVersion version) {
+  proto::Operation check;
+  for (const auto& [key, row] : logical.definitions)
+    check.MergeFrom(make_check_operation(key, row));
+  // A schema change checks the whole catalog, and may itself have created a name.
+  if (version < ClusterVersion::v5 && !logical.is_nested) {
+    for (const auto& [key, row] : logical.name_checks)
+      check.MergeFrom(make_check_operation(key, row));
+  }
+  if (check.version_checks().empty()) return std::nullopt;
+  return kv::Operation(std::move(check));
+}
 
 std::shared_ptr<const Statement> make_read_only_statement(
     std::shared_ptr<const Statement> statement) {

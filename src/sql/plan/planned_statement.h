@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "sql/logical/logical_plan.h"
 #include "sql/logical/scope_changes.h"
@@ -23,6 +24,10 @@ using Rebinder = std::function<std::shared_ptr<const Statement>(ObservedScopes)>
 std::shared_ptr<const Statement> make_planned_statement(StatementDescription description,
                                                         LogicalPlan plan, ExplainMode explain_mode,
                                                         Rebinder rebind = {});
+
+// See Statement::get_definition_check().
+std::optional<kv::Operation> make_definition_check(const LogicalPlan& logical,
+                                                   ClusterVersion version);
 
 // Returns `statement`, which has writes_only_in_routines, as a read for a read-only transaction.
 std::shared_ptr<const Statement> make_read_only_statement(

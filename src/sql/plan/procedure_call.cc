@@ -1,14 +1,17 @@
 #include "sql/plan/procedure_call.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <ranges>
 
+#include "base/check.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/execution.h"
+#include "sql/plan/late_plan.h"
 #include "sql/plan/routine_cursor.h"
 #include "sql/plan/written_keys.h"
 
@@ -56,18 +59,26 @@ Task<> send_message(StatementContext& context, bool is_warning, std::string mess
   return context.drain_notices();
 }
 
-// One execution of a procedure.
+struct CompiledProcedure {
+  logical::Call call;
+  std::vector<ProcedureStatement> statements;
+  bool is_whole_statement = false;
+  ClockSteps clock_steps;
+};
+
+// `root` is the result of make_procedure_call().
+const CompiledProcedure& get_compiled_procedure(const Operator& root);
+
+// One execution of a procedure: a routine, or one of its late statements.
 class ProcedureRun {
  public:
-  ProcedureRun(Frame& frame, const logical::Call& call,
-               std::span<const ProcedureStatement> statements, const ClockSteps& clock_steps,
-               bool is_whole_statement)
+  ProcedureRun(Frame& frame, const CompiledProcedure& compiled)
       : execution_(Execution::from(frame)),
-        call_(call),
-        procedure_(*call.procedure),
-        statements_(statements),
-        clock_steps_(clock_steps),
-        is_whole_statement_(is_whole_statement),
+        call_(compiled.call),
+        procedure_(*call_.procedure),
+        statements_(compiled.statements),
+        clock_steps_(compiled.clock_steps),
+        is_whole_statement_(compiled.is_whole_statement),
         rows_(frame) {}
 
   // Runs all steps, but leaves the last statements pending. Returns what finish_call() then does.
@@ -84,7 +95,9 @@ class ProcedureRun {
       if (!execution_.needs_rollback()) execution_.wait_for_queue();
       throw std::move(*error);
     }
-    for (const auto& [variable, cursor] : cursors_) cursor.rows->close();
+    for (const auto& [variable, cursor] : cursors_) {
+      if (!cursor.late_plan) cursor.rows->close();
+    }
     last_work_ = last_assignment_ != nullptr ? classify_work(last_assignment_->values)
                                              : Continuation::cannot_fail;
     return last_work_;
@@ -115,6 +128,7 @@ class ProcedureRun {
 
   struct OpenCursor {
     const Step* step = nullptr;
+    std::shared_ptr<LatePlan> late_plan;  // That of `step`, if any. Its end closes the cursor.
     std::unique_ptr<RoutineCursor> rows;
   };
 
@@ -169,16 +183,23 @@ class ProcedureRun {
         return jump != nullptr && jump->label == step.label ? nullptr : jump;
       }
       case StepKind::finish:
-        if (protected_depth_ > 0) {
+        last_assignment_ = protected_depth_ > 0 || late_plan_ ? nullptr : &step;
+        if (last_assignment_ == nullptr) {
           wait_for_locks_before(step);
           assign_values(step);
         }
-        last_assignment_ = protected_depth_ > 0 ? nullptr : &step;
         return &step;
+      case StepKind::bind_late:
+        return run_late_statement(step);
+      case StepKind::store_record: {
+        RecordValue record{step.layout, evaluate_values(step)};
+        routine_->records_[step.cursor] = std::move(record);
+        return nullptr;
+      }
       case StepKind::return_row: {
         std::string record;
         for (const Expression& value : step.values) append_value(record, evaluate(value));
-        rows_.add_record(record);
+        routine_->rows_.add_record(record);
         return nullptr;
       }
       case StepKind::commit:
@@ -192,6 +213,51 @@ class ProcedureRun {
         if (!execution_.is_dry_run) raise_message(step);
         return nullptr;
     }
+  }
+
+  const Step* run_late_statement(const Step& step) {
+    if (execution_.is_dry_run) {
+      execution_.trace->mark_unknown_branch();
+      return nullptr;
+    }
+    refuse_if(!call_.is_volatile && execution_.cursor_state.change_count != 0,
+              "a STABLE function with EXECUTE in a cursor, after a write,");
+    finish_pending_queries();
+    if (execution_.scope_tracker) execution_.scope_tracker->forbid_repetition();
+    if (const std::optional<ParsedStatement>& utility = step.late_statement->utility) {
+      set_variable(procedure_.row_count, Value(run_utility_statement(execution_, *utility)));
+      return nullptr;
+    }
+    const absl::Cleanup end_declarations = [this, first_id = execution_.values.size()] {
+      const auto is_local = [&](const auto& entry) { return entry.first >= first_id; };
+      absl::erase_if(routine_->cursors_, is_local);
+      absl::erase_if(routine_->records_, is_local);
+    };
+    const auto plan = std::make_shared<LatePlan>(
+        execution_, *step.late_statement, LateInput{routine_->records_, evaluate_values(step)});
+    ProcedureRun nested(execution_, get_compiled_procedure(plan->get_root()));
+    nested.routine_ = routine_;
+    nested.late_plan_ = plan;
+    nested.protected_depth_ = protected_depth_;
+    const Step* jump = nullptr;
+    plan->run_statement([&] {
+      jump = nested.run_steps(nested.procedure_.block.body);
+      nested.finish_pending_queries();
+    });
+    if (execution_.scope_tracker) execution_.scope_tracker->read_session();
+    if (jump == nullptr) return nullptr;
+    late_jump_ = std::make_unique<Step>(Step{.kind = jump->kind, .label = jump->label});
+    return late_jump_.get();
+  }
+
+  Row evaluate_values(const Step& step) {
+    Row values;
+    for (const Expression& value : step.values) values.push_back(evaluate(value));
+    return values;
+  }
+
+  void finish_pending_queries() {
+    while (!pending_.empty()) finish_pending(pending_.begin());
   }
 
   // Returns false if the loop ends. Then `jump` is what leaves the steps around it, if anything.
@@ -240,7 +306,7 @@ class ProcedureRun {
   }
 
   const Step* run_protected(const Step& block) {
-    while (!pending_.empty()) finish_pending(pending_.begin());
+    finish_pending_queries();
     const std::uint64_t savepoint = execution_.add_savepoint();
     KeyLog& key_log = KeyLog::get_instance(execution_);
     const std::size_t log_size = key_log.get_size();
@@ -270,18 +336,18 @@ class ProcedureRun {
                   "cannot {} while a subtransaction is active",
                   should_commit ? "commit" : "roll back");
     }
-    if (!is_whole_statement_ || execution_.scope_tracker) {
+    if (!is_whole_statement_ || execution_.scope_tracker || procedure_.is_late || late_plan_) {
       Error error(error_code::invalid_transaction_termination, "invalid transaction termination");
       error.hint =
           "Only the procedure or DO block that the client has called can end a transaction, and "
-          "only if it changes neither its role nor its search path.";
+          "only if it has no EXECUTE, and does not change the schema, its role or its search path.";
       throw std::move(error);
     }
     if (writing_loop_depth_ > 0) {
       throw Error(error_code::object_not_in_prerequisite_state,
                   "cannot perform transaction commands inside a cursor loop that is not read-only");
     }
-    while (!pending_.empty()) finish_pending(pending_.begin());
+    finish_pending_queries();
     cursors_.clear();
     execution_.restart_transaction(should_commit);
   }
@@ -308,7 +374,8 @@ class ProcedureRun {
   void raise_message(const Step& step) {
     if (step.kind == StepKind::raise_error) throw make_error(step);
     std::string message = make_error(step).message;
-    execution_.record_effect();
+    // A schema change that starts again discards its notices.
+    if (!late_plan_ || step.kind == StepKind::send_warning) execution_.record_effect();
     execution_.wait_for_queue();
     execution_.use_context([&](StatementContext& context) {
       return send_message(context, step.kind == StepKind::send_warning, message);
@@ -564,20 +631,24 @@ class ProcedureRun {
   }
 
   void run_cursor_step(const Step& step) {
-    const auto entry = cursors_.find(step.cursor);
+    auto& cursors = routine_->cursors_;
+    const auto entry = cursors.find(step.cursor);
     if (step.kind == StepKind::open_cursor) {
-      if (entry != cursors_.end())
+      if (entry != cursors.end())
         throw Error(error_code::duplicate_cursor, "the cursor is already open");
-      cursors_.emplace(step.cursor, OpenCursor{&step, open_cursor(step)});
-    } else if (entry == cursors_.end()) {
+      cursors.emplace(step.cursor, OpenCursor{&step, late_plan_, open_cursor(step)});
+    } else if (entry == cursors.end()) {
       throw Error(error_code::invalid_cursor_name, "the cursor is not open");
     } else if (step.kind == StepKind::close_cursor) {
-      entry->second.rows->close();
-      cursors_.erase(entry);
+      if (!late_plan_) entry->second.rows->close();
+      cursors.erase(entry);
     } else {
+      const OpenCursor& cursor = entry->second;
       std::string_view record;
-      const bool has_row = entry->second.rows->fetch_row(record);
-      for (const Variable target : entry->second.step->targets)
+      bool has_row = false;
+      const auto fetch_row = [&] { has_row = cursor.rows->fetch_row(record); };
+      late_plan_ ? cursor.late_plan->enter_plan(fetch_row) : fetch_row();
+      for (const Variable target : (late_plan_ ? step : *cursor.step).targets)
         set_variable(target, has_row ? consume_value(record) : Value());
       set_variable(procedure_.found, Value(has_row));
       set_variable(procedure_.row_count, Value(has_row));
@@ -625,7 +696,11 @@ class ProcedureRun {
   const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
   Continuation last_work_{};               // Of last_assignment_.
   Spool rows_;                             // Of a routine that returns a set.
-  int protected_depth_ = 0;                // The number of enclosing blocks with handlers.
+  ProcedureRun* routine_ = this;           // It has the cursors, rows and records.
+  std::shared_ptr<LatePlan> late_plan_;    // Set for a late statement.
+  std::unique_ptr<Step> late_jump_;        // The last jump out of a late statement.
+  RecordValues records_;
+  int protected_depth_ = 0;     // The number of enclosing blocks with handlers.
   int writing_loop_depth_ = 0;  // The number of enclosing loops whose queries write or lock.
 
   // Only for the dry run.
@@ -638,18 +713,17 @@ class ProcedureCall final : public Operator {
  public:
   ProcedureCall(logical::Call call, std::vector<ProcedureStatement> statements,
                 ClockStepPredicate is_clock_step, bool is_whole_statement)
-      : call_(std::move(call)),
-        statements_(std::move(statements)),
-        is_whole_statement_(is_whole_statement) {
-    procedure::visit_steps(call_.procedure->block, [&](const Step& step) {
-      if (is_clock_step(step)) clock_steps_.insert(&step);
+      : compiled_{std::move(call), std::move(statements), is_whole_statement} {
+    procedure::visit_steps(compiled_.call.procedure->block, [&](const Step& step) {
+      if (is_clock_step(step)) compiled_.clock_steps.insert(&step);
     });
   }
 
+  const CompiledProcedure& get_compiled() const { return compiled_; }
+
  private:
   ProcedureRun& get_run(Frame& frame) const {
-    return frame.get_state<ProcedureRun>(this, frame, call_, statements_, clock_steps_,
-                                         is_whole_statement_);
+    return frame.get_state<ProcedureRun>(this, frame, compiled_);
   }
 
   Continuation start_inputs(Frame& frame) const override { return get_run(frame).start_call(); }
@@ -658,11 +732,14 @@ class ProcedureCall final : public Operator {
     return get_run(frame).finish_call(consumer);
   }
 
-  logical::Call call_;
-  std::vector<ProcedureStatement> statements_;
-  bool is_whole_statement_;
-  ClockSteps clock_steps_;
+  CompiledProcedure compiled_;
 };
+
+const CompiledProcedure& get_compiled_procedure(const Operator& root) {
+  const auto* call = dynamic_cast<const ProcedureCall*>(&root);
+  CHECK(call != nullptr);
+  return call->get_compiled();
+}
 
 }  // namespace
 

@@ -34,6 +34,8 @@ class ScopeTracker {
   void add_savepoint() { saved_search_paths_.push_back(search_paths_); }
   void end_savepoint(bool rolls_back);
 
+  void read_session();  // Follows anything else that may have changed the session's scope.
+
   // Precedes anything that a second execution must not do again.
   void forbid_repetition() { can_repeat_ = false; }
   // True after a wrong prediction. No handler may catch that error, which PostgreSQL would not
@@ -44,7 +46,6 @@ class ScopeTracker {
 
  private:
   const std::string& get_setting(PathFrameId frame) const;
-  void read_session();
   // Returns false if it has recorded `point` before.
   bool record_observation(ScopePoint point, PathFrameId frame);
   // Returns the error for a statement whose names are not those of the current search path.

@@ -51,7 +51,7 @@ std::shared_ptr<const StagedInsert> describe_staged_insert(const LogicalPlan& pl
                  std::ranges::count(stageable_function_names, subquery.function->name) != 0;
   }
   if (!can_stage || !result.target ||
-      std::ranges::any_of(result.target->triggers, &Trigger::runs_after_insert)) {
+      std::ranges::any_of(result.target->triggers, &Trigger::needs_all_inserted_rows)) {
     return nullptr;
   }
   for (const logical::Scan* scan : summary.scans) {

@@ -17,6 +17,7 @@
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/staged_insert.h"
 #include "sql/plan/target_range.h"
+#include "sql/rewrite/effects.h"
 #include "sql/rewrite/rewrite.h"
 #include "sql/rewrite/statement_visibility.h"
 
@@ -88,6 +89,8 @@ StatementDescription describe_statement(BindContext& context, const Node& node, 
       .columns = describe_outputs(query),
       .column_origins = trace_column_origins(context, query, false),
       .writes_only_in_routines = context.shared->has_routine_write && !context.shared->is_write};
+  description.may_change_schema =
+      context.shared->may_change_schema && !uses_table(context.get_plan(), query.node);
   if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
     const TreeSummary summary = summarize_tree(context.get_plan(), query.node);
     for (const logical::Scan* scan : summary.scans)

@@ -50,6 +50,8 @@ struct StatementDescription {
   bool changes_rows = false;  // A query that does more than lock rows.
   // A read-only transaction may run it, and gets an error only if it reaches a write.
   bool writes_only_in_routines = false;
+  // A late routine may change the schema, if the session runs the statement as a schema change.
+  bool may_change_schema = false;
   bool writes_for_each_row = false;  // A query that calls a writing function for its rows.
   // A query without a write that has side effects or `has_routine_reads`. Its cursor computes no
   // row before the client fetches it.
@@ -115,6 +117,8 @@ struct PrepareEnvironment {
   // For a schema change: runs a statement on roles, owners or privileges as a part of it, and
   // returns the resulting catalog.
   std::function<Task<Catalog>(StatementContext&, ParsedStatement)> run_access_statement;
+  // For a late statement: throws Error unless the session has these.
+  std::function<void(const PlanPrivileges&)> check_privileges;
   bool is_nested = false;  // It is a step of a schema change, which continues afterwards.
   bool checks_function_bodies = true;  // The setting check_function_bodies.
   // If not null, literals that depend on the time zone or the time are converted once, with this.

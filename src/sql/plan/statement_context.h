@@ -17,6 +17,7 @@
 #include "sql/bind/system_objects.h"
 #include "sql/catalog/catalog.h"
 #include "sql/operators/continuation.h"
+#include "sql/parse/parser.h"
 #include "sql/plan/write_footprint.h"
 #include "sql/types/environment.h"
 #include "sql/types/row_page.h"
@@ -25,6 +26,7 @@
 namespace interlock::sql {
 
 class DeferredChecks;
+struct PrepareEnvironment;
 
 struct SiteOperation {
   SiteId site = 0;
@@ -148,6 +150,20 @@ class StatementContext : public RoundRunner {
   // See RowCountCache and CommitRateCache.
   virtual double estimate_commit_rate() { return 0; }
   virtual double estimate_row_count(const Table& /*table*/) { return 0; }
+
+  // These are for the late statements of a routine (sql/bind/late_binding.h). The first calls
+  // `bind` as a planning step, and records the names that it reads.
+  virtual Task<> bind_late_statement(
+      const std::function<void(const PrepareEnvironment&)>& /*bind*/) {
+    throw Error(error_code::feature_not_supported, "a job cannot run a routine with EXECUTE");
+  }
+  // Runs LOCK or, if `may_change_schema`, a schema change. Returns its row count. If the statement
+  // has had no effect yet, an outdated catalog throws OutdatedSchemaChange.
+  virtual Task<std::uint64_t> run_utility_statement(const ParsedStatement& /*parsed*/,
+                                                    bool /*may_change_schema*/,
+                                                    bool /*has_effect*/) {
+    throw Error(error_code::internal_error, "the transaction has no session");
+  }
 
   virtual SessionScope get_session_scope() = 0;
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;

@@ -60,7 +60,7 @@ std::optional<StatementScope> find_statement_scope(const LogicalPlan& plan,
   bool has_after_trigger = false;
   bool has_foreign_key = false;
   visit_statement_nodes(statement, [&](const LogicalNode& node) {
-    has_after_trigger |= node.get_if<logical::AfterTriggers>() != nullptr;
+    has_after_trigger |= node.get_if<logical::Triggers>() != nullptr;
     const TableColumns* target = find_written_table(node);
     if (target == nullptr) return;
     writes.push_back(&node);

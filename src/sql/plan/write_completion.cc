@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -23,6 +24,8 @@
 
 namespace interlock::sql {
 namespace {
+
+using logical::TriggerSource;
 
 // Each of these keys has its own operation, which needs no answer, so COMMIT can join the round.
 // More keys are looked up together, and COMMIT follows.
@@ -66,6 +69,7 @@ class CompletionRun {
     for (std::string_view unread = changes; !unread.empty();) {
       consume_changed_row(unread, change);
       add_change(completion_.get_table_plan(change.table_id), change);
+      keep_for_triggers(change);
     }
     submit_moves_and_entries();
   }
@@ -79,6 +83,32 @@ class CompletionRun {
     close_checks();
     check_keys(earlier_work_);
     for (const std::function<void()>& fire : triggers_) fire();
+    fire_reported_triggers(TriggerSource::action_row);
+  }
+
+  // Precedes the write. Of the triggers for one kind of change, only the first write's count.
+  void listen_for_changes(std::span<const CompiledTrigger> triggers) {
+    decltype(listeners_) added;
+    for (const CompiledTrigger& trigger : triggers) {
+      if (trigger.source == TriggerSource::upserted_row ||
+          trigger.source == TriggerSource::action_row)
+        added[{trigger.source, trigger.rows.table->id, trigger.event}].push_back(&trigger);
+    }
+    listeners_.merge(added);
+  }
+
+  // Fires those for `table_id`, or for every table if that is 0.
+  void fire_reported_triggers(TriggerSource source, std::uint64_t table_id = 0) {
+    for (const auto& [triggers, change] : reported_changes_) {
+      if (triggers->front()->source != source || (table_id != 0 && change.table_id != table_id))
+        continue;
+      for (const CompiledTrigger* trigger : *triggers) {
+        const auto old_row = execution_.values.begin() + trigger->rows.first_column;
+        std::ranges::copy(change.old_row, old_row);
+        std::ranges::copy(change.new_row, old_row + std::ssize(trigger->rows.table->columns));
+        trigger->call->start_and_run(execution_, [] { return true; });
+      }
+    }
   }
 
  private:
@@ -104,6 +134,19 @@ class CompletionRun {
     const Program* program = nullptr;
     std::vector<Row> rows;
   };
+
+  void keep_for_triggers(const ChangedRow& change) {
+    if (listeners_.empty() || (change.old_row.empty() && change.new_row.empty())) return;
+    const auto triggers = listeners_.find(
+        {is_running_actions_ ? TriggerSource::action_row : TriggerSource::upserted_row,
+         change.table_id,
+         change.old_row.empty()   ? Trigger::on_insert
+         : change.new_row.empty() ? Trigger::on_delete
+                                  : Trigger::on_update});
+    if (triggers == listeners_.end()) return;
+    reserve_memory(estimate_row_bytes(change.old_row) + estimate_row_bytes(change.new_row));
+    reported_changes_.emplace_back(&triggers->second, change);
+  }
 
   void add_change(const WriteCompletion::TablePlan& plan, const ChangedRow& change) {
     const std::size_t byte_count = estimate_row_bytes(change.new_row);
@@ -324,6 +367,10 @@ class CompletionRun {
   std::vector<Action> actions_;        // In the order of their writes.
   std::size_t first_open_action_ = 0;  // The first of the write that is being completed.
   std::vector<std::function<void()>> triggers_;
+  using TriggerList = std::vector<const CompiledTrigger*>;
+  // By source, table id and event.
+  std::map<std::tuple<TriggerSource, std::uint64_t, std::uint32_t>, TriggerList> listeners_;
+  std::vector<std::pair<const TriggerList*, ChangedRow>> reported_changes_;
 };
 
 namespace {
@@ -401,15 +448,17 @@ class StatementEnd final : public CompletionStep {
   bool has_routine_write_;
 };
 
-class AfterTriggers final : public UnaryOperator {
+class Triggers final : public UnaryOperator {
  public:
-  AfterTriggers(OperatorPointer write, ColumnIds columns, std::vector<OperatorPointer> calls)
+  Triggers(OperatorPointer write, ColumnIds columns, std::vector<CompiledTrigger> triggers)
       : UnaryOperator(std::move(write), Continuation::more_rounds),
         columns_(std::move(columns)),
-        calls_(std::move(calls)) {}
+        triggers_(std::move(triggers)) {}
 
  private:
   Continuation start_inputs(Frame& frame) const override {
+    fire_triggers(frame, TriggerSource::before_statement);
+    get_completion_run(Execution::from(frame)).listen_for_changes(triggers_);
     const Continuation continuation = input_->start(frame);
     frame.get_state<Spool>(this, frame).clear();
     get_completion_run(Execution::from(frame)).add_triggers([this, &frame] { run_calls(frame); });
@@ -430,22 +479,37 @@ class AfterTriggers final : public UnaryOperator {
   void run_calls(Frame& frame) const {
     auto& rows = frame.get_state<Spool>(this, frame);
     rows.replay_rows(columns_, [&] {
-      for (const OperatorPointer& call : calls_) call->start_and_run(frame, [] { return true; });
+      fire_triggers(frame, TriggerSource::written_row);
       return true;
     });
     rows.clear();
+    const auto upsert =
+        std::ranges::find(triggers_, TriggerSource::upserted_row, &CompiledTrigger::source);
+    if (upsert != triggers_.end()) {
+      get_completion_run(Execution::from(frame))
+          .fire_reported_triggers(upsert->source, upsert->rows.table->id);
+    }
+    fire_triggers(frame, TriggerSource::after_statement);
+  }
+
+  void fire_triggers(Frame& frame, TriggerSource source) const {
+    for (const CompiledTrigger& trigger : triggers_) {
+      if (trigger.source == source) trigger.call->start_and_run(frame, [] { return true; });
+    }
   }
 
   ColumnIds columns_;
-  std::vector<OperatorPointer> calls_;
+  std::vector<CompiledTrigger> triggers_;
 };
 
 }  // namespace
 
 const WriteCompletion::TablePlan& WriteCompletion::add_table(
-    const Catalog& catalog, const std::shared_ptr<const Table>& table, bool may_remove_keys) {
+    const LogicalPlan& logical, const std::shared_ptr<const Table>& table, bool may_remove_keys) {
+  const Catalog& catalog = *logical.catalog;
   const auto get_key_plan = [&](const std::shared_ptr<const Table>& child, const ForeignKey& key) {
-    return &foreign_keys_.try_emplace(key.id, catalog, child, key).first->second;
+    return &foreign_keys_.try_emplace(key.id, catalog, child, key, logical.action_triggers)
+                .first->second;
   };
   TablePlan& plan = tables_[table->id];
   if (!plan.table) {
@@ -466,7 +530,7 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
       if (key.parent_id != table->id) continue;
       const ForeignKeyPlan& key_plan =
           *plan.referencing_keys.emplace_back(get_key_plan(child, key));
-      if (key_plan.delete_program || key_plan.update_program) add_table(catalog, child, true);
+      if (key_plan.delete_program || key_plan.update_program) add_table(logical, child, true);
     }
   }
   return plan;
@@ -513,9 +577,9 @@ OperatorPointer add_statement_completion(OperatorPointer statement,
                                         has_routine_write);
 }
 
-OperatorPointer add_after_triggers(OperatorPointer write, ColumnIds columns,
-                                   std::vector<OperatorPointer> calls) {
-  return std::make_unique<AfterTriggers>(std::move(write), std::move(columns), std::move(calls));
+OperatorPointer add_trigger_calls(OperatorPointer write, ColumnIds columns,
+                                  std::vector<CompiledTrigger> triggers) {
+  return std::make_unique<Triggers>(std::move(write), std::move(columns), std::move(triggers));
 }
 
 }  // namespace interlock::sql

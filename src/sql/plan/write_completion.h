@@ -39,7 +39,7 @@ class WriteCompletion {
   };
 
   // Prepares for the changes of `table`. Without `may_remove_keys`, they are only insertions.
-  const TablePlan& add_table(const Catalog& catalog, const std::shared_ptr<const Table>& table,
+  const TablePlan& add_table(const LogicalPlan& logical, const std::shared_ptr<const Table>& table,
                              bool may_remove_keys);
 
   const TablePlan& get_table_plan(std::uint64_t table_id) const { return tables_.at(table_id); }
@@ -72,8 +72,12 @@ OperatorPointer add_statement_completion(OperatorPointer statement,
                                          std::shared_ptr<const WriteCompletion> completion,
                                          bool has_routine_write = false);
 
-// Keeps `columns` of each row that `write` produces, and runs `calls` for them in step 2.
-OperatorPointer add_after_triggers(OperatorPointer write, ColumnIds columns,
-                                   std::vector<OperatorPointer> calls);
+struct CompiledTrigger : logical::TriggerCall {
+  OperatorPointer call;
+};
+
+// Runs a logical::Triggers. It keeps `columns` of each row that `write` produces for step 2.
+OperatorPointer add_trigger_calls(OperatorPointer write, ColumnIds columns,
+                                  std::vector<CompiledTrigger> triggers);
 
 }  // namespace interlock::sql

@@ -63,7 +63,8 @@ ProgramDefinition define_insertion(const LogicalNode& write,
           .conflict_action = insert.conflict_action,
           .conflict_index_positions = insert.conflict_index_positions,
           .moves_conflicting_rows = has_trigger_that_moves_rows(insert),
-          .reports_old_keys = must_report_old_keys(write, scope)};
+          .reports_old_keys = must_report_old_keys(write, scope),
+          .reports_whole_rows = insert.reports_whole_rows};
 }
 
 // Returns the condition that the stored row equals the one that the gateway has read.
@@ -205,7 +206,7 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
                          : define_modification(*write.get_if<logical::Modify>(), {}, false));
   const WriteCompletion::TablePlan* completion = nullptr;
   if (reporter.is_needed()) {
-    completion = &completion_->add_table(*get_plan().catalog, table->table,
+    completion = &completion_->add_table(get_plan(), table->table,
                                          insert == nullptr || !insert->assignments.empty());
   }
   const bool advances_clock = reads_clock_for_rows(write) && may_write_several_rows(write);
@@ -239,18 +240,21 @@ OperatorPointer GatewayCompiler::place_write(const LogicalNode& node, const Dema
   return subqueries.add_subqueries(std::move(placed));
 }
 
-OperatorPointer GatewayCompiler::compile_after_triggers(const LogicalNode& node,
-                                                        const Demand& demand) {
+OperatorPointer GatewayCompiler::compile_triggers(const LogicalNode& node, const Demand& demand) {
   Demand write_demand;
-  std::vector<OperatorPointer> calls;
-  for (const LogicalNode& call : std::span(node.inputs).subspan(1)) {
+  std::vector<CompiledTrigger> calls;
+  for (const logical::TriggerCall& trigger : node.get_if<logical::Triggers>()->calls) {
+    refuse_if(
+        trigger.source == logical::TriggerSource::upserted_row && version_ < ClusterVersion::v5,
+        "ON CONFLICT DO UPDATE with an AFTER trigger before every node is upgraded");
+    const LogicalNode& call = node.inputs[calls.size() + 1];
     write_demand.columns.merge(summarize(call).free_columns);
-    calls.push_back(compile(call, {}));
+    calls.push_back({trigger, compile(call, {})});
   }
-  ColumnIds columns = select_output_columns(node, write_demand.columns);
+  ColumnIds columns = select_output_columns(node.inputs[0], write_demand.columns);
   write_demand.columns.insert(demand.columns.begin(), demand.columns.end());
-  return add_after_triggers(compile(node.inputs[0], write_demand), std::move(columns),
-                            std::move(calls));
+  return add_trigger_calls(compile(node.inputs[0], write_demand), std::move(columns),
+                           std::move(calls));
 }
 
 OperatorPointer GatewayCompiler::compile_insert(const LogicalNode& node, Returning returning,

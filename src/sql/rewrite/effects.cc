@@ -4,22 +4,27 @@
 
 #include "sql/bind/system_objects.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/logical/referential_action.h"
 
 namespace interlock::sql {
 namespace {
 
 void add_action_tables(const Catalog& catalog, std::uint64_t parent_id, TableIds& tables) {
-  const auto writes_child = [](ReferentialAction action) {
-    return action != ReferentialAction::no_action && action != ReferentialAction::restrict;
-  };
   for (const auto& [name, child] : catalog.get_tables()) {
     for (const ForeignKey& key : child->foreign_keys) {
-      if (key.parent_id == parent_id &&
-          (writes_child(key.delete_action) || writes_child(key.update_action)) &&
+      if (key.parent_id == parent_id && (has_action(key, true) || has_action(key, false)) &&
           tables.insert(child->id).second) {
         add_action_tables(catalog, child->id, tables);
       }
     }
+  }
+}
+
+void add_late_effects(const Catalog& catalog, bool may_write, Effects& effects) {
+  effects.reads_settings = effects.changes_settings = effects.reads_sequence_state = true;
+  for (const auto& [name, table] : catalog.get_tables()) {
+    effects.read_tables.insert(table->id);
+    if (may_write) ++effects.write_counts[table->id];
   }
 }
 
@@ -90,6 +95,14 @@ TableIds find_action_tables(const LogicalPlan& plan, const LogicalNode& write) {
   return tables;
 }
 
+bool uses_table(LogicalPlan& plan, LogicalNode& root) {
+  bool is_found = false;
+  visit_tree_and_subqueries(plan, root, [&](const LogicalNode& node) {
+    is_found |= node.get_if<logical::Scan>() != nullptr || find_written_table(node) != nullptr;
+  });
+  return is_found;
+}
+
 Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
   Effects effects;
   ColumnSet defined_common_tables;
@@ -116,6 +129,7 @@ Effects find_effects(LogicalPlan& plan, LogicalNode& node) {
       effects.reads_settings |= plan.scope_changes != nullptr;
       effects.calls_volatile_function |=
           call->procedure && procedure::has_side_effects(*call->procedure);
+      if (is_late_call(member)) add_late_effects(*plan.catalog, call->is_volatile, effects);
       for (const LogicalNode& statement : member.inputs) {
         visit_statement_nodes(statement, [&](const LogicalNode& write) {
           for (const std::uint64_t id : find_action_tables(plan, write)) ++effects.write_counts[id];

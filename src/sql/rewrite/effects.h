@@ -35,7 +35,7 @@ void visit_statement_nodes(Node& node, const Visitor& visitor) {
   if (node.template get_if<logical::Call>() != nullptr) return;
   for (Node& input : node.inputs) {
     visit_statement_nodes(input, visitor);
-    if (node.template get_if<logical::AfterTriggers>() != nullptr) break;
+    if (node.template get_if<logical::Triggers>() != nullptr) break;
   }
 }
 
@@ -66,5 +66,8 @@ struct Effects {
 };
 
 Effects find_effects(LogicalPlan& plan, LogicalNode& node);
+
+// True if the plan reads or writes a table, other than in the late statements of its routines.
+bool uses_table(LogicalPlan& plan, LogicalNode& root);
 
 }  // namespace interlock::sql

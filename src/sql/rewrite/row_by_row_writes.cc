@@ -19,8 +19,15 @@ namespace {
 
 using logical::WriteMode;
 
+bool may_write(const LogicalNode& node) {
+  return find_written_table(node) != nullptr || is_late_call(node);
+}
+
 // True if the outcome of `inner`, a node of a routine, depends on the rows that `write` has stored.
 bool depends_on_write(const LogicalPlan& plan, const LogicalNode& inner, const LogicalNode& write) {
+  if (is_late_call(inner) || is_late_call(write))
+    return is_late_call(inner) || inner.get_if<logical::Scan>() != nullptr ||
+           find_written_table(inner) != nullptr;
   const Table& table = *find_written_table(write)->table;
   if (const auto* scan = inner.get_if<logical::Scan>()) return scan->table->id == table.id;
   const TableColumns* target = find_written_table(inner);
@@ -146,8 +153,7 @@ class RoutineAccesses {
   // commute do not, which saves the rounds of triggers that share an audit table or a counter.
   bool depends_on(const RoutineAccesses& others) const {
     return std::ranges::any_of(others.accesses_, [&](const LogicalNode* write) {
-      return find_written_table(*write) != nullptr &&
-             std::ranges::any_of(accesses_, [&](const LogicalNode* access) {
+      return may_write(*write) && std::ranges::any_of(accesses_, [&](const LogicalNode* access) {
                const bool commutes =
                    are_commuting_inserts(*access, *write) ||
                    (increments_.contains(access) && others.increments_.contains(write));
@@ -159,8 +165,7 @@ class RoutineAccesses {
  private:
   void add_node(const LogicalNode& node) {
     has_handler_ = has_handler_ || has_exception_handler(node);
-    if (node.get_if<logical::Scan>() != nullptr || find_written_table(node) != nullptr)
-      accesses_.insert(&node);
+    if (node.get_if<logical::Scan>() != nullptr || may_write(node)) accesses_.insert(&node);
     if (node.get_if<logical::Call>() == nullptr) return;
     for (const LogicalNode& statement : node.inputs) {
       if (is_blind_increment(statement))
@@ -243,7 +248,7 @@ class ModeSelector {
  private:
   bool is_returning(const LogicalNode& node) const {
     return &node == &write_ || ((node.get_if<logical::Project>() != nullptr ||
-                                 node.get_if<logical::AfterTriggers>() != nullptr) &&
+                                 node.get_if<logical::Triggers>() != nullptr) &&
                                 is_returning(node.inputs.front()));
   }
 
@@ -278,7 +283,7 @@ class ModeSelector {
   bool depends_on_routine_write(LogicalNode& reader, LogicalNode& writer) {
     bool is_found = false;
     visit_tree_and_subqueries(plan_, writer, [&](const LogicalNode& node) {
-      is_found = is_found || (&node != &write_ && find_written_table(node) != nullptr &&
+      is_found = is_found || (&node != &write_ && may_write(node) &&
                               contains_dependent_call(reader, node, InsertOrder::ignored));
     });
     return is_found;

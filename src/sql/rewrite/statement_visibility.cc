@@ -6,6 +6,7 @@
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/procedure.h"
 #include "sql/logical/tree_summary.h"
+#include "sql/parse/nodes.h"
 #include "sql/rewrite/effects.h"
 
 namespace interlock::sql {
@@ -152,11 +153,35 @@ class ScanMarker {
       LogicalNode arguments{logical::Project{node.get_if<logical::Call>()->arguments}};
       return visit_subqueries(arguments, writes);
     }
+    if (node.get_if<logical::Triggers>() != nullptr) check_triggers(node);
+    // Its scans would need this statement's number.
+    refuse_if(
+        is_late_call(node) && (!writes.empty() || (may_have_cursor_ && statement_index_ != 0)),
+        "a STABLE function with EXECUTE that may follow a write of its calling statement");
     visit_subqueries(node, writes);
     const bool is_filter = node.get_if<logical::Filter>() != nullptr && !node.inputs.empty();
     if (auto* scan = (is_filter ? node.inputs.front() : node).get_if<logical::Scan>())
       return mark_scan(node, *scan, writes);
     for (LogicalNode& input : node.inputs) visit_node(input, writes);
+  }
+
+  // Refuses the statements in which the triggers of `node` would differ from PostgreSQL's.
+  void check_triggers(LogicalNode& node) {
+    using enum logical::TriggerSource;
+    const std::uint64_t table_id = find_written_table(node.inputs.front())->table->id;
+    auto input = node.inputs.begin();
+    for (const logical::TriggerCall& call : node.get_if<logical::Triggers>()->calls) {
+      ++input;
+      if (call.source == written_row || call.source == action_row) continue;
+      refuse_if(
+          own_writes_[table_id] > 1,
+          "a second write of a table beside its statement trigger, or an upsert's AFTER trigger,");
+      refuse_if(call.source == before_statement &&
+                    (own_writes_.size() > 1 ||
+                     find_effects(plan_, *input).write_counts.contains(table_id)),
+                "a BEFORE statement trigger that may write its own table, or runs beside a writing "
+                "WITH query,");
+    }
   }
 
   void visit_subqueries(LogicalNode& node, const WriteCounts& writes) {

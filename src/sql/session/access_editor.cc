@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "sql/bind/routine_lookup.h"
 #include "sql/catalog/keys.h"
 #include "sql/ddl/commands.h"
 #include "sql/session/session.h"
@@ -93,15 +94,10 @@ OwnedObject AccessEditor::resolve_object(PgQuery__ObjectType type, const Node& n
     case PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE: {
       const PgQuery__ObjectWithArgs& object = *name.object_with_args;
-      const std::string routine_name = catalog_->resolve_name(
-          NameKind::routine, get_qualified_name({object.objname, object.n_objname}));
-      BindBudget budget;
-      const BindContext context{*catalog_, *make_prepare_environment(nullptr).system_objects,
-                                budget};
-      const std::shared_ptr<const Routine> routine = catalog_->find_routine(routine_name);
-      if (routine && matches_routine(context, object, type, *routine))
+      if (const auto routine = find_named_routine(*catalog_, object, type))
         return identify_object(*routine);
-      throw_error(error_code::undefined_function, "routine \"{}\" does not exist", routine_name);
+      throw_error(error_code::undefined_function, "routine \"{}\" does not exist",
+                  get_qualified_name({object.objname, object.n_objname}).name);
     }
     case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN: {

@@ -135,7 +135,8 @@ void PendingStatement::request_round(SiteOperations& operations, Continuation co
   // Nothing may join this round, because that could disable its paging.
   if (is_paged && has_large_read_) continuation = Continuation::more_rounds;
   // A round may come from a statement inside a schema change, which cannot tell what follows it.
-  if (get_description().effect == StatementEffect::schema_change || is_ending_transaction_)
+  if (get_description().effect == StatementEffect::schema_change || is_ending_transaction_ ||
+      is_in_utility_statement_)
     continuation = Continuation::more_rounds;
   // A leader of release 0.3.1 commits without the catalog's version.
   if (session_.get_transaction_catalog().has_pending_calls() &&
@@ -177,7 +178,7 @@ void PendingStatement::collect_result() {
 void PendingStatement::receive_error(Error error) {
   ++round_count_;
   hide_row(error);
-  if (savepoint_settings_.empty() || !can_recover_from(error)) return fail_with(std::move(error));
+  if (savepoints_.empty() || !can_recover_from(error)) return fail_with(std::move(error));
   round_error_ = std::make_unique<Error>(std::move(error));
   state_ = State::has_results;
 }
@@ -339,8 +340,9 @@ Task<std::uint64_t> PendingStatement::add_savepoint() { return request_task(star
 // The operations of earlier statements have been sent, so the savepoint does not cover them.
 Task<std::uint64_t> PendingStatement::start_savepoint() {
   Scheduler& scheduler = session_.get_scheduler();
-  if (savepoint_settings_.empty()) had_savepoints_ = scheduler.has_savepoints();
-  savepoint_settings_.push_back(session_.get_settings().take_snapshot());
+  if (savepoints_.empty()) had_savepoints_ = scheduler.has_savepoints();
+  savepoints_.push_back(
+      {session_.get_settings().take_snapshot(), session_.get_transaction_catalog().get_changed()});
   co_return scheduler.add_savepoint();
 }
 
@@ -348,10 +350,13 @@ Task<> PendingStatement::end_savepoint(std::uint64_t savepoint, bool rolls_back)
   Scheduler& scheduler = session_.get_scheduler();
   if (rolls_back) {
     scheduler.roll_back_to_savepoint(savepoint);
-    session_.get_settings().restore_snapshot(savepoint_settings_.back());
+    session_.get_settings().restore_snapshot(savepoints_.back().settings);
+    const std::shared_ptr<const Catalog>& catalog = savepoints_.back().catalog;
+    if (catalog && catalog != session_.get_transaction_catalog().get_changed())
+      set_transaction_catalog(catalog);
   }
-  savepoint_settings_.pop_back();
-  if (savepoint_settings_.empty() && !had_savepoints_) scheduler.release_savepoints();
+  savepoints_.pop_back();
+  if (savepoints_.empty() && !had_savepoints_) scheduler.release_savepoints();
   co_return;
 }
 
@@ -521,6 +526,9 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
   }
   scheduler.record_schema_lock();
   transaction.begin_schema_change(session_.get_unrecorded_catalog());
+  for (Savepoint& savepoint : savepoints_) {
+    if (!savepoint.catalog) savepoint.catalog = catalog.get_current();
+  }
   const std::uint64_t version = session_.get_unrecorded_catalog()->get_version();
   if (takes_lock && (version != planned_version || has_seen_other_catalog(session_, version))) {
     catalog.get_statement_snapshot().reset();

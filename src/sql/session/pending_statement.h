@@ -92,6 +92,10 @@ class PendingStatement final : public StatementContext {
   bool has_schema_lock() const override;
   void release_schema_lock() override;
   Task<std::shared_ptr<void>> share_schema_lock() override;
+  // These two are defined in late_statements.cc.
+  Task<> bind_late_statement(const std::function<void(const PrepareEnvironment&)>& bind) override;
+  Task<std::uint64_t> run_utility_statement(const ParsedStatement& parsed, bool may_change_schema,
+                                            bool has_effect) override;
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   Task<> restart_transaction(bool should_commit) override;
@@ -166,8 +170,12 @@ class PendingStatement final : public StatementContext {
   bool is_ending_transaction_ = false;  // In restart_transaction().
   bool has_autonomous_transactions_ = false;
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
-  // The settings at each open savepoint of this statement, the outermost first.
-  std::vector<std::shared_ptr<const Settings::Snapshot>> savepoint_settings_;
+  struct Savepoint {
+    std::shared_ptr<const Settings::Snapshot> settings;
+    std::shared_ptr<const Catalog> catalog;  // Null until the transaction has the schema lock.
+  };
+  std::vector<Savepoint> savepoints_;  // The open ones of this statement, the outermost first.
+  bool is_in_utility_statement_ = false;
   bool had_savepoints_ = false;  // The transaction had one before the first of this statement.
   std::unique_ptr<Error> round_error_;  // For run_operations() to throw.
   State state_ = State::failed;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/bind/routine_lookup.h"
 #include "sql/catalog/objects.h"
 #include "sql/parse/relation_name.h"
 #include "sql/session/catalog_tables.h"
@@ -62,8 +63,8 @@ std::optional<OwnedObject> resolve_object(Session& session, ObjectKind kind,
     throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist", name);
   }
   if (kind == ObjectKind::function) {
-    if (const auto routine = catalog.find_routine(
-            catalog.resolve_text(NameKind::routine, name.substr(0, name.find('(')))))
+    if (const auto routine = find_routine_by_text(
+            catalog, catalog.resolve_text(NameKind::routine, name.substr(0, name.find('('))), name))
       return identify_object(*routine);
     throw_error(error_code::undefined_function, "function \"{}\" does not exist", name);
   }

@@ -5,7 +5,6 @@
 
 #include "sql/catalog/narrowing_change.h"
 #include "sql/ddl/ownership.h"
-#include "sql/ddl/schema_block.h"
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/access_statement.h"
@@ -15,43 +14,35 @@
 namespace interlock::sql {
 namespace {
 
-std::shared_ptr<const Statement> plan_change(const ParsedStatement& parsed, Session& session) {
-  std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, session);
-  if (plan) return plan;
-  plan = prepare_schema_statement(parsed, make_schema_environment(session));
-  if (!plan) throw_unsupported(describe_node(*parsed.node));
-  if (!is_checked_by_ownership(*parsed.node))
-    session.get_authorization().check_superuser(plan->get_description().command);
-  return plan;
-}
-
 [[noreturn]] void throw_stale_catalog() {
   throw Error(error_code::stale_catalog, "the catalog changed concurrently");
 }
 
 class SchemaChange final : public Statement {
  public:
-  SchemaChange(ParsedStatement parsed, Session& session, bool may_repeat_batch)
+  SchemaChange(ParsedStatement parsed, Session& session, bool may_repeat_batch,
+               std::shared_ptr<const Statement> routine_plan)
       : parsed_(std::move(parsed)),
         session_(session),
         may_repeat_batch_(may_repeat_batch),
-        first_plan_(plan_change(parsed_, session)),
+        is_block_(routine_plan != nullptr),
+        first_plan_(is_block_ ? std::move(routine_plan) : plan_schema_change(parsed_, session)),
         first_version_(session.get_unrecorded_catalog()->get_version()) {
     description_ = first_plan_->get_description();
+    description_.effect = StatementEffect::schema_change;
   }
 
-  Task<StatementResult> execute(StatementContext& context, Row) const override {
-    const bool is_block = parsed_.node->node_case == PG_QUERY__NODE__NODE_DO_STMT;
+  Task<StatementResult> execute(StatementContext& context, Row parameters) const override {
     // A batch that can restart, but may not be repeated for an outdated block, is a repetition.
     const bool is_repeated = !may_repeat_batch_ && session_.get_scheduler().can_restart();
     const bool is_starving = session_.get_transaction().get_schema_guard().get_age() > 0us;
-    bool locks_first = is_block && (is_repeated || is_starving);
+    bool locks_first = is_block_ && (is_repeated || is_starving);
     const AdvisoryLocks& advisory_locks = session_.get_transaction().get_advisory_locks();
     const bool had_advisory_locks = !advisory_locks.is_empty();
     TransactionCatalog& catalog = session_.get_transaction_catalog();
-    const auto settings = is_block ? session_.get_settings().take_snapshot() : nullptr;
+    const auto settings = is_block_ ? session_.get_settings().take_snapshot() : nullptr;
     for (std::shared_ptr<const Statement> plan = first_plan_;;
-         plan = plan_change(parsed_, session_)) {
+         plan = is_block_ ? first_plan_ : plan_schema_change(parsed_, session_)) {
       bool has_started = false;
       const std::shared_ptr<const Catalog> planned = catalog.get_current();
       try {
@@ -63,9 +54,9 @@ class SchemaChange final : public Statement {
         }
         has_started = true;
         const std::shared_ptr<const Catalog> before = session_.get_unrecorded_catalog();
-        Task<StatementResult> execution = plan->execute(context, {});
+        Task<StatementResult> execution = plan->execute(context, parameters);
         StatementResult result = co_await execution;
-        if (is_block) co_await validate_catalog_reads(context);
+        if (is_block_) co_await validate_catalog_reads(context);
         // It acts like a REVOKE, and no site refuses the old definition to a long read.
         if (const std::shared_ptr<const Catalog>& after = catalog.get_changed();
             after && has_narrowing_change(*before, *after)) {
@@ -74,7 +65,7 @@ class SchemaChange final : public Statement {
         record_reads(planned);
         co_return result;
       } catch (const OutdatedSchemaChange&) {
-        if (is_block && has_started) {
+        if (is_block_ && has_started) {
           // Its conditions may have changed advisory locks or settings.
           if (may_repeat_batch_ || had_advisory_locks || !advisory_locks.is_empty())
             throw_stale_catalog();
@@ -82,7 +73,7 @@ class SchemaChange final : public Statement {
         }
       } catch (const Error&) {
         // The block's conditions may have found an object that the catalog of its plans lacks.
-        if (is_block && !session_.get_scheduler().has_schema_lock() &&
+        if (is_block_ && !session_.get_scheduler().has_schema_lock() &&
             has_seen_other_catalog(session_, first_version_)) {
           throw_stale_catalog();
         }
@@ -112,15 +103,28 @@ class SchemaChange final : public Statement {
   ParsedStatement parsed_;
   Session& session_;
   bool may_repeat_batch_;
+  bool is_block_;
   std::shared_ptr<const Statement> first_plan_;
   std::uint64_t first_version_;
 };
 
 }  // namespace
 
-std::shared_ptr<const Statement> prepare_schema_change(const ParsedStatement& parsed,
-                                                       Session& session, bool may_repeat_batch) {
-  return std::make_shared<SchemaChange>(parsed, session, may_repeat_batch);
+std::shared_ptr<const Statement> prepare_schema_change(
+    const ParsedStatement& parsed, Session& session, bool may_repeat_batch,
+    std::shared_ptr<const Statement> routine_plan) {
+  return std::make_shared<SchemaChange>(parsed, session, may_repeat_batch, std::move(routine_plan));
+}
+
+std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed,
+                                                    Session& session) {
+  std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, session);
+  if (plan) return plan;
+  plan = prepare_schema_statement(parsed, make_schema_environment(session));
+  if (!plan) throw_unsupported(describe_node(*parsed.node));
+  if (!is_checked_by_ownership(*parsed.node))
+    session.get_authorization().check_superuser(plan->get_description().command);
+  return plan;
 }
 
 }  // namespace interlock::sql

@@ -13,9 +13,15 @@ class Session;
 // first write to the catalog, and plans again under that lock if the catalog has changed meanwhile.
 // So a statement that fails or changes nothing locks nothing.
 //
-// A DO block may have other effects by then. It fails with stale_catalog if so, or if
+// `routine_plan` is null, or the plan of `parsed`, which has may_change_schema. Such a *block* may
+// have other effects by then. It fails with stale_catalog if so, or if
 // `may_repeat_batch`. In a repeated batch it takes the lock before it starts. Throws Error.
-std::shared_ptr<const Statement> prepare_schema_change(const ParsedStatement& parsed,
-                                                       Session& session, bool may_repeat_batch);
+std::shared_ptr<const Statement> prepare_schema_change(
+    const ParsedStatement& parsed, Session& session, bool may_repeat_batch,
+    std::shared_ptr<const Statement> routine_plan);
+
+// Returns the plan of one attempt of the schema change `parsed`. Throws Error.
+std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed,
+                                                    Session& session);
 
 }  // namespace interlock::sql

@@ -224,6 +224,12 @@ void Session::begin_statement() {
 
 Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bool ends_batch) {
   const std::shared_ptr<const Statement>& plan = get_plan(statement);
+  if (plan->get_description().may_change_schema && !settings_.is_read_only()) {
+    begin_statement();
+    is_single_query_ = is_whole_transaction_ = false;
+    authorization_.check_plan(plan->get_description());
+    return execute_schema_change(statement.get_parsed(), ends_batch, plan, std::move(parameters));
+  }
   if (statement.get_kind() == StatementKind::planned) {
     is_single_query_ = ends_batch && transaction_.get_status() == TransactionStatus::idle &&
                        transaction_.get_statement_count() == 0;
@@ -392,7 +398,10 @@ void Session::record_sole_truncation(const Node& node) {
   if (table) transaction_.record_truncation(table->id);
 }
 
-Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch) {
+Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch,
+                                      std::shared_ptr<const Statement> routine_plan,
+                                      Row parameters) {
+  if (routine_plan) catalog_.record_execution(routine_plan->get_description());
   co_await scheduler_.finish_statements();
   // Only this may change a table of an open cursor.
   const bool is_rename = parsed.node->node_case == PG_QUERY__NODE__NODE_RENAME_STMT;
@@ -404,14 +413,12 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
                            renames_relation ? rename->relation->relname : "");
   co_await catalog_.confirm_decided();
   record_sole_truncation(*parsed.node);
-  std::shared_ptr<const Statement> plan =
-      prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart());
+  std::shared_ptr<const Statement> plan = prepare_schema_change(
+      parsed, *this, repeat_count_ == 0 && scheduler_.can_restart(), std::move(routine_plan));
   check_writable(plan->get_description());
   settings_.forbid_read_write_mode();
   const std::shared_ptr<const Catalog> earlier_catalog = get_unrecorded_catalog();
-  scheduler_.start_statement(
-      std::move(plan), {},
-      is_whole_transaction_ && parsed.node->node_case != PG_QUERY__NODE__NODE_DO_STMT);
+  scheduler_.start_statement(std::move(plan), std::move(parameters), is_whole_transaction_);
   if (transaction_.has_cursors() && !is_rename) {
     co_await scheduler_.finish_statements(true);
     transaction_.check_cursor_tables(*earlier_catalog);

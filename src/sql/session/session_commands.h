@@ -22,9 +22,4 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
 void apply_transaction_options(Settings& settings, std::span<PgQuery__Node* const> options,
                                bool is_default);
 
-// Returns the text of the constant or word `node`. Throws Error for any other node.
-std::string get_option_text(const PgQuery__Node& node);
-// Returns the value in SET name = value.
-std::string get_assigned_text(const PgQuery__VariableSetStmt& statement);
-
 }  // namespace interlock::sql

@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "kv/query_meter.h"
 #include "kv/site_calls.h"
-#include "sql/ddl/schema_block.h"
 #include "sql/logical/logical_plan.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
@@ -39,7 +38,6 @@ class DescriptionOnly final : public Statement {
 
 StatementKind classify_statement(const PgQuery__Node* node) {
   if (node == nullptr) return StatementKind::empty;
-  if (is_schema_block(*node)) return StatementKind::schema_change;
   switch (node->node_case) {
     case PG_QUERY__NODE__NODE_SELECT_STMT:
     case PG_QUERY__NODE__NODE_INSERT_STMT:

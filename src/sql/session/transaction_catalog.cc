@@ -374,6 +374,12 @@ void TransactionCatalog::record_relation(std::string_view text) {
   }
 }
 
+void TransactionCatalog::record_names(const PlanNames& names) {
+  if (const CatalogReads::Scope* scope = names.reads.empty() ? nullptr : begin_function_read()) {
+    for (const NameRead& read : names.reads) pending_reads_.add_unchecked_name(*scope, read);
+  }
+}
+
 void TransactionCatalog::record_whole_catalog() {
   if (const CatalogReads::Scope* scope = begin_function_read())
     pending_reads_.add_whole_catalog(*scope);

@@ -112,6 +112,7 @@ class TransactionCatalog {
   // These are for a function or command, which has refreshed get_current() as far as it needs.
   // `text` is such as 'public."Orders"'.
   void record_relation(std::string_view text);
+  void record_names(const PlanNames& names);
   void record_whole_catalog();
   // `catalog` is the one that it was planned with.
   void record_skipped_change(const Pointer& catalog, std::string_view text);

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/parse/option_text.h"
 #include "sql/session/access_editor.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "sql/bind/bind_context.h"
+#include "sql/catalog/overloads.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/types/time_unit.h"
 
@@ -45,6 +46,11 @@ const CatalogObject* CatalogSnapshot::find_object(std::uint32_t oid, ObjectClass
 }
 
 std::uint32_t CatalogSnapshot::get_oid(NameKind kind, std::string_view stored_name) const {
+  if (kind == NameKind::routine &&
+      list_overloads(*catalog_, get_shared_name(stored_name)).size() > 1) {
+    const auto routine = catalog_->find_routine(stored_name);
+    return routine ? std::ranges::find(objects_, routine.get(), &CatalogObject::routine)->oid : 0;
+  }
   const auto [schema, name] = catalog_->split_name(stored_name);
   const auto entry = oids_.find({kind, schema, name});
   return entry == oids_.end() ? 0 : entry->second;

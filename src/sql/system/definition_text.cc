@@ -176,12 +176,13 @@ std::string format_trigger(const CatalogSnapshot& snapshot, const Table& table,
   }
   std::vector<std::string> arguments(trigger.arguments.size());
   std::ranges::transform(trigger.arguments, arguments.begin(), quote_literal);
-  return fmt::format(
-      "CREATE TRIGGER {} {} {} ON {} FOR EACH ROW {}EXECUTE FUNCTION {}({})",
-      quote_identifier(trigger.name), (trigger.type & Trigger::before) != 0 ? "BEFORE" : "AFTER",
-      fmt::join(events, " OR "), format_table_name(snapshot, table, is_pretty), condition,
-      snapshot.get_catalog().format_name(NameKind::routine, trigger.function_name),
-      fmt::join(arguments, ", "));
+  return fmt::format("CREATE TRIGGER {} {} {} ON {} FOR EACH {} {}EXECUTE FUNCTION {}({})",
+                     quote_identifier(trigger.name),
+                     (trigger.type & Trigger::before) != 0 ? "BEFORE" : "AFTER",
+                     fmt::join(events, " OR "), format_table_name(snapshot, table, is_pretty),
+                     (trigger.type & Trigger::for_each_row) != 0 ? "ROW" : "STATEMENT", condition,
+                     snapshot.get_catalog().format_name(NameKind::routine, trigger.function_name),
+                     fmt::join(arguments, ", "));
 }
 
 }  // namespace interlock::sql

@@ -7,6 +7,7 @@
 
 #include "sql/bind/inferred_bindings.h"
 #include "sql/bind/object_literals.h"
+#include "sql/bind/routine_lookup.h"
 #include "sql/bind/view_binder.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_rows.h"
@@ -84,7 +85,17 @@ class DependencyLister {
     for (const auto& [name, relation] : bindings.relations)
       add_dependency(system_oid::pg_class,
                      snapshot_.get_oid(NameKind::relation, relation.current_name));
-    for (const std::string& name : bindings.routines)
+    std::set<std::string> routine_names(bindings.routines.begin(), bindings.routines.end());
+    // A dump must restore these overloads before the caller, which would prevent their creation.
+    for (const std::string& name : bindings.routines) {
+      const std::shared_ptr<const Routine> called = catalog_.find_routine(name);
+      for (const auto& other : list_overloads(catalog_, get_shared_name(name))) {
+        if (called != nullptr && other != called && other.get() != object_.routine &&
+            have_common_arity(*called, *other))
+          routine_names.insert(other->name);
+      }
+    }
+    for (const std::string& name : routine_names)
       add_dependency(system_oid::pg_proc, snapshot_.get_oid(NameKind::routine, name));
     for (const std::string& name : bindings.types)
       add_type(snapshot_.get_oid(NameKind::type, name));

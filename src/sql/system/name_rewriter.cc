@@ -20,6 +20,7 @@
 #include "sql/bind/bind_context.h"
 #include "sql/bind/expression_binder.h"
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/overloads.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/text_format.h"
@@ -209,7 +210,9 @@ class NameRewriter {
     if (names.size() != 1 || location < 0) return;
     const std::string name =
         catalog_.resolve_bound_name(kind, get_qualified_name(names), bindings_);
-    if (used_names.contains(name)) replace_name(location, catalog_.format_name(kind, name));
+    if (used_names.contains(name) ||
+        (kind == NameKind::routine && !list_bound_overloads(catalog_, name, bindings_).empty()))
+      replace_name(location, catalog_.format_name(kind, name));
   }
 
   void qualify_extension_function(std::string_view name, int location) {
@@ -307,9 +310,12 @@ class NameRewriter {
     if (function.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return nullptr;
     const PgQuery__FuncCall& call = *function.func_call;
     const QualifiedName name = get_qualified_name({call.funcname, call.n_funcname});
-    const auto binding = bindings_.relations.find(
-        get_result_binding_key(catalog_.resolve_bound_name(NameKind::routine, name, bindings_)));
-    return binding != bindings_.relations.end() ? &binding->second : nullptr;
+    for (const auto& routine : list_overloads(
+             catalog_, catalog_.resolve_bound_name(NameKind::routine, name, bindings_))) {
+      const auto binding = bindings_.relations.find(get_result_binding_key(routine->name));
+      if (binding != bindings_.relations.end()) return &binding->second;
+    }
+    return nullptr;
   }
 
   // Returns a cursor after the arguments of `call`.

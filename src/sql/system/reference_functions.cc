@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "sql/bind/routine_lookup.h"
 #include "sql/parse/quoting.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_functions.h"
@@ -37,7 +38,6 @@ std::uint32_t find_type_oid(const CatalogSnapshot& snapshot, const std::string& 
 // Returns 0 if `text` names no object.
 std::uint32_t find_oid(const CatalogSnapshot& snapshot, TypeId type, const std::string& text) {
   if (type == TypeId::regtype) return find_type_oid(snapshot, text);
-  // A routine's name is unique, so its arguments are not needed.
   const auto [schema, name] =
       parse_qualified_name(type == TypeId::regprocedure ? text.substr(0, text.rfind('(')) : text);
   if (type == TypeId::regnamespace) return snapshot.get_schema_oid(name);
@@ -50,7 +50,10 @@ std::uint32_t find_oid(const CatalogSnapshot& snapshot, TypeId type, const std::
     }
   }
   const NameKind kind = type == TypeId::regclass ? NameKind::relation : NameKind::routine;
-  return snapshot.get_oid(kind, snapshot.get_catalog().resolve_name(kind, {schema, name}));
+  const std::string stored_name = snapshot.get_catalog().resolve_name(kind, {schema, name});
+  if (kind == NameKind::relation) return snapshot.get_oid(kind, stored_name);
+  const auto routine = find_routine_by_text(snapshot.get_catalog(), stored_name, text);
+  return routine ? snapshot.get_oid(kind, routine->name) : 0;
 }
 
 std::string format_reference(const CatalogSnapshot& snapshot, TypeId type, std::uint32_t oid) {

@@ -293,7 +293,7 @@ void list_triggers(const CatalogSnapshot& snapshot, SystemRows& rows) {
                   {"tgname", trigger.name},
                   {"tgfoid", snapshot.get_oid(NameKind::routine, trigger.function_name)},
                   {"tgtype", trigger.type},
-                  {"tgenabled", 'O'},
+                  {"tgenabled", trigger.is_disabled ? 'D' : 'O'},
                   {"tgnargs", trigger.arguments.size()},
                   {"tgattr", make_attribute_numbers(trigger.columns, 0)},
                   {"tgargs", arguments}});

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "sql/catalog/expression_text.h"
+#include "sql/catalog/overloads.h"
 #include "sql/system/definition_text.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_tables.h"
@@ -152,8 +153,10 @@ Value test_visibility(const CatalogSnapshot& snapshot, const Row& arguments) {
   if (object == nullptr)
     object = snapshot.find_object(oid - 1, ObjectClass::type);  // An array type.
   if (object == nullptr || get_name_kind(object->kind) != kind) return {};
-  return Value(snapshot.get_oid(kind, snapshot.get_catalog().resolve_name(
-                                          kind, {"", object->name.name})) == object->oid);
+  const std::string visible_name =
+      snapshot.get_catalog().resolve_name(kind, {"", object->name.name});
+  return Value(kind == NameKind::routine ? visible_name == get_shared_name(object->routine->name)
+                                         : snapshot.get_oid(kind, visible_name) == object->oid);
 }
 
 Value get_current_schema(const CatalogSnapshot& snapshot, const Row&) {

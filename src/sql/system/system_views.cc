@@ -210,7 +210,7 @@ constexpr auto views = std::to_array<SystemView>({
       relname AS event_object_table,
       substring(pg_get_triggerdef(t.oid) FROM 'EXECUTE FUNCTION .*')::varchar AS
         action_statement,
-      'ROW'::varchar AS action_orientation,
+      CASE tgtype & 1 WHEN 1 THEN 'ROW' ELSE 'STATEMENT' END::varchar AS action_orientation,
       CASE tgtype & 2 WHEN 2 THEN 'BEFORE' ELSE 'AFTER' END::varchar AS action_timing
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_trigger t ON tgrelid =
         c.oid

@@ -129,6 +129,23 @@ INSERT INTO users VALUES ('X', 1) ON CONFLICT (lower(email)) WHERE score > 0.5 D
 CREATE TYPE state AS ENUM ('open', 'paid')
 CREATE DOMAIN label AS text CHECK (VALUE <> 'paid'::state::text OR VALUE::state > 'open')
 CREATE TABLE bills (label label)""", "INSERT INTO bills VALUES ('paid')"),
+    "overloads": ("""
+CREATE FUNCTION rate(tons integer) RETURNS text RETURN 'integer'
+CREATE FUNCTION rate(tons numeric) RETURNS text RETURN 'numeric'
+CREATE FUNCTION rate(label text, tons integer) RETURNS text RETURN label || rate(tons)
+CREATE FUNCTION early_rate() RETURNS text RETURN rate(1)
+COMMENT ON FUNCTION rate(numeric) IS 'by weight'
+CREATE TABLE quotes (price text DEFAULT rate(1.5))
+CREATE TABLE copies (LIKE quotes INCLUDING ALL)
+CREATE VIEW rates AS SELECT rate(1) AS whole, rate('a', 2) AS labeled""", """
+WITH added AS (INSERT INTO copies DEFAULT VALUES RETURNING *) SELECT * FROM added, rates"""),
+    "statement_and_disabled_triggers": ("""
+CREATE TABLE events (name text)
+CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN INSERT INTO events VALUES (TG_NAME || TG_LEVEL); RETURN NULL; END'
+CREATE TRIGGER active AFTER UPDATE ON loads FOR EACH STATEMENT EXECUTE FUNCTION log_event()
+CREATE TRIGGER inactive AFTER UPDATE ON loads FOR EACH ROW EXECUTE FUNCTION log_event()
+ALTER TABLE loads DISABLE TRIGGER inactive""", "UPDATE loads SET amount = 1; TABLE events"),
 }
 
 

@@ -20,6 +20,12 @@ def read_statements(path):
     return [statement.strip() for statement in re.split(r";\n(?! )", text) if statement.strip()]
 
 
+def force_late_binding(statement):
+    """Adds an unreached EXECUTE to each PL/pgSQL body in $$ quotes."""
+    return re.sub(r"\$\$(\s*(?:DECLARE|BEGIN|<<).*?)[;\s]*\$\$",
+                  r"$$BEGIN IF false THEN EXECUTE ''; END IF; \1; END$$", statement, flags=re.S)
+
+
 def has_defined_order(statement):
     """True if the outermost query sorts, or if the statement inserts rows in their given order."""
     while (outer_text := re.sub(r"\([^()]*\)", "[]", statement)) != statement:
@@ -53,11 +59,14 @@ class Comparison:
         self.unordered_error_class = None  # Either of two such errors may come first.
         # Prefixes of "SQLSTATE message". If Interlock gives one, PostgreSQL is made to fail too.
         self.tolerated_errors = ()
+        self.binds_late = False
 
     def run(self, statement, is_simple=True):
         """The simple protocol replaces literals by parameters; the extended one does not."""
         results = []
         statement = statement.replace("/*PLACEMENT*/", f"/*INTERLOCK {BY_SITE}|*/")
+        if self.binds_late:
+            statement = force_late_binding(statement)
         for connection, variant in ((self.actual, r"\1"), (self.expected, r"\2")):
             text = SERVER_VARIANTS.sub(variant, statement).encode()
             results.append(connection.exec_(text) if is_simple

@@ -1,5 +1,6 @@
 """Generates PL/pgSQL functions whose results, errors and writes do not depend on a plan."""
 import random
+import re
 
 SCHEMA = [
     """CREATE TABLE stock (site integer, id integer, amount integer CHECK (amount BETWEEN 0 AND 30),
@@ -13,12 +14,14 @@ SCHEMA = [
        SELECT amount INTO STRICT result FROM stock WHERE site = 1 + item % 3 AND id = item;
        RETURN result; END $$""",
 ]
-CLEANUP = ["DROP FUNCTION generated, take, peek"]
+VARIABLES = ["a", "b", "c", "r.tag", "items"]
+CLEANUP = ["DROP FUNCTION generated, take, peek", "DROP VIEW IF EXISTS marker"]
 
 
 class RoutineGenerator:
-    def __init__(self, seed):
+    def __init__(self, seed, uses_execute=False):
         self.random = random.Random(seed)
+        self.uses_execute = uses_execute
 
     def draw_variable(self):
         return self.random.choice(["a", "b", "c", "r.tag"])
@@ -84,7 +87,35 @@ class RoutineGenerator:
             "trace := trace || FOUND",
         ])
 
+    def draw_dynamic_statement(self, is_in_loop):
+        def quote(text):
+            for number, name in enumerate(VARIABLES, 1):
+                text = re.sub(rf"\b{name}\b", f"(${number})", text)
+            return f"'{text}'"
+
+        using = "USING " + ", ".join(VARIABLES)
+        variable, strict = self.draw_variable(), self.random.choice(["", "", "STRICT"])
+        query = f"SELECT * FROM stock WHERE {self.draw_rows()} ORDER BY id"
+        # PostgreSQL refuses these inside a loop over the table.
+        index_changes = [] if is_in_loop else ["EXECUTE 'CREATE INDEX stock_tag ON stock (tag)'",
+                                               "DROP INDEX IF EXISTS stock_tag"]
+        return self.random.choice([
+            f"EXECUTE {quote(self.draw_write())} {using}; GET DIAGNOSTICS {variable} = ROW_COUNT",
+            f"EXECUTE {quote(self.draw_write() + '; ' + self.draw_write())} {using}",
+            f"EXECUTE {quote(self.draw_write(self.draw_key()) + ' RETURNING tag')} "
+            f"{using} INTO {strict} {variable}",
+            f"EXECUTE {quote(query)} INTO {strict} r {using}",
+            f"FOR r IN EXECUTE {quote(query)} {using} LOOP {self.draw_simple_statement()}; "
+            "END LOOP",
+            f"EXECUTE format('CREATE OR REPLACE VIEW marker AS SELECT %s AS n', "
+            f"coalesce({variable}, 0)); "
+            "trace := trace || (SELECT n FROM marker)",
+            *index_changes])
+
     def draw_statement(self, depth, is_in_loop):
+        if self.uses_execute and self.random.random() < 0.25:
+            return self.draw_dynamic_statement(is_in_loop)
+
         def draw_body(is_loop=is_in_loop):
             return self.draw_statements(depth + 1, is_loop)
 

@@ -39,7 +39,7 @@ class Table:
     amount_type: str
     arbiters: list = dataclasses.field(default_factory=list)  # Targets of ON CONFLICT.
     foreign_keys: dict = dataclasses.field(default_factory=dict)  # Definitions, by name.
-    action_events: set = dataclasses.field(default_factory=set)  # These cannot have a trigger.
+    action_events: set = dataclasses.field(default_factory=set)  # Actions cause these.
     allows_do_update: bool = True
 
 
@@ -186,23 +186,34 @@ class WriteGenerator:
     def draw_trigger(self, table):
         name = self.draw_name("trigger")
         self.trigger_names.append(name)
-        event = self.random.choice([event for event in EVENTS if event not in table.action_events])
-        timing = self.choose("BEFORE", "BEFORE", "AFTER")
+        event = self.random.choice(EVENTS)
+        timing = self.choose("BEFORE", "AFTER")
         record = "OLD" if event == "DELETE" else "NEW"
-        if timing == "BEFORE":
+        level = "ROW"
+        if event in table.action_events and (timing, event) == ("BEFORE", "UPDATE"):
+            body = "NEW.amount := NEW.amount + 1"
+        elif event in table.action_events:
+            # The second action on a row sees what the first has left, and their order may differ.
+            timing = "AFTER"
+            values = "OLD.label" if len(table.foreign_keys) > 1 else "to_jsonb(OLD), to_jsonb(NEW)"
+            body = f"INSERT INTO audit_log VALUES (concat_ws(' ', TG_NAME, {values}))"
+        elif self.draw_flag(0.2):
+            level = "STATEMENT"
+            body = "INSERT INTO audit_log VALUES (concat_ws(' ', TG_NAME, TG_OP, OLD.id, NEW.id))"
+        elif timing == "BEFORE":
             body = self.draw_before_body(table, event)
         else:
-            table.allows_do_update = False
             # PostgreSQL alternates between the actions and the triggers of the rows.
             stable_tables = [other for other in self.tables
                              if not other.action_events or other is table.parent]
             value = self.draw_read(f"{record}.id", stable_tables) if stable_tables else 0
             body = ("INSERT INTO audit_log VALUES (concat_ws(' ', TG_NAME, OLD.id, NEW.site, "
                     f"NEW.derived, {value}))")
-        has_condition = (timing, event) != ("BEFORE", "UPDATE") and self.draw_flag(0.2)
+        has_condition = (level == "ROW" and (timing, event) != ("BEFORE", "UPDATE")
+                         and event not in table.action_events and self.draw_flag(0.2))
         yield (f"CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql "
                f"AS $$ BEGIN {body}; RETURN {record}; END $$")
-        yield (f"CREATE TRIGGER {name} {timing} {event} ON {table.name} FOR EACH ROW "
+        yield (f"CREATE TRIGGER {name} {timing} {event} ON {table.name} FOR EACH {level} "
                + f"WHEN ({record}.site < 3) " * has_condition + f"EXECUTE FUNCTION {name}()")
 
     def draw_schema(self):
@@ -334,7 +345,8 @@ class WriteGenerator:
     def draw_routine_call(self, table):
         """Defines a function whose handlers roll back some of its writes."""
         def draw_block():
-            writes = "".join(f"{self.draw_write(self.choose(table, *self.tables))}; "
+            pattern = self.choose("{}; ", "{}; ", "EXECUTE $text${}$text$; ")
+            writes = "".join(pattern.format(self.draw_write(self.choose(table, *self.tables)))
                              for _ in range(self.random.randint(1, 2)))
             return (f"BEGIN {writes} {self.choose('', '', 'RAISE check_violation;')} EXCEPTION "
                     "WHEN integrity_constraint_violation OR cardinality_violation THEN "
@@ -391,6 +403,7 @@ class WriteGenerator:
             f"{alter} DROP COLUMN IF EXISTS extra",
             # With another type, PostgreSQL's cached plans of the triggers would fail.
             f"{alter} ALTER amount TYPE {table.amount_type} USING amount + 1",
+            f"{alter} {self.choose('DISABLE', 'ENABLE')} TRIGGER USER",
             f"CREATE INDEX ON {table.name} ({', '.join(self.random.sample(COLUMNS, 2))})"]
         for name, definition in table.foreign_keys.items():
             changes.append(f"{alter} DROP CONSTRAINT {name}, ADD CONSTRAINT {name} {definition} "

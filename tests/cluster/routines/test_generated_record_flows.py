@@ -2,6 +2,9 @@
 
 import random
 
+import pytest
+
+from comparison import force_late_binding
 from support import format_result
 
 QUERIES = ["SELECT n AS id", "SELECT n * 1.5 AS id", "SELECT 'x' AS label, n AS id",
@@ -32,7 +35,8 @@ def generate_statement(generator, depth):
         f"BEGIN {first} EXCEPTION WHEN division_by_zero THEN {second} END;"])
 
 
-def test_generated_flows_have_the_results_of_postgresql(start_cluster, postgresql):
+@pytest.mark.parametrize("binds_late", [False, True])
+def test_generated_flows_have_the_results_of_postgresql(start_cluster, postgresql, binds_late):
     connections = [start_cluster().connect(), postgresql.connect()]
     for seed in range(300):
         script = f"""BEGIN; CREATE FUNCTION list_flow() RETURNS SETOF jsonb LANGUAGE plpgsql AS $$
@@ -41,6 +45,7 @@ def test_generated_flows_have_the_results_of_postgresql(start_cluster, postgresq
               EXCEPTION WHEN division_by_zero THEN NULL; END;
               RETURN NEXT jsonb_build_array(to_jsonb(a), to_jsonb(b)); END $$;
             SELECT list_flow()"""
+        script = force_late_binding(script) if binds_late else script
         results = []
         for server in connections:
             results.append(format_result(server.pgconn.exec_(script.encode())))

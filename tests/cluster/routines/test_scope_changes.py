@@ -132,15 +132,31 @@ DO $$ DECLARE tenant text; BEGIN FOREACH tenant IN ARRAY '{north,south}'::text[]
 READ_TENANTS = "SELECT * FROM north.credit north_credit, south.credit south_credit, credit"
 
 
+def define_function(block):
+    header = "CREATE FUNCTION run_block() RETURNS integer LANGUAGE plpgsql AS $$"
+    body = block.replace("DO $$", header).replace("END $$", "RETURN 1; END $$")
+    return f"{body}\nSELECT run_block()"
+
+
+FUNCTION_OVER_TENANTS = define_function(LOOP_OVER_TENANTS)
+
+
 def test_unsupported_change_fails_without_effect(start_cluster):
-    assert_script_results(start_cluster().connect(), f"""{TENANTS}{LOOP_OVER_TENANTS}
+    assert_script_results(start_cluster().connect(), f"""{TENANTS}{FUNCTION_OVER_TENANTS}
 -- expected: ERROR 0A000
 {READ_TENANTS}
 -- expected: 10 | 20 | 30
 """)
 
 
-@pytest.mark.xfail(strict=True, reason="BUG-51: a loop that changes search_path gets 0A000")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="BUG-51: a function's loop that changes search_path gets 0A000")
+def test_function_loops_over_search_paths(start_cluster):
+    assert_script_results(start_cluster().connect(), f"""{TENANTS}{FUNCTION_OVER_TENANTS}
+-- expected: 1
+""")
+
+
 def test_loop_over_search_paths(start_cluster):
     assert_script_results(start_cluster().connect(), f"""{TENANTS}{LOOP_OVER_TENANTS}
 {READ_TENANTS}
@@ -148,8 +164,6 @@ def test_loop_over_search_paths(start_cluster):
 """)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="BUG-51: a path that is computed after a write gets 0A000")
 def test_computed_path_after_write(start_cluster):
     assert_script_results(start_cluster().connect(), f"""{TENANTS}
 DO $$ DECLARE tenant text; BEGIN INSERT INTO log DEFAULT VALUES RETURNING 'north' INTO tenant;

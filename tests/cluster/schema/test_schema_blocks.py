@@ -90,11 +90,12 @@ def test_block_that_reaches_no_change_is_serializable(start_cluster, condition):
     assert fetch_value(connection, "SELECT count(*) FROM t") == 2
 
 
-@pytest.mark.parametrize("is_repeated", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="BUG-357: a repeated block locks first"))],
-    ids=["control", "repeated"])
-def test_advisory_lock_holder_migrates_before_a_block(start_cluster, is_repeated):
-    """A schema change outdates the block while it has lock 1, which `holder` then gets."""
+@pytest.mark.parametrize("created_table", [
+    None, "other", pytest.param("notes", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="BUG-357: a repeated block locks first"))],
+    ids=["control", "unrelated", "repeated"])
+def test_advisory_lock_holder_migrates_before_a_block(start_cluster, created_table):
+    """Creating `notes` outdates the block while it has lock 1, which `holder` then gets."""
     cluster = start_cluster()
     connection = create_table(cluster)
     holder, migrator = (cluster.connect(options="-c lock_timeout=20s") for _ in range(2))
@@ -105,13 +106,14 @@ def test_advisory_lock_holder_migrates_before_a_block(start_cluster, is_repeated
 
     connection.execute("SELECT pg_advisory_lock(2)")
     block = start_call(try_statement, migrator, """DO $$BEGIN
+        BEGIN PERFORM FROM notes; EXCEPTION WHEN undefined_table THEN NULL; END;
         PERFORM pg_advisory_xact_lock_shared(1); PERFORM pg_advisory_xact_lock(2);
         CREATE TABLE fares (); END$$""")
     wait_for_refusal("pg_try_advisory_xact_lock")
     lock = start_call(holder.execute, "SELECT pg_advisory_lock(1)")
     wait_for_refusal("pg_try_advisory_xact_lock_shared")  # `holder` is in the queue.
-    if is_repeated:
-        connection.execute("CREATE TABLE notes ()")
+    if created_table:
+        connection.execute(f"CREATE TABLE {created_table} ()")
     connection.execute("SELECT pg_advisory_unlock(2)")
     lock.result()
     poll_until(lambda: block.done() or connection.execute("TABLE pg_locks").rowcount, 15)

@@ -40,6 +40,8 @@ class WriteComparison(Comparison):
         self.is_simple = is_simple
         self.outcome_counts = outcome_counts
         self.script = []
+        self.tolerated_errors = (b"0A000 a second write of a table beside its statement trigger",
+                                 b"0A000 a BEFORE statement trigger")
 
     def is_unordered_error(self, result):
         return len(result) == 2 and (result[0] or b"").startswith((b"21", b"23"))

@@ -103,11 +103,12 @@ def mirror_table(comparison, name):
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True], ids=["locks", "mirrors"])
-def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirrored):
+@pytest.mark.parametrize("uses_execute", [False, True], ids=["static", "dynamic"])
+def test_generated_routines_have_the_results_of_postgresql(comparison, is_mirrored, uses_execute):
     """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
     count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 100))
     generator = routine_generator.RoutineGenerator(
-        int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)) + is_mirrored)
+        int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)) + is_mirrored, uses_execute)
     for statement in routine_generator.SCHEMA:
         comparison.run(statement)
     if is_mirrored:
@@ -156,7 +157,7 @@ def test_generated_schemas_have_the_results_of_postgresql(comparison):
     count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 12))
     generator = schema_generator.SchemaGenerator(int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)))
     comparison.unordered_error_class = b"23"
-    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with an AFTER trigger",)
+    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with a BEFORE UPDATE trigger",)
     write_count = 0
     for index in range(count):
         statements = generator.draw_schema()

@@ -8,8 +8,8 @@ from comparison import SCRIPT_DIRECTORY, describe_result, read_statements
 @pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
 @pytest.mark.parametrize("name", ["select", "join", "write", "ddl", "routine", "routine_binding",
                                   "array", "literal", "query", "evaluation", "plpgsql",
-                                  "plpgsql_state", "plpgsql_layouts", "plpgsql_values",
-                                  "volatility"])
+                                  "plpgsql_state", "plpgsql_layouts", "plpgsql_loop_cursor",
+                                  "plpgsql_values", "volatility"])
 def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_cache_warm):
     comparison.run_script(f"{name}.sql", is_simple, is_cache_warm)
     comparison.assert_no_differences()
@@ -22,9 +22,18 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
                                   "row_count", "polymorphic_type", "write_completion",
                                   "row_by_row", "inlined_trigger", "statement_end", "unreached",
                                   "row_type", "generated_name", "unfetched", "exclusion",
-                                  "extension"])
+                                  "extension",
+                                  "dynamic_sql", "statement_trigger", "overload", "table_copy"])
 def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)
+    comparison.assert_no_differences()
+
+
+@pytest.mark.parametrize("name", ["plpgsql", "plpgsql_state", "plpgsql_layouts", "plpgsql_values",
+                                  "null_record", "row_count", "row_type", "statement_end"])
+def test_late_routines_have_the_results_of_postgresql(comparison, name):
+    comparison.binds_late = True
+    comparison.run_script(f"{name}.sql")
     comparison.assert_no_differences()
 
 

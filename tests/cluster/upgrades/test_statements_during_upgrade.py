@@ -97,6 +97,29 @@ def test_new_types_and_notifications_wait_for_the_upgrade(mixed_cluster):
             assert try_statement(connection, statement) == expected, statement
 
 
+def test_new_definitions_do_not_reach_the_previous_release(mixed_cluster):
+    refusal = "-- expected: ERROR 0A000" if PREVIOUS_EXECUTABLE != EXECUTABLE else ""
+    with mixed_cluster.connect(1) as connection:
+        assert_script_results(connection, f"""
+CREATE FUNCTION ignore_event() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE FUNCTION get_rate() RETURNS integer RETURN 1
+CREATE TRIGGER each_row AFTER UPDATE ON leases FOR EACH ROW EXECUTE FUNCTION ignore_event()
+DO $$ BEGIN EXECUTE 'UPDATE leases SET n = $1 WHERE id = 1' USING 5; END $$
+SELECT sum(n) FROM leases
+-- expected: 5
+INSERT INTO leases VALUES (2, 1) ON CONFLICT (site, id) DO UPDATE SET n = 6
+{refusal}
+CREATE TRIGGER once AFTER UPDATE ON leases EXECUTE FUNCTION ignore_event()
+{refusal}
+ALTER TABLE leases DISABLE TRIGGER each_row
+{refusal}
+CREATE FUNCTION get_rate(tons integer) RETURNS integer RETURN 2
+{refusal}
+ALTER TABLE leases ALTER n SET DEFAULT get_rate()
+{refusal}
+""")
+
+
 def test_revoked_lease_is_not_renewed(mixed_cluster):
     revoker, waiter, observer = (mixed_cluster.connect(site) for site in (2, 1, 2))
     key = "site = 2 AND id = 1"

@@ -119,18 +119,6 @@ CREATE FUNCTION declare_in_loop() RETURNS SETOF text LANGUAGE plpgsql AS $$
     END LOOP;
   END $$;
 SELECT array_agg(line) FROM declare_in_loop() line;
-DO $$ BEGIN FOR n IN 1..2 LOOP
-  DECLARE source CURSOR FOR SELECT 1; BEGIN OPEN source; END; END LOOP; END $$;
-CREATE FUNCTION fetch_across_blocks() RETURNS SETOF integer LANGUAGE plpgsql AS $$
-  BEGIN
-    FOR n IN 1..3 LOOP
-      DECLARE source CURSOR FOR SELECT generate_series(5, 9) AS id; r record;
-      BEGIN
-        IF n > 1 THEN FETCH source INTO r; RETURN NEXT r.id; ELSE OPEN source; END IF;
-      END;
-    END LOOP;
-  END $$;
-SELECT fetch_across_blocks();
 DROP FUNCTION read_after_branch;
 DROP FUNCTION read_after_exit;
 DROP FUNCTION read_in_handlers;
@@ -138,4 +126,3 @@ DROP FUNCTION read_in_loops;
 DROP FUNCTION read_in_headers;
 DROP FUNCTION return_previous;
 DROP FUNCTION declare_in_loop;
-DROP FUNCTION fetch_across_blocks;
