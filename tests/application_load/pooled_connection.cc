@@ -101,7 +101,7 @@ void PooledConnection::finish_batch() {
 
 void PooledConnection::close_connection() {
   watcher_.reset();
-  socket_ = {};
+  socket_ = net::Descriptor();
   connection_.reset();
   timer_.emplace(loop_, reconnection_delay, [this] { start_connection(); });
   const State state = std::exchange(state_, State::closed);
