@@ -39,10 +39,26 @@ class Service final : public MirrorService {
     const SiteId site =
         source.site == options_.own_site ? SiteId{message.batch().source_site()} : source.site;
     if (site > max_site_count || !sources_.contains(site)) return;
-    use_mirror(site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
+    gates_[site].receive_message(std::move(message), environment_.get_time(),
+                                 std::bind_front(&Service::deliver_message, this, site));
+  }
+
+  void record_witnessed_positions(std::vector<WitnessedPosition> positions) override {
+    environment_.post_task([this, positions = std::move(positions)] {
+      for (const WitnessedPosition& position : positions) {
+        if (!sources_.contains(position.site)) continue;
+        gates_[position.site].record_position(
+            position, environment_.get_time(),
+            std::bind_front(&Service::deliver_message, this, position.site));
+      }
+    });
   }
 
  private:
+  void deliver_message(SiteId site, proto::StreamMessage& message) {
+    use_mirror(site, [&](SiteMirror& mirror) { mirror.receive_message(message); });
+  }
+
   void follow_sites() {
     const SiteSet sources = views_.get_sites() - SiteSet{options_.own_site};
     for (const SiteId site : sources - sources_) reset_mirror(site);
@@ -80,6 +96,7 @@ class Service final : public MirrorService {
   kv::KeySpaceSet key_spaces_;
   SiteSet sources_;
   std::vector<std::unique_ptr<SiteMirror>> mirrors_{max_site_count + 1};  // By SiteId.
+  std::vector<WitnessGate> gates_{max_site_count + 1};
 };
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "kv/mirror_store.h"
 #include "mirror/mirror_set.h"
+#include "mirror/witness_gate.h"
 #include "mvcc/version_store.h"
 #include "proto/changes.pb.h"
 
@@ -61,7 +62,6 @@ struct MirrorConfiguration {
   // As in proto::Subscription. A leader is the relay of the followers in its region.
   NodeId relay_node = 0;
   bool is_relay = false;
-  bool has_witnesses = false;  // The sources send only witnessed entries.
 };
 
 // Keeps a node's mirrors of all other sites.
@@ -71,6 +71,8 @@ class MirrorService {
   // Thread-safe. Also runs the timers, so call it every configuration_interval while there are key
   // spaces.
   virtual void configure_mirrors(MirrorConfiguration configuration) = 0;
+  // Thread-safe.
+  virtual void record_witnessed_positions(std::vector<WitnessedPosition> positions) = 0;
   // Call it on the mirrors' thread.
   virtual void receive_message(NodeAddress source, proto::StreamMessage message) = 0;
 };

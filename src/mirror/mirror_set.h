@@ -19,9 +19,7 @@ struct MirrorStatus {
   bool is_ready() const { return ready_key_spaces != nullptr; }
   // The age of `closed_timestamp`, in real time. It includes the one-way delay.
   Duration get_lag(TimePoint now) const { return now - closed_time; }
-  bool is_lagging(TimePoint now) const {
-    return get_lag(now) > one_way_delay + witness_delay + max_extra_lag;
-  }
+  bool is_lagging(TimePoint now) const { return get_lag(now) > one_way_delay + max_extra_lag; }
 
   static constexpr Duration max_extra_lag = 200ms;
 
@@ -33,7 +31,6 @@ struct MirrorStatus {
   LogicalTime resolved_timestamp = 0;
   TimePoint closed_time;  // When the source closed that timestamp, by this node's clock.
   Duration one_way_delay{};
-  Duration witness_delay{};  // Under survival standby, the source's wait before it sends an entry.
   std::uint64_t copied_bytes = 0;  // Of existing rows, since this node started.
 };
 

@@ -53,7 +53,6 @@ void SiteMirror::configure_mirror(const MirrorConfiguration& configuration) {
     update_ready_key_spaces();
     schedule_erasure();
   }
-  has_witnesses_ = configuration.has_witnesses;
   follow_source(configuration, is_changed);
   continue_copy();
   publish_status();
@@ -180,8 +179,6 @@ void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {
                               ? closed_time
                               : std::max(status_.closed_time, closed_time);
     status_.one_way_delay = reader_->get_one_way_delay();
-    // This node's site is a witness, so the nearest one is no farther.
-    status_.witness_delay = has_witnesses_ ? 2 * status_.one_way_delay : 0us;
     versions_->set_clock_sample({timestamps.closed_timestamp, status_.closed_time});
   }
   versions_->set_log_index(batch.position().index());

@@ -66,7 +66,6 @@ class SiteMirror {
   NodeId source_node_ = 0;
   StreamReader::Preferences preferences_;
   TimePoint relay_retry_time_;  // After a relay has stalled, batches come directly until then.
-  bool has_witnesses_ = false;
   std::optional<StreamReader> reader_;
   std::vector<proto::ChangeBatch> early_batches_;
   std::string listed_prepares_;  // An entry with those of the subscription's start point.

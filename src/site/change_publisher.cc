@@ -262,9 +262,9 @@ void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
 
 void ChangePublisher::publish_entries(const StreamList& streams) {
   Stream& first = *streams.front();
-  const LogIndex witnessed_index = resources_.log.get_witnessed_index();
+  const LogIndex streamed_index = resources_.log.get_streamed_index();
   const LogIndex last_index =
-      first.start_point ? first.start_point->position.index : witnessed_index;
+      first.start_point ? first.start_point->position.index : streamed_index;
   std::vector<std::shared_ptr<const std::string>> payloads;
   raft::LogPosition position = first.position;
   std::size_t byte_count = 0;
@@ -283,7 +283,7 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
   const bool has_transactions = first.position.index < resources_.log.get_last_transaction_index();
   for (const auto& stream : streams) {
     stream->lacks_versions = lacks_versions;
-    if (position.index >= witnessed_index && !stream->start_point) {
+    if (position.index >= streamed_index && !stream->start_point) {
       stream->due_time =
           find_next_multiple(context_.now, get_batch_interval(*stream, has_transactions));
     }
@@ -293,17 +293,19 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     return;
 
   const LogicalTime closed_timestamp =
-      position.index >= witnessed_index ? resources_.close_timestamp() : LogicalTime();
+      position.index >= streamed_index ? resources_.close_timestamp() : LogicalTime();
   proto::ChangeBatch batch;
   set_position(batch, position);
   batch.set_max_timestamp(resources_.versions.get_max_timestamp());
   batch.set_log_bytes(byte_count);
+  if (position.index > resources_.log.get_witnessed_index())
+    batch.set_unwitnessed_term(context_.term);
   batch.set_lacks_versions(lacks_versions);
   const BatchEncoder::Request request{first.position.index + 1, position.index, closed_timestamp,
                                       lacks_versions, first.output->accepts_compression};
   for (const auto& stream : streams) {
     stream->position = position;
-    if (position.index >= witnessed_index) stream->current_time = context_.now;
+    if (position.index >= streamed_index) stream->current_time = context_.now;
   }
   send_batch(streams, batch,
              [encoder = encoder_, request, output = first.output, payloads = std::move(payloads),

@@ -40,7 +40,7 @@ class ChangePublisher {
     LogicalTime first_timestamp;    // Of this term.
     Duration min_clock_bound_lead;  // With less, the leader has proposed the next bound.
     std::size_t min_unversioned_bytes_per_second;  // As in ReplicaOptions.
-    LeaderLog& log;                                // Readers get only its witnessed entries.
+    LeaderLog& log;
   };
 
   explicit ChangePublisher(Resources resources);

@@ -89,9 +89,10 @@ class LeaderLog final : public txn::SiteLog {
   // Returns when to call propose_records(), or TimePoint::max() without unproposed records.
   TimePoint get_proposal_time() const;
   bool has_unapplied_records() const { return !apply_callbacks_.empty(); }
-  // False if no entry after the witnessed index has a vote or a commit.
-  bool may_have_unwitnessed_transactions() const {
-    return has_unapplied_records() || get_witnessed_index() < last_transaction_index_;
+  // Returns the last index that every witness gets. No later applied entry has a vote or a commit.
+  LogIndex get_streamed_index() const {
+    return streamer_ != nullptr ? streamer_->get_streamed_index()
+                                : raft_log_.get_status().applied_index;
   }
   // Returns the index of the last applied entry that may have a vote or a commit.
   LogIndex get_last_transaction_index() const { return last_transaction_index_; }

@@ -16,7 +16,7 @@ constexpr Duration demand_duration = 10s;
 }  // namespace
 
 void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId relay_node,
-                                      bool has_mirrors_on_followers, bool has_witnesses) {
+                                      bool has_mirrors_on_followers) {
   if (resources_.views.take_demand()) demand_end_time_ = now + demand_duration;
   next_update_time_ = now + mirror::configuration_interval;
   const std::uint64_t version = resources_.executor.read_catalog_version(resources_.rows);
@@ -34,7 +34,6 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId rela
   mirror::MirrorConfiguration configuration{key_spaces_, std::vector<NodeId>(max_site_count + 1)};
   configuration.relay_node = relay_node;
   configuration.is_relay = is_leader;
-  configuration.has_witnesses = has_witnesses;
   if (!has_demand(now)) {
     configuration.urgency = is_leader ? proto::Subscription::IDLE : proto::Subscription::STANDBY;
   }
@@ -45,6 +44,19 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId rela
     }
   }
   resources_.mirrors->configure_mirrors(std::move(configuration));
+}
+
+void MirrorController::report_witnessed_positions(const proto::EntryPayload& entry,
+                                                  const StandbyState& standby) const {
+  if (key_spaces_.empty() || !follows_sources_ || entry.witnessed_entries().empty()) return;
+  std::vector<mirror::WitnessedPosition> positions;
+  for (const proto::Record& record : entry.records()) {
+    if (!record.standby().has_witness()) continue;
+    const SiteId site = record.standby().witness().site();
+    const proto::WitnessedSite& summary = standby.get_site(site).summary;
+    positions.push_back({site, summary.leader_term(), summary.position().index()});
+  }
+  resources_.mirrors->record_witnessed_positions(std::move(positions));
 }
 
 bool MirrorController::is_building_mirrors() const {

@@ -7,6 +7,7 @@
 #include "kv/operation_executor.h"
 #include "mirror/mirror_service.h"
 #include "proto/operation.pb.h"
+#include "site/standby/standby_state.h"
 #include "txn/failure_detector.h"
 
 namespace interlock::site {
@@ -31,7 +32,10 @@ class MirrorController {
   }
   // The rows must be current. `relay_node` is as in mirror::MirrorConfiguration.
   void update_mirrors(TimePoint now, bool is_leader, NodeId relay_node,
-                      bool has_mirrors_on_followers, bool has_witnesses);
+                      bool has_mirrors_on_followers);
+  // Call it once `entry` is applied to `standby`.
+  void report_witnessed_positions(const proto::EntryPayload& entry,
+                                  const StandbyState& standby) const;
   // True if this node's clients have recently read its views.
   bool has_demand(TimePoint now) const { return now < demand_end_time_; }
   // True until this node has a complete copy of each healthy site that it follows.

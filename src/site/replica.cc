@@ -261,6 +261,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                            state_.is_initial());
     state_.apply_entry(entry, environment_.get_time());
     candidate_.record_applied_entry(index, entry, environment_.get_time());
+    mirror_controller_.report_witnessed_positions(entry, state_.get_standby());
     lineage_guard_.record_applied_entry(raft_log_->get_log().get_term(index), index);
     maintain_versions(index);
     publish_own_view();
@@ -413,8 +414,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     const TimePoint now = environment_.get_time();
     if (!mirror_controller_.is_update_due(now) || !state_.get_versions().has_started()) return;
     mirror_controller_.update_mirrors(now, leader_ != nullptr, find_relay_node(),
-                                      options_.has_mirrors_on_followers,
-                                      topology_.is_standby_applied());
+                                      options_.has_mirrors_on_followers);
     raft_log_->set_has_readers(mirror_controller_.has_demand(now));
     mirror_reads_.sweep_timeouts();
   }
