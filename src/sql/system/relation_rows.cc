@@ -254,6 +254,7 @@ void list_constraints(const CatalogSnapshot& snapshot, SystemRows& rows) {
     } else if (object.kind == ObjectClass::key_constraint) {
       const Index& index = table.indexes[object.position];
       rows.set_fields({{"contype", index.is_exclusion ? 'x' : (index.is_primary ? 'p' : 'u')},
+                       {"convalidated", index.state == IndexState::ready},
                        {"conindid", snapshot.get_oid(table, index)},
                        {"connoinherit", true},
                        {"conkey", make_attribute_numbers(index.columns)}});
