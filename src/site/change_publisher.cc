@@ -350,7 +350,7 @@ void ChangePublisher::send_batch(const StreamList& streams, const proto::ChangeB
     ++outputs.emplace_back(stream->output)->queued_batch_count;
   }
   // A leader whose next bound is overdue may have been deposed, and then lacks later commits.
-  const LogicalTime bound = context_.log.get_clock_bound();
+  const LogicalTime bound = resources_.log.get_recent_clock_bound();
   const LogicalTime confirmed_timestamp =
       bound - std::min<LogicalTime>(bound, resources_.min_clock_bound_lead.count());
   resources_.environment.run_on_publisher([confirmed_timestamp, headers = std::move(headers),

@@ -76,12 +76,14 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
       snapshots_(context_, resources.state.get_versions(), resources.row_store, resources.executor,
                  resources.send_to_gateway),
       backup_(context_, log_, resources.state, resources.row_store),
-      publisher_(
-          {context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
-           resources.environment,
-           [this] { return log_.has_unapplied_records() ? LogicalTime() : close_timestamp(); },
-           resources.state.get_clock_bound() + 1, min_clock_bound_lead,
-           resources.options.min_unversioned_bytes_per_second, log_}),
+      publisher_({context_, resources.raft_log, resources.state.get_versions(), resources.row_store,
+                  resources.environment,
+                  [this] {
+                    return log_.has_unapplied_transaction_records() ? LogicalTime()
+                                                                    : close_timestamp();
+                  },
+                  resources.state.get_clock_bound() + 1, min_clock_bound_lead,
+                  resources.options.min_unversioned_bytes_per_second, log_}),
       exporter_(
           {context_, resources.raft_log, resources.state, resources.row_store, resources.executor,
            resources.environment,

@@ -83,6 +83,15 @@ txn::LogicalTime LeaderLog::get_clock_bound() const {
   return needs_witness() ? LogicalTime() : state_.get_clock_bound();
 }
 
+bool LeaderLog::has_unapplied_transaction_records() const {
+  return entry_summary_.has_transaction_record ||
+         std::ranges::any_of(unapplied_entries_, &EntrySummary::has_transaction_record);
+}
+
+LogicalTime LeaderLog::get_recent_clock_bound() const {
+  return has_region_lease() ? state_.get_clock_bound() : get_clock_bound();
+}
+
 void LeaderLog::confirm_leadership(std::function<void()> on_confirmed) {
   confirmation_callbacks_.emplace_back(raft_log_.request_leadership_confirmation(),
                                        std::move(on_confirmed));

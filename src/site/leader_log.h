@@ -89,6 +89,9 @@ class LeaderLog final : public txn::SiteLog {
   // Returns when to call propose_records(), or TimePoint::max() without unproposed records.
   TimePoint get_proposal_time() const;
   bool has_unapplied_records() const { return !apply_callbacks_.empty(); }
+  bool has_unapplied_transaction_records() const;
+  // Returns a clock bound that shows how recently this leader was current. It may be unwitnessed.
+  LogicalTime get_recent_clock_bound() const;
   // Returns the last index that every witness gets. No later applied entry has a vote or a commit.
   LogIndex get_streamed_index() const {
     return streamer_ != nullptr ? streamer_->get_streamed_index()
