@@ -277,10 +277,11 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     if (!entry->payload->empty()) payloads.push_back(entry->payload);
   }
   const Duration elapsed = context_.now - first.sent_time;
-  const bool lacks_versions = first.shared_urgency == proto::Subscription::STANDBY &&
+  const bool has_transactions = first.position.index < resources_.log.get_last_transaction_index();
+  const bool lacks_versions = has_transactions &&
+                              first.shared_urgency == proto::Subscription::STANDBY &&
                               mirror::should_omit_versions(
                                   byte_count, elapsed, resources_.min_unversioned_bytes_per_second);
-  const bool has_transactions = first.position.index < resources_.log.get_last_transaction_index();
   for (const auto& stream : streams) {
     stream->lacks_versions = lacks_versions;
     if (position.index >= streamed_index && !stream->start_point) {
