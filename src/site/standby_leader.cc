@@ -37,6 +37,7 @@ void Leader::follow_survival() {
   const bool should_stream = resources_.topology.is_standby_applied() &&
                              resources_.state.get_cluster_version() >= ClusterVersion::v5;
   if (resources_.stream_role == StreamRole::none && should_stream) resources_.raft_log.end_term();
+  witness_.sweep_timeouts();
   if (!streamer_) return;
   streamer_->sweep_timeouts();
   if (!should_stream) streamer_->begin_stop();

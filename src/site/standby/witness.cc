@@ -171,6 +171,22 @@ std::optional<proto::TakeoverReply> Witness::receive_request(
   return std::nullopt;
 }
 
+// A candidate that is lost cannot withdraw. Without this leader's answer, it has not taken over.
+void Witness::sweep_timeouts() {
+  for (const SiteId site : context_.get_sites()) {
+    const std::optional<Source>& source = sources_[site];
+    if (!source || !has_promise_of(source->proposed, source->unanswered_campaign_id) ||
+        context_.now < source->promise_time + campaign_timeout)
+      continue;
+    const proto::Promise& promise = *source->proposed.promises().rbegin();
+    proto::TakeoverRequest withdrawal;
+    withdrawal.set_step(proto::TakeoverRequest::WITHDRAWAL);
+    withdrawal.set_campaign_id(promise.campaign_id());
+    withdrawal.set_epoch(promise.epoch());
+    log_promise({site, promise.node()}, withdrawal);
+  }
+}
+
 bool Witness::grants_pre_vote(SiteId site, const proto::TakeoverRequest& request) {
   const Source& source = get_source(site);
   if (!source.proposed.promises().empty() && context_.now < source.promise_time + campaign_timeout)
@@ -202,6 +218,7 @@ std::optional<proto::TakeoverReply> Witness::answer_promise_request(
         std::max(source.proposed.highest_epoch(), get_fence_epoch(source.proposed)))
       return make_reply(candidate.site, request, false);
     log_promise(candidate, request);
+    source.unanswered_campaign_id = request.campaign_id();
   }
   if (callbacks_.has_lease() &&
       std::exchange(source.awaited_campaign_id, request.campaign_id()) != request.campaign_id()) {
@@ -219,6 +236,7 @@ std::optional<proto::TakeoverReply> Witness::answer_promise_request(
       context_.now < source.answer_time + tail_reply_interval)
     return std::nullopt;
   source.answered_campaign_id = request.campaign_id();
+  source.unanswered_campaign_id = 0;
   source.answer_time = context_.now;
   proto::TakeoverReply reply = make_reply(candidate.site, request, true);
   reply.set_is_witnessed(is_witnessed);

@@ -41,6 +41,8 @@ class Witness {
   // Returns nothing if there is no answer yet. The candidate repeats its request.
   std::optional<proto::TakeoverReply> receive_request(NodeAddress candidate,
                                                       const proto::TakeoverRequest& request);
+  // Call it every sweep_interval.
+  void sweep_timeouts();
 
  private:
   struct HeldMessage {
@@ -59,6 +61,7 @@ class Witness {
     std::uint64_t witnessed_campaign_id = 0;
     std::uint64_t answered_campaign_id = 0;
     TimePoint answer_time;
+    std::uint64_t unanswered_campaign_id = 0;  // Its promise was logged in this term.
   };
 
   Source& get_source(SiteId site);
