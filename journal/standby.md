@@ -16,7 +16,7 @@ Most of them patched one weakness: a coordinator logged an outcome that a succes
 | Witnesses | A set that changes | Every other site, and at least 3 sites in their own regions | A changing set needs a joint configuration. So sites cannot be added or removed in this mode |
 | Old disks | Detected by incarnations | A leader whose process never followed a primary is unverified, and campaigns like a standby | A rollback and a restart cannot be told apart, so both take the takeover's path, which each restart then tests |
 | Failback | A takeover by command | Raft membership changes | It existed, and keeps a leader all the time |
-| The stream | One for mirrors and witnesses | Two. Mirrors, feeds and archives get only witnessed entries | The [mirrors' relay](mirror_relay.md) was built at the same time. A mirrored write crosses each link twice |
+| The stream | One for mirrors and witnesses | Two. Feeds and archives get only witnessed entries, and a mirror applies only those | The [mirrors' relay](mirror_relay.md) was built at the same time. A mirrored write crosses each link twice |
 | Standby nodes | Serve stale reads | Refuse clients with 57P03 | A client there got 40003 for every write at a takeover, and cost a round trip for each request |
 
 The rules went into the simulation of the real code, and not into the model. `tests/model/survival` still has the earlier form.
@@ -36,3 +36,28 @@ The rules went into the simulation of the real code, and not into the model. `te
 | Mirrors lagged at an idle site | Lineage and lease records were never witnessed when a timestamp was to be closed | Only a transaction's unwitnessed entry delays it |
 | A site did not return after a copy of its disks | The mark of a copy did not follow the takeover | It does |
 
+[An independent tester's](standby_fault_check.md) seven finds were in what the simulation did not ask: whether `is_protected` is honest, and what slow links do to a takeover. Two needed new rules.
+A second leader on old disks vetoed other sites' takeovers, and its answer could have stood in for its site's. And every witness sent its whole tail with each promise, so a long one never arrived within a campaign.
+Later the simulation lost a candidate between its promise and the answer, which fenced a healthy primary for good. A witness now withdraws a promise that it has not answered.
+
+## Measurements
+
+`tools/benchmark --survival MODE --warmup 8 --seconds 12` at f8ce74bd: `booking`, 300 clients a site, 400,000 rows, three runs on an idle 32-core machine.
+
+| Mode | Bookings/s | Median, p99, ms | Server CPU, µs |
+|---|---|---|---|
+| `none` | 16,032 to 16,060 | 131, 411 to 428 | 542 to 562 |
+| `voters` | 5,964 to 6,186 | 298, 1,063 to 1,083 | 1,169 to 1,256 |
+| `standby` | 11,601 to 11,951 | 148 to 154, 641 to 659 | 888 to 1,046 |
+| `standby`, `statements --mirrored`, 12,000/s offered to 400 clients a site | 9,585 to 10,176 | Behind schedule | 2,057 to 2,089 |
+
+**Lock time bounds it, not processors.** A home lock is held for at least one round trip to the nearest region, against half of the longest one without survival, and 54% of a booking's rows are at home.
+Each of the three messages of a commit also waited for one more write of the receiver's log. Together that is about 35% more lock time, and 16,000 / 1.35 is the measured rate.
+
+| Change | Reason |
+|---|---|
+| Rounds, votes and decisions are handled once their segment is proposed | Whatever they log follows it in the same log. The first planted defect, which removed the wait, was not caught in 400 seeds: that showed that the wait was needless |
+| Mirrors get entries at once, and the reader's site holds them until it has witnessed them | A transaction's first remote statement needs a mirror that has every vote that its home has seen. The source's wait for a witness made that 100 ms late, [a second round trip](whole_target.md) for each booking |
+
+**Not built: releasing home locks when the last vote arrives,** with the home part started at half of the round trip again. Only the reply would then wait for the intent's witness, about 25 ms later, and lock times would be those without survival.
+It needs the rows of that window hidden from every reader but a committing round, which is the gating that the first decision above avoids.

@@ -2,3 +2,42 @@
 
 **The question that needs separate machines.** Does `standby` hold 12,000 statement-by-statement bookings/s and 120,000 searches/s on 8 sites of 40 million mirrored rows, while a leader loses power,
 nodes restart, a column's type changes, a backup runs and a region is destroyed? One 32-core machine has neither the processors nor the disk for 32 such nodes, and cannot cut a node's power.
+
+## Method
+
+40 virtual machines in 8 regions, 80 to 120 ms apart and 2 ms within one: for each site three voters and a standby of 8 cores, and a client of 4 cores (8 in the region that took over). Default settings and TLS.
+Traffic goes through tunnels that use about one core of a busy machine, and other tenants took up to 1.8 cores of some. Each site's `application_load` had 1,000 connections for bookings and 250 for searches,
+spread over its voters. The code was that of cf7ce935 without the commits from 302314e4 to 82364a7c. **Each figure is one run.** Loading took 264 s, and building the mirrors 126 s.
+
+## The target is missed
+
+| Offered | Committed | Bookings' median, p99, by site | Searches |
+|---|---|---|---|
+| 12,000 bookings/s and 120,000 searches/s, 30 s | 11,075/s | 0.8 to 12 s, 2.4 to 14 s | 20,100/s; the rest timed out after 5 s |
+| 8,000 and 120,000, in the quietest 100 s of the run below | 7,958/s | 310 ms, 730 ms over all sites | 111,800/s, median 6.8 ms, p99 5.1 s |
+
+So the faults ran at 8,000/s, for 700 s and not 30 minutes.
+
+| 15 s after | Bookings/s | p99, s |
+|---|---|---|
+| A leader loses power | 7,958 | 2.2 |
+| Each of a site's three nodes restarts | 7,980 to 8,049 | 2.1 to 3.6 |
+| `ALTER COLUMN TYPE` starts on the hottest table, of 32 million rows. It took 152 s | 7,287 | 5.6 |
+| A region is destroyed, during that change and a backup. Its standby led 3.2 s later | 2,900; then 6,262 and 8,945 | 21, then 31 and 40, with the backlog |
+| The site fails back, 3 minutes after its empty nodes started. That took 4 s | 6,964, without that site's clients | 1.1 |
+
+**Nothing was lost.** Of 5,505,550 offered bookings, all 5,494,815 that were acknowledged are stored, none of the 10,622 that failed is, and the sums match. Those failures, and 113 unknown outcomes, were all at the destroyed region's own client.
+No search returned a wrong row. The type change and the backup of 6.9 GB both succeeded across the loss.
+
+## What it shows
+
+1. **Lock time is the limit.** At 12,000/s a quarter to a third of all commits ended in a lock timeout on the 3,000 wagons of a site, against 5% at 8,000/s. No thread was full. [standby.md](standby.md) has the cause and the next step.
+2. **A booking's first remote statement waited 100 ms for its mirror.** That has since been removed, and not measured at this size again.
+3. **One slow prepare sent every remote search to its site,** because a stale read chose a timestamp below all undecided prepares. A pool of 250 connections then served 2,500/s. That too [has since changed](searches.md).
+4. **A restart rebuilds mirrors.** The source keeps 64 MiB of log, and under `standby` its log also has the other sites' entries. After a stop of all nodes for 20 s, half of the mirrors were copied again, for about 2 minutes.
+5. **A bulk load outruns the standby,** which needed four snapshots during the load. Its site was unprotected meanwhile.
+6. In the last minute one site fell 18 s behind. That was not traced.
+
+## What went wrong in measuring
+
+The first runs had whole sites stall for 20 s. The client did: each of libpq's logins takes its thread 10 ms or more, so a thousand at once all passed the client's own connection timeout, again and again.
