@@ -30,3 +30,6 @@ An index build costs 10 times that of PostgreSQL, probably for the 20 locks of e
 ## Checks
 
 `exclusion_generator.py` adds a constraint to each table of the write generator. A test draws 200 pairs of periods near digit boundaries, and checks that the second waits exactly if they overlap.
+
+Seeds 5000 to 5059 of `notification_generator.py`, which includes these constraints, showed no difference from PostgreSQL in violations or notifications, mirrored or not.
+Seeds 5007, 5019 and 5022 differ in the [order of foreign key actions and checks](../docs/foreign_keys.md), also without either feature.

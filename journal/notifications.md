@@ -18,3 +18,5 @@ Only the last was built. The session buffers notifications until the commit, so 
   A position must now be within the applied entries of its term. The test of a lost log found it.
 - `SessionChanges` looked right for undoing a repeated statement's calls. It is cleared at every delivered result, but `pg_notify()` runs before earlier statements have ended, to share their round.
   So each notification has its statement's number.
+- With a standby, a position could name an entry without records, which no message waits for a witness to have. One takeover in 20 then lacked it, and ended the listener's connection needlessly.
+  An answer now depends on the last applied entry.
