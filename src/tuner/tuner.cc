@@ -345,7 +345,7 @@ void Tuner::propose_trial(const WaitHistogram& waits) {
   };
   const double score = compute_score(sum_loads(baseline.loads));
   const std::optional<Change> change = search_.find_due_change(
-      now_, score, has_backlog(baseline),
+      now_, score, is_cooperating() && has_backlog(baseline),
       [&](const Change& due) { return is_useful(complete_change(due), baseline, peers, waits); });
   if (!change || (is_cooperating() && now_ < ready_time + get_proposal_delay(*change))) return;
   if (is_search_step(*change) && is_cooperating() &&
@@ -356,7 +356,7 @@ void Tuner::propose_trial(const WaitHistogram& waits) {
   state.set_number(last_trial_number_ + 1);
   *state.mutable_change() = complete_change(*change);
   state.set_is_joint(is_cooperating() && options_.joint_trials && !is_balancing(*change));
-  state.set_has_backlog(has_backlog(baseline));
+  state.set_has_backlog(is_cooperating() && has_backlog(baseline));
   start_trial(site_, state);
   if (is_cooperating()) proposed_trial_ = std::move(state);
 }
