@@ -58,6 +58,17 @@ Workers ran at nice 0, and their number followed the machine's cores instead of 
 (the study had 5.2 s), 1.2 s beside an import (2.2 s) and 0.8 s beside an index build (0.9 s), against 0.16 s alone. The target of three times is missed.
 Nice 19 was rejected without a test: other processes would starve a scan that holds locks. Not built: a second, smaller limit for large rounds while short transactions run. `import --jobs 3` in place of 32 suggests its effect: a p99 of 0.5 s, and an import that takes 15 s instead of 9.
 
+A later run of the same check, at a load average of 110, had ratios of 1.7 for reports, 1.9 for an index build and 4.2 for an import. The import delayed only the site of its connections.
+**Wrong guess:** that the bookings wait for 32 connections' COPY data in each turn of the gateway thread. Two versions ran one slice of that data in each turn, and were removed again:
+
+| Import's ratio, two alternating runs at a load average of 60 to 100 | | |
+|---|---|---|
+| Unchanged | 7.1 | 4.8 |
+| "Run one slice of COPY data in each turn of a gateway thread" | 6.0 | 6.0 |
+| "Pause between slices of COPY data beside other clients" | 5.1 | 4.3 |
+
+The pause may help, but not enough, and the noise is as large as its gain. The cause is not known.
+
 ## A slow site
 
 The estimate rose by 1 ms a sample, and dropped samples above 1 s. Now it jumps when five samples over 1.5 s are all 50 ms higher. Both conditions are needed: after a pause, many high samples arrive at once.

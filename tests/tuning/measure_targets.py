@@ -149,8 +149,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_simulator_options(parser)
     parser.add_argument("--section", action="append", choices=SECTIONS, help="default: all")
-    parser.add_argument("--first-shape", type=int, default=2001,
-                        help="the tuner was developed on shapes below 2000")
+    parser.add_argument("--first-shape", type=int, default=5001,
+                        help="the tuner was developed on shapes below 5000")
     parser.add_argument("--shape-count", type=int, default=30)
     options = parser.parse_args()
     for name in options.section or SECTIONS:
