@@ -7,7 +7,6 @@
 #include <span>
 #include <utility>
 
-#include "base/future.h"
 #include "pgwire/command_processor.h"
 #include "pgwire/copy_format.h"
 #include "pgwire/message_writer.h"
@@ -22,14 +21,6 @@ namespace {
 // Each chunk is one round.
 constexpr std::size_t max_chunk_bytes = std::size_t{2} << 20;
 constexpr std::size_t max_chunk_value_count = 200'000;
-// From this size on, parsing data and writing a chunk are slices of the thread's bulk work.
-constexpr std::size_t min_slice_bytes = 32 << 10;
-
-Task<> wait_for_bulk_turn(sql::Session& session) {
-  const Future<bool> turn;
-  session.get_engine().bulk_work.add_slice([resolve = turn.get_resolver()] { resolve(true); });
-  co_await session.get_scheduler().wait_for_event(turn);
-}
 // A COPY with this many chunks, or with the rows of this many steps of a job, is a staged load.
 constexpr std::size_t min_staged_chunk_count = 4;
 constexpr std::size_t min_staged_step_count = 40;
@@ -157,7 +148,6 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       session_.get_engine().environment.get_query_resources().get_cursor_memory());
   MemoryReservation buffer_memory(stream_.get_memory_budget());
   std::size_t chunk_bytes = 0;
-  std::size_t slice_bytes = 0;
   copied_row_count_ = 0;
   for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
     if (unread.empty()) {
@@ -174,10 +164,6 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
         buffer_memory, stream_.get_memory_budget(),
         reader.get_buffer_bytes() +
             (is_single_chunk() ? 0 : chunk_bytes + values.capacity() * sizeof(sql::Value)));
-    if (slice_bytes += unread.front().body.size(); slice_bytes >= min_slice_bytes) {
-      slice_bytes = 0;
-      co_await wait_for_bulk_turn(session_);
-    }
     while (reader.read_row(values, session_.get_environment())) {
       if (is_single_chunk())
         reserve_row_memory(memory, std::span(values).last(description.columns.size()));
@@ -202,7 +188,6 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       chunk_bytes = 0;
     }
   }
-  if (chunk_bytes >= min_slice_bytes) co_await wait_for_bulk_turn(session_);
   if (load != nullptr) co_await load->stage_rows(std::exchange(values, {}));
   // The last chunk, even if empty, stays pending so that it can share a round with the commit.
   expect_result([this](const ResultPage& page) {

@@ -14,7 +14,6 @@
 #include "kv/session_survey.h"
 #include "kv/transaction_service.h"
 #include "sql/plan/statement_context.h"
-#include "sql/session/bulk_work_queue.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/commit_rate_cache.h"
 #include "sql/session/row_count_cache.h"
@@ -66,7 +65,6 @@ struct Engine {
   std::string database_name;
   std::string administrator_name;  // The bootstrap administrator, who is not in the catalog.
   TimerQueue timers;
-  BulkWorkQueue bulk_work{timers, [this] { return environment.get_time(); }};
   CatalogCache catalog_cache;
   RowCountCache row_count_cache;
   CommitRateCache commit_rate_cache;

@@ -210,7 +210,6 @@ Task<> Session::run_large_step(std::function<void()> step) {
 }
 
 void Session::begin_statement() {
-  engine_.bulk_work.record_statement();
   begin_transaction();
   transaction_.count_statement();
   statement_memo_ = {};
