@@ -54,7 +54,7 @@ void CatalogChange::drop_table(const Table& table) {
 }
 
 void CatalogChange::drop_key_space(KeySpace key_space) {
-  dropped_ranges.push_back(get_key_range(key_space));
+  dropped_ranges.push_back(get_index_range(key_space));
   drop_job(key_space);
 }
 

@@ -52,6 +52,12 @@ kv::KeyRange get_key_range(KeySpace key_space) {
   return make_prefix_range(make_key_prefix(key_space));
 }
 
+kv::KeyRange get_index_range(KeySpace key_space) {
+  kv::KeyRange range = get_key_range(key_space);
+  range.end += '\xff';
+  return range;
+}
+
 bool is_table_key(std::string_view key) {
   return key.starts_with(static_cast<char>(first_table_key_space >> 56));
 }

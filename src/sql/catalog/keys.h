@@ -15,6 +15,8 @@ namespace interlock::sql {
 KeySpace make_key_space(std::uint64_t random_bits);
 std::string make_key_prefix(KeySpace key_space);
 kv::KeyRange get_key_range(KeySpace key_space);
+// Also has the entries of an exclusion constraint, which follow the ordinary ones.
+kv::KeyRange get_index_range(KeySpace key_space);
 // True for a key of a table or an index.
 bool is_table_key(std::string_view key);
 

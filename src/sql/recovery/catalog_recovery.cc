@@ -148,7 +148,7 @@ void drop_partial_rewrite(const StaleTable& stale, const Catalog& recovered,
   };
   if (get_placement(*table) != get_placement(*stale.definition)) return;
   for (const KeySpace key_space : list_key_spaces(*table))
-    change.dropped_ranges.push_back(get_key_range(key_space));
+    change.dropped_ranges.push_back(get_index_range(key_space));
 }
 
 // A site that serves must not read an index before it has the entries. An index build

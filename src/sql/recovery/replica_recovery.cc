@@ -100,7 +100,7 @@ Task<OperationResults> scan_copies(RecoveryStep& step, proto::Operation scan,
 Task<std::size_t> recover_replica_page(RecoveryStep& step, const Table& table, SiteId source,
                                        bool reads_sites_in_turn) {
   proto::RecoveryCursor& cursor = step.get_cursor();
-  kv::KeyRange range = get_key_range(table.indexes[cursor.index_position()].key_space);
+  kv::KeyRange range = get_index_range(table.indexes[cursor.index_position()].key_space);
   range.begin = std::max(range.begin, cursor.key());
   proto::Operation scan = make_scan_operation(range);
   scan.set_page_bytes(get_replica_page_bytes(step));

@@ -51,7 +51,7 @@ Task<std::shared_ptr<const ClusterSizes>> get_cluster_sizes(Session& session) {
   call.set_name(std::string(kv::site_call::estimate_sizes));
   for (const auto& [name, table] : result->catalog->get_tables()) {
     for (const Index& index : table->indexes) {
-      kv::KeyRange range = get_key_range(key_spaces.emplace_back(index.key_space));
+      kv::KeyRange range = get_index_range(key_spaces.emplace_back(index.key_space));
       call.add_arguments(std::move(range.begin));
       call.add_arguments(std::move(range.end));
     }

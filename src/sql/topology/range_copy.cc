@@ -87,7 +87,7 @@ Task<std::string> read_fixed_table(JobTransaction& transaction, const Table& tab
                                    SiteOperations operations) {
   std::string writes;
   for (const Index& index : table.indexes) {
-    proto::Operation scan = make_scan_operation(get_key_range(index.key_space));
+    proto::Operation scan = make_scan_operation(get_index_range(index.key_space));
     scan.set_page_bytes(max_fixed_table_bytes);
     operations.push_back({table.fixed_site, std::move(scan)});
     const OperationResults results = co_await transaction.run_operations(
@@ -116,7 +116,7 @@ Task<bool> copy_replicated_rows(SiteStep& step, SiteId site) {
     if (!table->is_replicated || table->is_internal()) continue;
     for (const Index& index : table->indexes) {
       if (index.state == IndexState::building) continue;
-      const kv::KeyRange range = get_key_range(index.key_space);
+      const kv::KeyRange range = get_index_range(index.key_space);
       copy = {range.begin, range, source, site, table.get(), fmt::format("table \"{}\"", name)};
       if (co_await copy_range_page(step, copy)) co_return true;
     }
@@ -165,7 +165,7 @@ Task<bool> move_fixed_table(SiteStep& step, SiteId site) {
       // A canceled removal leaves the site active.
       std::string erasures;
       for (const Index& index : table->indexes) {
-        const kv::KeyRange range = get_key_range(index.key_space);
+        const kv::KeyRange range = get_index_range(index.key_space);
         kv::append_write(erasures, {kv::WriteKind::erase_range, range.begin, range.end});
       }
       step.add_operation(site, make_replication_operation(erasures));

@@ -255,3 +255,16 @@ SELECT count(*) FROM visitors
 """)
     assert len({server.run_client("psql", "-XA", "-c", r"\d stays").stdout
                 for server in (cluster, postgresql)}) == 1
+
+
+def test_entries_follow_an_added_and_a_retired_site(start_cluster):
+    cluster = start_cluster(2, rtt_ms="2")
+    columns = "(id int PRIMARY KEY, period int4range, EXCLUDE USING gist (period WITH &&))"
+    cluster.execute(f"""
+        CREATE TABLE fares {columns} WITH (replicated = true); CREATE TABLE leases {columns};
+        INSERT INTO fares VALUES (1, '[1,10)'); INSERT INTO leases TABLE fares""", site=2)
+    connection = cluster.connect(cluster.add_site())
+    cluster.remove_site(2, "--move-to", 1)
+    for table in ("fares", "leases"):
+        assert fetch_value(connection, f"SELECT id FROM {table} WHERE period @> 5") == 1
+        assert try_statement(connection, f"INSERT INTO {table} VALUES (2, '[4,6)')") == "23P01"
