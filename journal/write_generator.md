@@ -23,6 +23,11 @@ forms, but two agreeing orders prove nothing about a third. The first runs showe
 | Long run after those fixes: 150 each from seeds 10000 and 20000, and mirrored from 21000 and 21200 | 600, with 12,000 transactions, in 6 minutes on four clusters | 0 |
 | An upgraded gateway, with one or two sites of 0.3.0 | 180 | 4, all the intended 0A000 of BUG-03 |
 | A gateway of 0.3.0, with two upgraded sites | 80 | 67, the same first differences as with 0.3.0 alone |
+| With `EXECUTE`, statement triggers and triggers on actions: seeds 1 to 30, mirrored and not | 60 | 0 |
+| The same from seed 5000, not mirrored, with the variants for exclusion constraints and notifications | Under 90 | 4: seeds 5010 (twice), 5022 and 5025 |
+
+In those four, a `DELETE` runs `SET DEFAULT` of one key and `CASCADE` of another, and only one database fails. Two are the order of actions and checks in
+`docs/foreign_keys.md`. The two with 23P01 seem to be the order of the actions, which was not confirmed. The generator still draws such statements.
 
 The runs with both releases used `ManualCluster`, and preceded the fixes of BUG-153 and 155 to 157.
 

@@ -8,6 +8,7 @@
 #include "sql/bind/routine_signature.h"
 #include "sql/expression/builtin_function.h"
 #include "sql/parse/parser.h"
+#include "sql/types/cast.h"
 
 namespace interlock::sql {
 namespace {
