@@ -348,6 +348,10 @@ class ProcedureRun {
                   "cannot perform transaction commands inside a cursor loop that is not read-only");
     }
     finish_pending_queries();
+    for (RoutineCursor* rows : loop_cursors_) rows->compute_remaining_rows();
+    for (const auto& [variable, cursor] : cursors_) {
+      if (!cursor.late_plan) cursor.rows->close();
+    }
     cursors_.clear();
     execution_.restart_transaction(should_commit);
   }
@@ -661,6 +665,8 @@ class ProcedureRun {
     const ScopedValue depth(writing_loop_depth_,
                             writing_loop_depth_ + (statement.is_write || statement.locked_rows));
     const std::unique_ptr<RoutineCursor> rows = open_cursor(loop);
+    loop_cursors_.push_back(rows.get());
+    const absl::Cleanup leave_loop = [this] { loop_cursors_.pop_back(); };
     std::string_view record;
     const bool has_row = rows->fetch_row(record);
     if (!has_row && !loop.keeps_targets) {
@@ -700,7 +706,8 @@ class ProcedureRun {
   std::shared_ptr<LatePlan> late_plan_;    // Set for a late statement.
   std::unique_ptr<Step> late_jump_;        // The last jump out of a late statement.
   RecordValues records_;
-  int protected_depth_ = 0;     // The number of enclosing blocks with handlers.
+  int protected_depth_ = 0;                   // The number of enclosing blocks with handlers.
+  std::vector<RoutineCursor*> loop_cursors_;  // Of the enclosing loops.
   int writing_loop_depth_ = 0;  // The number of enclosing loops whose queries write or lock.
 
   // Only for the dry run.

@@ -57,9 +57,6 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
   std::vector<ProcedureStatement> statements(node.inputs.size());
   const bool is_whole_statement = &find_pipeline_source(get_plan().root, false) == &node &&
                                   (!call.routine || call.routine->is_procedure);
-  // A loop's rows outlast the transaction.
-  const bool allows_lazy_cursors =
-      version_ >= ClusterVersion::v5 && !procedure::ends_transactions(*call.procedure);
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
     if (!has_statement(step)) return;
     const bool is_loop = step.kind != procedure::StepKind::query;
@@ -70,7 +67,7 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
       demand.columns.insert(column);
     const bool needs_all_rows = is_loop || step.targets.empty() || must_run_to_end(input);
     const logical::RoutineStatement& source = call.statements[step.index];
-    const bool is_lazy = source.is_lazy_cursor && allows_lazy_cursors;
+    const bool is_lazy = source.is_lazy_cursor && version_ >= ClusterVersion::v5;
     if (is_lazy) statements_[&input].reset();  // OPEN takes the number, before the start.
     const ScopedValue for_cursor(is_for_cursor_, is_for_cursor_ || is_lazy);
     refuse_if(step.kind == procedure::StepKind::open_cursor && summary.has_side_effects && !is_lazy,

@@ -44,6 +44,13 @@ bool RoutineCursor::fetch_row(std::string_view& record) {
   return true;
 }
 
+void RoutineCursor::compute_remaining_rows() {
+  if (reader_ || has_ended_) return;
+  std::ranges::reverse(fetched_records_);
+  compute_rows(no_row_limit);
+  std::ranges::reverse(fetched_records_);
+}
+
 void RoutineCursor::close() {
   if (std::exchange(has_ended_, true)) return;
   if (statement_.locked_rows)

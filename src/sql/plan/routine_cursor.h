@@ -26,6 +26,8 @@ class RoutineCursor {
 
   // Returns false after the last row. `record` has the columns, and is valid until the next call.
   bool fetch_row(std::string_view& record);
+  // Computes all deferred rows, so that later fetches need no transaction.
+  void compute_remaining_rows();
   // Frees the coroutine. Otherwise it lasts until the next defer_rows() of the statement.
   void close();
 

@@ -7,6 +7,8 @@ from local_cluster import wait_until
 
 SCHEMA = """
     DROP TABLE IF EXISTS steps, parents CASCADE; DROP ROUTINE IF EXISTS run_steps, call_steps;
+    CREATE OR REPLACE FUNCTION add_step(id integer) RETURNS integer LANGUAGE plpgsql AS
+      $$ BEGIN INSERT INTO steps VALUES (id); RETURN id; END $$;
     CREATE TABLE parents (id integer PRIMARY KEY); INSERT INTO parents VALUES (1), (2), (3);
     CREATE TABLE steps (id integer PRIMARY KEY, parent integer REFERENCES parents
                         DEFERRABLE INITIALLY DEFERRED)"""
@@ -27,6 +29,10 @@ BODIES = [
        EXCEPTION WHEN invalid_transaction_termination THEN INSERT INTO steps VALUES (3); END""",
     """BEGIN INSERT INTO steps VALUES (1), (1); EXCEPTION WHEN unique_violation THEN
        INSERT INTO steps VALUES (2); COMMIT; END; RAISE 'late'""",
+    """FOR number IN SELECT add_step(id) FROM generate_series(1, 70) id LOOP
+       INSERT INTO parents VALUES (number + 100); COMMIT; EXIT WHEN number = 15; END LOOP""",
+    """FOR number IN SELECT add_step(id) FROM generate_series(1, 70) id LOOP
+       EXIT WHEN number = 10; END LOOP; COMMIT""",
     "OPEN rows; COMMIT; FETCH rows INTO number",
     """started := now(); INSERT INTO steps VALUES (1); COMMIT;
        INSERT INTO steps SELECT 2 WHERE now() > started""",
