@@ -175,6 +175,24 @@ def test_limit_below_outer_join_does_not_count_omitted_row(cluster, expected):
 -- expected: {expected}""")
 
 
+CURSOR_OUTPUT_BUG = pytest.mark.xfail(strict=True, reason="journal/feature_fault_check.md")
+
+
+@pytest.mark.parametrize("output", [
+    "n", pytest.param("(SELECT n FROM owners WHERE owners.id = jobs.id)", marks=CURSOR_OUTPUT_BUG),
+    pytest.param("count_owners(id)", marks=CURSOR_OUTPUT_BUG)])
+def test_cursor_whose_output_reads_a_table_omits_deleted_row(cluster, output):
+    connection = cluster.connect()
+    connection.execute("""CREATE FUNCTION count_owners(id integer) RETURNS bigint LANGUAGE plpgsql
+                          AS 'BEGIN RETURN (SELECT count(*) FROM owners); END'""")
+    connection.execute("BEGIN")
+    connection.execute(
+        f"DECLARE claims CURSOR FOR SELECT id, {output} FROM jobs ORDER BY id FOR UPDATE")
+    connection.execute("FETCH claims")
+    connection.execute("DELETE FROM jobs WHERE id = 2")
+    assert fetch_value(connection, "FETCH claims") == 3
+
+
 def test_portal_with_row_limit_omits_deleted_row(cluster):
     with WireClient(cluster) as client:
         client.exchange(encode_query("BEGIN"))
