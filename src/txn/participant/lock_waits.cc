@@ -27,6 +27,10 @@ constexpr Duration max_predicted_wait = 1s;
 // A holder that has been at this site for so long is taken to be slow, and not deadlocked.
 constexpr Duration min_slow_holder_age = 1s;
 
+// In units of rank. A retry must be 3 s older than a table locker to overtake it, or to win their
+// deadlock.
+constexpr std::uint64_t table_locker_lead = std::uint64_t{Duration(3s).count()} << rank_time_shift;
+
 const lock::LockRequest& get_request(const Branch& branch) {
   return branch.round->steps[branch.round->next_step].request;
 }
@@ -72,11 +76,8 @@ Duration get_age_difference(const Branch& branch, const Branch& blocker) {
 
 // A table locker wins its deadlocks with older retries, except with these, which would starve.
 bool is_starving_beside(const Branch& branch, const Branch& locker) {
-  constexpr Duration min_age_difference = 3s;
-  const std::uint64_t rank_difference = static_cast<std::uint64_t>(min_age_difference.count())
-                                        << rank_time_shift;
   return has_priority(branch.rank) && has_priority(locker.rank) &&
-         get_effective_rank(branch.rank) + rank_difference < get_effective_rank(locker.rank);
+         get_effective_rank(branch.rank) + table_locker_lead < get_effective_rank(locker.rank);
 }
 
 }  // namespace
@@ -473,6 +474,12 @@ bool LockWaits::prioritize_table_lock(Branch& branch, const lock::LockRequest& r
   if (!context_.contention.is_priority_enabled) return false;
   branch.rank = add_priority(branch.rank);
   return table_lockers_.insert(branch.id).second;
+}
+
+// A retry that overtook a table locker at one site would deadlock with it at another, and lose.
+lock::Priority LockWaits::get_queue_priority(const Branch& branch) const {
+  if (!table_lockers_.contains(branch.id)) return get_lock_priority(branch.rank);
+  return lock::Priority{get_effective_rank(branch.rank) - table_locker_lead};
 }
 
 // A table locker deadlocks with every transaction that has a lock on its table at one site and

@@ -37,6 +37,7 @@ class LockWaits {
   // Call it before each request. Returns true if `branch` has just become a *table locker*, with
   // priority: a schema change, or a write of all of a table's rows at this site.
   bool prioritize_table_lock(Branch& branch, const lock::LockRequest& request);
+  lock::Priority get_queue_priority(const Branch& branch) const;
 
   // The lock table has queued the next step of `branch.round`. May abort this branch, or others.
   void begin_wait(Branch& branch, std::size_t held_lock_count);

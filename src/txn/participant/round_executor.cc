@@ -119,7 +119,7 @@ void RoundExecutor::start_round(Branch& branch, proto::Execute request) {
   branch.workspace->refused_keys.clear();
   branch.rank = std::min(branch.rank, decode_rank(request.rank()));
   if (has_priority(branch.rank))
-    lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
+    lock_table_.set_priority(branch.id, waits_.get_queue_priority(branch));
   branch.round = std::make_unique_for_overwrite<RoundProgress>();  // Zeroes no inline buffer.
   branch.round->deadline = context_.now + Duration(request.remaining_us());
   branch.round->is_part_predicted = request.has_predicted_locks();
@@ -414,7 +414,7 @@ bool RoundExecutor::acquire_locks(Branch& branch) {
     }
     LockStep& step = round.steps[round.next_step];
     if (waits_.prioritize_table_lock(branch, step.request)) {
-      lock_table_.set_priority(branch.id, get_lock_priority(branch.rank));
+      lock_table_.set_priority(branch.id, waits_.get_queue_priority(branch));
     }
     // Both consume is_step_counted, so a step may use only one of them.
     if (!(round.part->may_decline ? check_small_read(branch) : choose_range_mode(branch)))
