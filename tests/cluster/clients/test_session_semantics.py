@@ -142,6 +142,7 @@ def test_copy_that_holds_its_rows_has_a_memory_limit(start_cluster):
     connection = start_cluster(settings=["node.query_memory_mib=16"]).connect()
     columns = ", ".join(f"c{index} integer" for index in range(1000))
     connection.execute(f"CREATE TABLE notes (id integer UNIQUE REFERENCES notes (id), {columns})")
+    connection.execute("INSERT INTO notes (id) VALUES (1)")  # A load of an empty table is staged.
     with pytest.raises(psycopg.errors.OutOfMemory, match="COPY"):
         with connection.cursor().copy("COPY notes FROM STDIN CSV") as copy:
             copy.write(("," * 1000 + "\n") * 40_000)

@@ -147,7 +147,7 @@ def test_lagging_standby_is_reported_and_fetches_the_tail_in_pages(start_cluster
     cluster = start_cluster(3, 1, survival="standby")
     execute_with_retries(cluster, "CREATE TABLE notes (id integer PRIMARY KEY, body text)")
     assert cluster.execute("SELECT unavailable_nodes FROM interlock_sites") == [(None,)] * 3
-    cluster.run_command("pause", site=1, node=2)
+    cluster.run_command("partition", site=1, node=2)
     for first_id in range(0, 6000, 1000):
         execute_with_retries(cluster, f"""
             INSERT INTO notes SELECT n, (SELECT string_agg(md5(n || ' ' || part), '')
@@ -155,7 +155,7 @@ def test_lagging_standby_is_reported_and_fetches_the_tail_in_pages(start_cluster
             FROM generate_series({first_id}, {first_id} + 999) n ON CONFLICT DO NOTHING""")
     wait_until(lambda: read_survival(cluster, "is_protected")[0] == ["f"])
     destroy_region(cluster, 1)
-    cluster.run_command("resume", site=1, node=2)
+    cluster.run_command("heal")
     wait_for_takeover(cluster, 1, 1)
     assert execute_with_retries(cluster, "SELECT count(*) FROM notes", site=2) == [["6000"]]
     assert "fetching" in cluster.read_log(1, 2)
