@@ -726,11 +726,14 @@ OperatorPointer GatewayCompiler::add_read_ahead(OperatorPointer input,
                                                 const LogicalNode& input_node,
                                                 const Demand& input_demand, Probe probe) {
   if (!allows_read_ahead(input_node, input_demand.may_stop_early)) return input;
+  // A row that has passed a cursor's LockedRowCheck must not wait for a later fetch.
+  const bool has_cursor_check = locked_cursor_rows_ != nullptr && checked_scans_.empty() &&
+                                find_locked_rows(input_node) == locked_cursor_rows_;
   return make_read_ahead(std::move(input),
                          {select_output_columns(input_node, input_demand.columns), std::move(probe),
                           input_demand.row_bound, input_demand.may_stop_early,
                           input_demand.may_stop_early && has_side_effects(input_node),
-                          must_wait_for_fetch(input_node)});
+                          has_cursor_check || must_wait_for_fetch(input_node)});
 }
 
 }  // namespace interlock::sql

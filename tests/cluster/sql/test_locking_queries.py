@@ -175,12 +175,8 @@ def test_limit_below_outer_join_does_not_count_omitted_row(cluster, expected):
 -- expected: {expected}""")
 
 
-CURSOR_OUTPUT_BUG = pytest.mark.xfail(strict=True, reason="journal/feature_fault_check.md")
-
-
 @pytest.mark.parametrize("output", [
-    "n", pytest.param("(SELECT n FROM owners WHERE owners.id = jobs.id)", marks=CURSOR_OUTPUT_BUG),
-    pytest.param("count_owners(id)", marks=CURSOR_OUTPUT_BUG)])
+    "n", "(SELECT n FROM owners WHERE owners.id = jobs.id)", "count_owners(id)"])
 def test_cursor_whose_output_reads_a_table_omits_deleted_row(cluster, output):
     connection = cluster.connect()
     connection.execute("""CREATE FUNCTION count_owners(id integer) RETURNS bigint LANGUAGE plpgsql
