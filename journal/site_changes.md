@@ -21,8 +21,8 @@ Under load its activation of a site timed out for 74 s, and a step in doubt stop
 with 12,191 committed transactions and 58,194 bookings. The slowest answer took 2.5 s. Its clients stay at the founding sites; those of the simulation also use the added ones.
 The anomaly that 344e2b7 saw once, and whose details it lost, did not appear. Its barrier is gone, so it cannot be explained from this code.
 
-Two planted defects were not caught in 150 seeds, and were deleted. Omitting the last check for an empty site changes nothing, because each batch waits for the locks of late writers.
-Aborting every transaction of a lost site rarely matters, because the participants ask each other long before the removal. Reading that path showed a race: a decision that a third site
+Random seeds caught neither of two planted defects in 150 runs, so their patches are not kept. Omitting the last check for an empty site changes nothing, because each batch waits for the locks of late writers.
+Aborting every transaction of a lost site rarely matters, because the participants ask each other long before the removal. `LostSiteTest` drops those inquiries, and fails with that defect. Reading that path showed a race: a decision that a third site
 forwards could arrive after the listing of the commits. Such decisions are now dropped.
 
 Point-in-time restores across a change are refused: the replay would have to create and drop sites.
