@@ -109,7 +109,7 @@ add_test(NAME simulation_of_node_races COMMAND simulate --node-races --seeds 1:2
 add_test(NAME simulation_with_survival
          COMMAND simulate --survival --seeds 1:200 --require "fault: destroy region=20"
                  --require "fault: roll back region=20" --require "one-way cuts of regions=25"
-                 --require "schema changes without a region=25")
+                 --require "schema changes without a region=25" --require "availability probes=10")
 add_test(NAME simulation_with_survival_and_mirrors
          COMMAND simulate --survival --mirrors --limit-clients --statement-clients --column-clients
                  --sequence-clients --seeds 1:20)
@@ -119,7 +119,8 @@ add_test(NAME simulation_with_survival_and_node_changes
          COMMAND simulate --survival --node-changes --seeds 1:60 --require "sites moved=10")
 add_test(NAME simulation_with_standby
          COMMAND simulate --standby --seeds 1:100 --require "fault: destroy region=5"
-                 --require "fault: roll back region=5" --require "failbacks=20")
+                 --require "fault: roll back region=5" --require "failbacks=20"
+                 --require "schema changes without a region=10" --require "availability probes=10")
 add_test(NAME simulation_with_standby_and_every_client
          COMMAND simulate --standby --mirrors --limit-clients --column-clients --sequence-clients
                  --catalog-clients --job-clients --seeds 1:12)

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "txn/protocol.h"
+
 namespace interlock::simulation {
 namespace {
 
@@ -114,7 +116,8 @@ void Cluster::start_node(Node& node) {
   if (node.process || node.machine.disk.has_removal_marker) return;
   node.has_started = true;
   context_.trace_event("{} starts", node.machine.address);
-  site_histories_[node.machine.address.site].checked_indexes[node.machine.address.node] = 0;
+  for (auto& [epoch, history] : site_histories_[node.machine.address.site].epochs)
+    history.checked_indexes.erase(node.machine.address.node);
   node.process = std::make_unique<Process>(
       context_, scenario_, network_, node.machine,
       [this, &node] {
@@ -245,13 +248,25 @@ void Cluster::check_raft_invariants(Node& node) {
 
   // The disk may still hold entries that a queued write replaces, so only an idle log is compared.
   const support::LogContents& log = node.machine.disk.log;
-  if (!scenario_.checks_invariants || scenario_.has_standby || !node.process->is_log_synced())
-    return;
-  LogIndex& index = history.checked_indexes[address.node];
+  if (!scenario_.checks_invariants || !node.process->is_log_synced()) return;
+  // Under survival standby, only the groups of one takeover epoch whose leaders serve share a log.
+  // A node without an entry of its current term may still have the log of an earlier epoch.
+  if (scenario_.has_standby) {
+    if (log.entries.empty() || log.entries.back().term != status.term) return;
+    const auto leader = nodes_.find({address.site, status.leader});
+    if (leader == nodes_.end() || !leader->second.process) return;
+    const site::ReplicaStatus leader_status = leader->second.process->get_status();
+    if (!leader_status.is_serving || leader_status.raft.role != raft::Role::leader ||
+        leader_status.raft.term != status.term)
+      return;
+  }
+  const std::uint64_t epoch = scenario_.has_standby ? txn::get_takeover_epoch(status.term) : 0;
+  EpochHistory& epoch_history = history.epochs[epoch];
+  LogIndex& index = epoch_history.checked_indexes[address.node];
   for (index = std::max(index, log.first_index); index <= status.commit_index; ++index) {
     const raft::LogEntry* entry = log.find_entry(index);
     if (entry == nullptr) break;
-    const Term term = history.committed_terms.emplace(index, entry->term).first->second;
+    const Term term = epoch_history.committed_terms.emplace(index, entry->term).first->second;
     if (term != entry->term) {
       throw Violation(
           "diverged logs: {} committed index={} with term={}, another node with term={}", address,

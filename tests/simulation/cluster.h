@@ -79,10 +79,14 @@ class Cluster {
   bool is_version_active(ClusterVersion version) const;  // At every current node.
 
  private:
-  struct SiteHistory {
-    std::map<Term, NodeId> leaders;
+  struct EpochHistory {
     std::map<LogIndex, Term> committed_terms;
     std::map<NodeId, LogIndex> checked_indexes;
+  };
+
+  struct SiteHistory {
+    std::map<Term, NodeId> leaders;
+    std::map<std::uint64_t, EpochHistory> epochs;  // Only epoch 0, except under survival standby.
     std::map<NodeId, std::pair<Term, LogIndex>> scanned_positions;
     std::map<TransactionId, std::string> home_writes;  // Those that were prepared.
     LogIndex next_reported_index = 1;
