@@ -146,7 +146,7 @@ void SiteMirror::follow_progress() {
 void SiteMirror::receive_batch(proto::ChangeBatch& batch) {
   const StreamReader::Verdict verdict = reader_->check_batch(batch, environment_.get_time());
   if (verdict == StreamReader::Verdict::broken) start_subscription();
-  if (verdict == StreamReader::Verdict::early) early_batches_.push_back(std::move(batch));
+  if (verdict == StreamReader::Verdict::early) return early_batches_.push_back(std::move(batch));
   if (verdict != StreamReader::Verdict::accepted) return;
 
   if (batch.kind() != proto::ChangeBatch::CHANGES) {

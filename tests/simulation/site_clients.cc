@@ -32,22 +32,22 @@ SiteClients::SiteClients(Context& context, const Scenario& scenario, Cluster& cl
 }
 
 std::vector<std::string> SiteClients::get_setup_statements() const {
-  return {
-      "CREATE TABLE purses (site int, id int UNIQUE, balance int, PRIMARY KEY (site, id)) "
-      "WITH (site_column = 'site')",
-      "CREATE TABLE receipts (site int, id bigserial, purse_id int, PRIMARY KEY (site, id), "
-      "FOREIGN KEY (site, purse_id) REFERENCES purses ON UPDATE CASCADE) "
-      "WITH (site_column = 'site')",
-      "CREATE TABLE fare_levels (id int PRIMARY KEY, level int) WITH (replicated = true)",
-      "CREATE TABLE receipt_log (id bigserial PRIMARY KEY)",
-      fmt::format("INSERT INTO purses SELECT 1 + id % {}, id, 0 FROM generate_series(1, {}) id",
-                  scenario_.get_site_count(), purse_count_),
-      fmt::format("INSERT INTO fare_levels SELECT id, 0 FROM generate_series(1, {}) id",
-                  fare_count)};
+  return {("CREATE TABLE purses (site int, id int UNIQUE, balance int, PRIMARY KEY (site, id)) "
+           "WITH (site_column = 'site')"),
+          ("CREATE TABLE receipts (site int, id bigserial, purse_id int, PRIMARY KEY (site, id), "
+           "FOREIGN KEY (site, purse_id) REFERENCES purses ON UPDATE CASCADE) "
+           "WITH (site_column = 'site')"),
+          "CREATE TABLE fare_levels (id int PRIMARY KEY, level int) WITH (replicated = true)",
+          "CREATE TABLE receipt_log (id bigserial PRIMARY KEY)",
+          fmt::format("INSERT INTO purses SELECT 1 + id % {}, id, 0 FROM generate_series(1, {}) id",
+                      scenario_.get_site_count(), purse_count_),
+          fmt::format("INSERT INTO fare_levels SELECT id, 0 FROM generate_series(1, {}) id",
+                      fare_count)};
 }
 
 std::vector<Task<>> SiteClients::create_tasks(TimePoint end_time) {
   std::vector<Task<>> tasks;
+  tasks.reserve(clients_.size());
   for (SqlClient& client : clients_) tasks.push_back(run_client(client, end_time));
   return tasks;
 }

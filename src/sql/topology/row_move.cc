@@ -125,7 +125,8 @@ Task<RowMover::KeysByTable> RowMover::find_bound_rows(JobTransaction& transactio
     const auto [id, keys] = *frontier.begin();
     frontier.erase(id);
     const Table& table = *catalog_->find_table_by_id(id);
-    if ((row_count += keys.size()) > max_bound_row_count) {
+    row_count += keys.size();
+    if (row_count > max_bound_row_count) {
       Error error(error_code::program_limit_exceeded,
                   fmt::format("foreign keys connect a row of table \"{}\" at site {} with over {} "
                               "rows, which cannot move in one transaction",

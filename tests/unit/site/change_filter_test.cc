@@ -1,5 +1,6 @@
 #include "site/change_filter.h"
 
+#include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
 #include "base/serialization.h"
@@ -68,7 +69,7 @@ TEST(ChangeFilterTest, FilteredEntryHasOnlyWhatConcernsTheKeySpaces) {
         proto::CommitRecord& commit = *entry.add_records()->mutable_commit();
         commit.set_transaction_id(3);
         commit.set_timestamp(size);
-        commit.set_writes(kept + other + make_put("z", kept_key) + other);
+        commit.set_writes(absl::StrCat(kept, other, make_put("z", kept_key), other));
         entry.set_closed_timestamp(300);
         entry.add_held_timestamps(200);
         if (!is_filtered) {
