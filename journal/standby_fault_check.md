@@ -77,3 +77,12 @@ Find 7 failed in 3 of 4 runs. After the fix, one run at each bandwidth needed 3.
 - On links of 12 MB/s, one transaction of 48 MB stalled its site's writes for 5 s, against 0.6 s without survival. In one of four runs at 8 or 12 MB/s it also caused a takeover, for which no cause was found.
 - Graceful stops of leaders and planned moves gave only definite outcomes. One of four graceful stops of a whole site gave one 40003.
 - Not tried: more than 5 sites, peak load, power loss, clock jumps, packet loss, and an upgrade from an earlier release.
+
+## Repeat after the changes to mirrors and promises
+
+Another independent tester (a model) repeated four scenarios once each, with the same tools, on a build that includes c1cc430e, be8b1532 and 21eec34a.
+Each had 3 sites of 3 voters and a standby, with mirrored tables, a feed and an archive. The 17 faults were 3 destroyed regions, 3 rolled-back regions,
+3 partitions (2 in one direction), and 8 destroyed regions with a failure of a witness or the standby around the takeover.
+
+The checker found no anomaly in 104,101 attempts, of which 90,780 committed and 169 had an unknown outcome. No node logged the rebuilding of a mirror.
+Another site's client could write after 2.5 to 3.7 s, or up to 7.0 s with the second failure. The site's own clients needed up to 7.9 s. The other scenarios were not repeated.
