@@ -19,6 +19,7 @@ bool append_lz4_block(std::string_view bytes, std::string& output) {
   // LZ4 is faster if it need not test for the end of its output.
   const int capacity = LZ4_compressBound(size);
   const auto block = std::make_unique_for_overwrite<char[]>(capacity);
+  // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): `size` is that of `bytes`.
   const int block_size = LZ4_compress_default(bytes.data(), block.get(), size, capacity);
   if (block_size == 0 || block_size > size / 8 * 7) return false;
   output.append(block.get(), block_size);

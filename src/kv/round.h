@@ -70,6 +70,8 @@ struct Round {
   std::uint64_t lock_timeout_us = 0;  // If not 0, replaces the home site's timeout table.
   // If not 0, the transaction's time limit. Locks end at transaction_timeout all the same.
   std::uint64_t timeout_us = 0;
+  // Even without parts, it succeeds only if the locks outlast the last confirmed catalog.
+  bool checks_locks = false;
   std::uint64_t min_timestamp = 0;  // It succeeds only if the locks last until this logical time.
   // Bit N is set if the running statements have speculative results of site N. Those are validated
   // before an error of this round is reported, and by a round without parts.

@@ -21,7 +21,9 @@ void InDoubtResolver::append_record(proto::RecoveryRecord record,
 void InDoubtResolver::set_sites(SiteSet sites, SiteSet removed_sites) {
   other_sites_ = (sites - SiteSet{context_.site}).get_mask();
   removed_sites_ = removed_sites;
-  if (unanswered_sites_ != 0 && (unanswered_sites_ &= other_sites_) == 0) propose_resolution();
+  if (unanswered_sites_ == 0) return;
+  unanswered_sites_ &= other_sites_;
+  if (unanswered_sites_ == 0) propose_resolution();
 }
 
 bool InDoubtResolver::is_orphaned(TransactionId id) const {

@@ -92,10 +92,9 @@ class LeaderLog final : public txn::SiteLog {
   bool has_unapplied_transaction_records() const;
   // Returns a clock bound that shows how recently this leader was current. It may be unwitnessed.
   LogicalTime get_recent_clock_bound() const;
-  // Returns the last index that every witness gets. No later applied entry has a vote or a commit.
+  // Returns an index that every witness gets. No later applied entry has a vote or a commit.
   LogIndex get_streamed_index() const {
-    return streamer_ != nullptr ? streamer_->get_streamed_index()
-                                : raft_log_.get_status().applied_index;
+    return std::max(get_witnessed_index(), last_transaction_index_);
   }
   // Returns the index of the last applied entry that may have a vote or a commit.
   LogIndex get_last_transaction_index() const { return last_transaction_index_; }

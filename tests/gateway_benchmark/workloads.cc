@@ -119,6 +119,7 @@ std::vector<std::vector<Statement>> draw_booking(std::string_view workload, Site
   statements.push_back({"COMMIT"});
   if (workload == "booking") return {std::move(statements)};
   std::vector<std::vector<Statement>> batches;
+  batches.reserve(statements.size());
   for (Statement& statement : statements) batches.push_back({std::move(statement)});
   return batches;
 }

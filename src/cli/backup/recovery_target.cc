@@ -249,6 +249,7 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
                                     SiteSet site_ids, WallTime time) {
   std::vector<SiteSearch> sites;
   const std::vector<SiteId> ids(site_ids.begin(), site_ids.end());
+  sites.reserve(ids.size());
   for (const SiteId site : ids) sites.emplace_back(archive_directory, site, time);
   const auto search_sites = [&](auto step, auto... arguments) {
     std::vector<decltype((sites[0].*step)(arguments...))> results(sites.size());

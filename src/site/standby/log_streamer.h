@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <algorithm>
 #include <cstddef>
 #include <deque>
 #include <functional>
@@ -49,7 +48,6 @@ class LogStreamer {
   bool has_started() const { return required_index_ != 0; }
   bool has_been_witnessed() const { return witnessed_clock_bound_ != 0; }
   bool has_lease() const { return has_been_witnessed() && context_.now < lease_end_time_; }
-  LogIndex get_streamed_index() const { return std::max(required_index_, witnessed_index_); }
   LogIndex get_witnessed_index() const { return witnessed_index_; }
   LogicalTime get_clock_bound() const { return witnessed_clock_bound_; }
   LogIndex get_floor_index() const { return floor_.index; }

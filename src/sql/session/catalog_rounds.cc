@@ -29,6 +29,13 @@ Task<> Scheduler::confirm_catalog() {
   }
 }
 
+Task<> Scheduler::validate_earlier_results() {
+  if (has_speculated_) return lock_speculative_results();
+  // Only a round shows that the attempt still has its locks.
+  const bool may_have_locks = has_sent_round_ && !has_attempt_ended_ && !has_fixed_snapshot();
+  return may_have_locks ? validate_speculation(/*checks_locks=*/true) : Task<>();
+}
+
 Task<> Scheduler::lock_speculative_results() {
   if (!has_speculated_) co_return;
   speculative_sites_ = ~std::uint64_t{0};

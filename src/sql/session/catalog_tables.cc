@@ -29,7 +29,8 @@ Task<> confirm_first_look(Session& session) {
     co_return;
   }
   if (!catalog.is_confirmed()) co_await catalog.confirm();
-  if (catalog.has_advanced()) co_await session.get_scheduler().lock_speculative_results();
+  if (!catalog.has_advanced()) co_return;
+  if (Task<> validation = session.get_scheduler().validate_earlier_results()) co_await validation;
 }
 
 // Sets the owners and the access control lists, which name roles as only a session can.

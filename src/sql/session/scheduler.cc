@@ -172,8 +172,9 @@ bool Scheduler::needs_validation() const {
 }
 
 // A round without operations validates the speculative results of the pending statements.
-Task<> Scheduler::validate_speculation() {
+Task<> Scheduler::validate_speculation(bool checks_locks) {
   kv::Round empty_round;
+  empty_round.checks_locks = checks_locks;
   empty_round.record_outcome = is_id_revealed_;
   Result<proto::RoundResult> result = co_await run_attempt_round(std::move(empty_round));
   speculative_sites_ = 0;
@@ -572,9 +573,10 @@ void Scheduler::deliver_results(bool withholds_last_result) {
 void Scheduler::report_failure(const Error& error) {
   has_thrown_ = true;
   // A retryable reason would deny what the statement's own transactions have committed.
-  const bool is_replaced = cancel_reason_ && error.code == error_code::query_canceled &&
-                           !(has_autonomous_commit_ && cancel_reason_->is_retryable());
-  throw is_replaced ? *cancel_reason_ : error;
+  if (!cancel_reason_ || error.code != error_code::query_canceled) throw Error(error);
+  if (has_autonomous_commit_ && cancel_reason_->is_retryable())
+    throw Error(error_code::statement_completion_unknown, cancel_reason_->message);
+  throw Error(*cancel_reason_);
 }
 
 bool Scheduler::is_failure_local() const {

@@ -178,6 +178,8 @@ class Scheduler {
   Task<TransactionId> reveal_transaction_id();
   // Validates and locks the attempt's speculative results, so that they are true in the present.
   Task<> lock_speculative_results();
+  // Likewise for all of its results. The task may be empty.
+  Task<> validate_earlier_results();
   Task<> acquire_outstanding_locks();  // Requires that the earlier statements have ended.
   Task<AutonomousResults> run_autonomous_transactions(std::vector<SiteOperations> rounds);
   Task<> sleep_for(Duration duration, bool has_deadline = true);
@@ -222,7 +224,7 @@ class Scheduler {
   bool may_speculate() const;
   void mark_write_statements(MergedRound& merged) const;
   bool needs_validation() const;
-  Task<> validate_speculation();
+  Task<> validate_speculation(bool checks_locks = false);
   Task<> await_requests(Task<> request, bool withholds_last_result);
   Task<> serve_inline_requests(bool withholds_last_result);
   Task<> start_request(bool withholds_last_result);

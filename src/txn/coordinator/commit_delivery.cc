@@ -34,7 +34,8 @@ void CommitDelivery::receive_acknowledgement(SiteId source, TransactionId id) {
 
 void CommitDelivery::sweep_timeouts() {
   for (auto entry = deliveries_.begin(); removed_sites_ != 0 && entry != deliveries_.end();) {
-    if ((entry->second.pending_sites &= ~removed_sites_) != 0) {
+    entry->second.pending_sites &= ~removed_sites_;
+    if (entry->second.pending_sites != 0) {
       ++entry;
       continue;
     }

@@ -291,7 +291,9 @@ proto::RoundRequest CurrentRounds::make_request(const kv::Round& round, SiteMask
   proto::RoundRequest request;
   request.set_commit(round.commit);
   encode_parts(round, speculation_.get(), other_sites, request);
-  request.set_min_timestamp(round.min_timestamp);
+  request.set_min_timestamp(round.checks_locks && router_.get_position()
+                                ? router_.get_position()->catalog_timestamp()
+                                : round.min_timestamp);
   request.set_is_schema_change(round.is_schema_change);
   request.set_min_age_us(round.min_age_us);
   request.set_record_outcome(round.record_outcome);
@@ -316,7 +318,7 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const kv::Round& round,
                                                         SiteMask other_sites, Cause cause) {
   other_sites &= find_sites(&OperationList::has_unsent_operations);
   if (round.parts.empty() && other_sites == 0 && !round.record_outcome &&
-      !(round.commit && attempt_)) {
+      !((round.commit || round.checks_locks) && attempt_)) {
     co_return make_result_without_rows();
   }
   proto::RoundRequest request = make_request(round, other_sites, cause);
