@@ -45,7 +45,7 @@ With every round trip at 100 ms, on an idle local cluster, in milliseconds:
 | `CREATE TABLE` | 1,124 | 1,925 |
 
 A cross-site write is one round trip to the participant, and one to the nearest region for each of the two logs. That is the model's 2.5 where the nearest region is at 83 ms and the farthest participant at 111.
-The rate on 8 sites and an idle machine has not been measured yet.
+On 8 sites, `voters` commits [37% of the bookings of `none`](../docs/survival.md#figures), close to the model's 40%.
 
 In the simulation, with round trips of 2 to 240 ms, 450 of 498 takeovers ended within 2 s, and all within 6 s. After the loss of one region of 8 under bookings, the other sites' rate fell to 30%, and was back after 1.6 s.
 
