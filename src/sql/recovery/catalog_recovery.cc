@@ -104,7 +104,7 @@ Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCa
     for (const auto& [name, stale] : catalogs.get_stored(site).catalog.get_tables()) {
       if (stale->is_internal()) continue;
       std::shared_ptr<const Table> successor = find_successor(newest, *stale, site);
-      if (successor && (successor->id != stale->id || !needs_row_recovery(*stale, *successor)))
+      if (successor && successor->id == stale->id && !needs_row_recovery(*stale, *successor))
         continue;
       candidates.push_back({site, stale, std::move(successor)});
       scans.push_back(
@@ -140,7 +140,7 @@ void keep_dropped_rows(RecoveryStep& step, const Catalog& newest, const StaleTab
 void drop_partial_rewrite(const StaleTable& stale, const Catalog& recovered,
                           CatalogChange& change) {
   const std::shared_ptr<const Table> table = recovered.find_table_by_id(stale.definition->id);
-  if (stale.successor || !table) return;
+  if (!table || (stale.successor && stale.successor->id == table->id)) return;
   // After a change of the site column, its copies are the only ones of other sites' rows.
   const auto get_placement = [](const Table& definition) {
     return std::pair(definition.fixed_site,
@@ -247,6 +247,7 @@ Task<bool> install_newest_catalog(RecoveryStep& step) {
       keep_dropped_rows(step, newest.catalog, stale, additions);
       continue;
     }
+    if (stale.successor->id != stale.definition->id) continue;  // An earlier recovery saved them.
     // The site stores this, and not the job, because a later recovery must find it too. That may
     // add a later definition of the same table.
     const KeyValue row{make_recovery_key(RecoveryRowKind::stale_table) +

@@ -1,5 +1,6 @@
 """With a standby and the other sites as witnesses, a cluster survives the loss of any region."""
 import itertools
+import re
 import shutil
 import time
 
@@ -7,6 +8,7 @@ import pytest
 
 from fault_support import check_history, connect_to_node, execute_with_retries, wait_for_commits
 from faults.injector import REGION_FAULTS
+from http_client import fetch_path, get_credentials
 from local_cluster import wait_until
 from log_readers import (create_backup, follow_changes, restore_cluster, run_archive,
                          wait_for_archive)
@@ -144,10 +146,19 @@ def test_region_returns_with_the_disks_of_an_earlier_primary(start_cluster):
 
 
 def test_lagging_standby_is_reported_and_fetches_the_tail_in_pages(start_cluster):
-    cluster = start_cluster(3, 1, survival="standby")
+    cluster = start_cluster(3, 1, survival="standby", settings=["raft.checkpoint_entries=100"])
     execute_with_retries(cluster, "CREATE TABLE notes (id integer PRIMARY KEY, body text)")
     assert cluster.execute("SELECT unavailable_nodes FROM interlock_sites") == [(None,)] * 3
-    cluster.run_command("partition", site=1, node=2)
+    standby, credentials = cluster.get_nodes(1)[1], get_credentials(cluster)
+
+    def has_standby_checkpoint():
+        execute_with_retries(cluster, "INSERT INTO notes VALUES (-1); DELETE FROM notes")
+        _, text = fetch_path(cluster, standby, "/metrics", credentials, use_tls=True)
+        return float(re.search(r"^interlock_raft_checkpoint_index\S* (.+)", text, re.M)[1]) >= 100
+
+    # A restarted node knows only its checkpoint, which must show that the site sends its log.
+    wait_until(has_standby_checkpoint)
+    cluster.run_command("kill", site=1, node=2)
     for first_id in range(0, 6000, 1000):
         execute_with_retries(cluster, f"""
             INSERT INTO notes SELECT n, (SELECT string_agg(md5(n || ' ' || part), '')
@@ -155,7 +166,7 @@ def test_lagging_standby_is_reported_and_fetches_the_tail_in_pages(start_cluster
             FROM generate_series({first_id}, {first_id} + 999) n ON CONFLICT DO NOTHING""")
     wait_until(lambda: read_survival(cluster, "is_protected")[0] == ["f"])
     destroy_region(cluster, 1)
-    cluster.run_command("heal")
+    cluster.run_command("restart", site=1, node=2)
     wait_for_takeover(cluster, 1, 1)
     assert execute_with_retries(cluster, "SELECT count(*) FROM notes", site=2) == [["6000"]]
     assert "fetching" in cluster.read_log(1, 2)
