@@ -20,6 +20,7 @@ MAX_TRANSACTIONS_PER_CLIENT = 10**6
 CHECK_VIOLATION = "23514"
 DIVISION_BY_ZERO = "22012"
 UNKNOWN_OUTCOME_CODES = ("40003", "closed", "timeout")
+LOCKING_CLAUSE = " FOR UPDATE"
 FEATURES = ("savepoints", "read_only", "stale_reads", "mirrors")
 
 
@@ -132,7 +133,7 @@ class Client:
                         f"DO UPDATE SET elements = old.elements || ' {value}'")
             case "read":
                 return (f"SELECT id, elements FROM {lists} {in_group} AND id = {row}"
-                        + (" FOR UPDATE" if is_variant else ""))
+                        + (LOCKING_CLAUSE if is_variant else ""))
             case "scan":
                 return (f"SELECT id, elements FROM {lists} WHERE site = {site} AND "
                         f"{'indexed_group_id' if is_variant else 'group_id'} = {group}")
@@ -245,8 +246,12 @@ class Client:
 
     def _send_reads_without_block(self, connection: Connection, transaction: Transaction,
                                   is_pipelined: bool) -> Answer:
-        answer = connection.execute_batch([self._build_statement(operation, allows_guard=False)
-                                           for operation in transaction.operations], is_pipelined)
+        statements = [self._build_statement(operation, allows_guard=False)
+                      for operation in transaction.operations]
+        transaction.may_speculate = (
+            "mirrors" in self._target.features and len(statements) > 1
+            and any(statement.endswith(LOCKING_CLAUSE) for statement in statements))
+        answer = connection.execute_batch(statements, is_pipelined)
         for operation, result in zip(transaction.operations, answer.results):
             self._store_result(operation, result)
         if not answer.error_code:

@@ -67,7 +67,8 @@ class Transaction:
     server_id: int | None = None  # From pg_current_xact_id().
     max_staleness_seconds: int = 0
     home_site: int = 0
-    may_speculate: bool = False  # It is a block on mirrored tables, and not READ ONLY.
+    # On mirrored tables: a block that is not READ ONLY, or several statements with a FOR UPDATE.
+    may_speculate: bool = False
 
     def __post_init__(self) -> None:
         operations: list[Any] = self.operations

@@ -102,16 +102,18 @@ class IsolationChecker:
 
     def _check_read(self, read: Read) -> Iterator[Anomaly]:
         final = self._lists[read.key]
-        kind = None
+        kind, detail = None, ""
         if not read.has_own_writes:
             kind = "missed_own_write"
         elif read.elements != final[:len(read.elements)]:
             kind = "uncommitted_read"
-        elif any(self._must_see(read.transaction, read.operation, writer)
-                 for writer in self._list_writers(read.key, final[len(read.elements):])):
-            kind = "stale_read"
+        elif missed := [writer
+                        for writer in self._list_writers(read.key, final[len(read.elements):])
+                        if self._must_see(read.transaction, read.operation, writer)]:
+            kind, detail = "stale_read", f", which missed {missed}"
         if kind:
-            yield kind, f"list {read.key} ends as {final}, but was read by {read.transaction}"
+            yield kind, (f"list {read.key} ends as {final}, but was read by {read.transaction}"
+                         + detail)
 
     def _find_partial_reads(self) -> Iterator[Anomaly]:
         for number, group in itertools.groupby(self._reads, lambda read: read.transaction.number):
