@@ -4,7 +4,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <numeric>
+#include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace interlock::kv {
 
@@ -42,5 +45,16 @@ struct RoundTripCounts {
 
   std::array<std::uint32_t, round_trip_cause_names.size()> counts{};
 };
+
+// The round trips before COMMIT in which exactly `key_spaces` needed another site.
+struct KeySpaceRoundTrips {
+  using Counts = std::array<std::uint64_t, round_trip_cause_names.size()>;  // By RoundTripCause.
+
+  std::vector<std::uint64_t> key_spaces;
+  Counts counts{};
+};
+
+// Returns a JSON object of the elements of `counts`, by RoundTripCause, that are not 0.
+std::string format_round_trip_causes(std::span<const std::uint64_t> counts);
 
 }  // namespace interlock::kv

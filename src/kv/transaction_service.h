@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/cluster_version.h"
 #include "base/error.h"
@@ -109,6 +110,10 @@ class TransactionService {
   virtual std::optional<std::string> peek_mirrored_row(SiteId /*site*/, std::string_view /*key*/) {
     return std::nullopt;
   }
+
+  // Those of this service's transactions, since each key space was last mirrored or unmirrored.
+  virtual std::vector<KeySpaceRoundTrips> list_round_trips() const { return {}; }
+  virtual void reset_round_trips() {}
 
   virtual SiteId get_home_site() const = 0;
   // Returns the sites with which this node exchanges messages. They may lag behind the catalog or

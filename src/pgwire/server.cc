@@ -14,6 +14,7 @@
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/engine.h"
 #include "sql/session/notifications.h"
+#include "sql/session/placement_view.h"
 #include "sql/session/user_watcher.h"
 
 namespace interlock::pgwire {
@@ -330,10 +331,12 @@ void GatewayServer::serve_session_request(const proto::SessionRequest& request,
     return sql::serve_catalog_request(engine_, request.kind(),
                                       [on_report = std::move(on_report)] { on_report({}); });
   }
+  if (request.includes_tables()) sql::append_table_round_trips(engine_, report);
   if (request.kind() == proto::SessionRequest::LIST_STATEMENTS) {
     engine_.statement_statistics.append_rows(report);
   } else if (request.kind() == proto::SessionRequest::RESET_STATEMENTS) {
     engine_.statement_statistics.reset();
+    engine_.transactions.reset_round_trips();
   } else if (const auto entry = connections_.find(request.process_id());
              entry != connections_.end()) {
     entry->second->serve_session_request(request, report);

@@ -8,8 +8,8 @@
 
 namespace interlock::node {
 
-// The cluster's sessions that are not idle. However many requests arrive, it asks the nodes twice a
-// second at most. Not thread-safe.
+// The cluster's sessions that are not idle, and its tables' round trips. However many requests
+// arrive, it asks the nodes twice a second at most. Not thread-safe.
 class SessionCache {
  public:
   // `directory` must run no callback after the cache is destroyed.
@@ -22,6 +22,7 @@ class SessionCache {
     if (waiters_.size() > 1) return;
     proto::SessionRequest request;
     request.set_omits_idle_sessions(true);
+    request.set_includes_tables(true);
     directory_.survey_sessions(request, [this](kv::SessionSurvey survey) {
       report_ = std::move(survey.report);
       report_time_ = net::read_clock();

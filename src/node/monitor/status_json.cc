@@ -7,6 +7,7 @@
 
 #include "kv/session_survey.h"
 #include "kv/site_calls.h"
+#include "sql/session/placement_view.h"
 
 namespace interlock::node {
 namespace {
@@ -126,6 +127,19 @@ Json convert_sessions(const proto::SessionReport& report, const Json& view_rows)
   return sessions;
 }
 
+Json convert_placement(const proto::SessionReport& report) {
+  Json tables = Json::array();
+  for (const sql::PlacementAdvice& advice : sql::list_placement_advice(report)) {
+    tables.push_back(
+        {{"table_name", advice.table_name},
+         {"placement", advice.placement},
+         {"round_trips", advice.round_trip_count},
+         {"round_trip_causes", Json::parse(advice.causes)},
+         {"recommendation", advice.recommendation.empty() ? Json() : Json(advice.recommendation)}});
+  }
+  return tables;
+}
+
 Json make_health(const NodeReport& report) {
   Json health = {{"site", report.address.site},
                  {"node", report.address.node},
@@ -192,6 +206,7 @@ std::string format_status(const NodeReport& report, const ViewCache& views,
                          {"node", std::move(node)},
                          {"sites", std::move(sites)},
                          {"sessions", convert_sessions(sessions, view_rows)},
+                         {"placement", convert_placement(sessions)},
                          {"views", std::move(view_rows)}});
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "sql/session/catalog_tables.h"
@@ -120,14 +121,9 @@ Task<Rows> read_statements(Session& session, const VirtualTable&) {
     const auto call_count = static_cast<double>(row.counters(counter::calls));
     const double mean_us = static_cast<double>(row.counters(counter::time_us)) / call_count;
     const double variance = std::max(row.squared_time_sum() / call_count - mean_us * mean_us, 0.0);
-    std::uint64_t round_trip_count = 0;
-    std::vector<std::string> causes;
-    for (int index = counter::first_round_trip_cause;
-         const std::string_view cause : kv::round_trip_cause_names) {
-      const std::uint64_t count = row.counters(index++);
-      round_trip_count += count;
-      if (count != 0) causes.push_back(fmt::format("\"{}\":{}", cause, count));
-    }
+    const std::span round_trips =
+        std::span(row.counters().data(), row.counters_size())
+            .subspan(counter::first_round_trip_cause, kv::round_trip_cause_names.size());
     rows.push_back(make_row(
         visibility.get_user_oid(row.user_name()), system_oid::database, true,
         make_field_if(is_visible, row.query_id()),
@@ -136,8 +132,9 @@ Task<Rows> read_statements(Session& session, const VirtualTable&) {
         to_ms(mean_us), to_ms(std::sqrt(variance)), row.counters(counter::rows), row.user_name(),
         row.counters(counter::aborts), row.counters(counter::lock_timeouts),
         row.counters(counter::other_errors), row.counters(counter::lock_waits),
-        to_ms(row.counters(counter::lock_wait_us)), round_trip_count,
-        parse_text(fmt::format("{{{}}}", fmt::join(causes, ",")), TypeId::jsonb,
+        to_ms(row.counters(counter::lock_wait_us)),
+        std::reduce(round_trips.begin(), round_trips.end()),
+        parse_text(kv::format_round_trip_causes(round_trips), TypeId::jsonb,
                    session.get_environment())));
   }
   co_return rows;

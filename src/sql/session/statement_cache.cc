@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "kv/query_meter.h"
 #include "kv/site_calls.h"
+#include "sql/catalog/name_reads.h"
 #include "sql/logical/logical_plan.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"

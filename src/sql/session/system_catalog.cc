@@ -9,6 +9,7 @@
 #include "sql/session/advisory_locks.h"
 #include "sql/session/catalog_tables.h"
 #include "sql/session/job_views.h"
+#include "sql/session/placement_view.h"
 #include "sql/session/privilege_functions.h"
 #include "sql/session/recovery_view.h"
 #include "sql/session/role_tables.h"
@@ -38,7 +39,7 @@ class SessionObjects final : public SystemObjects {
   SessionObjects() : tables_(define_site_views()) {
     for (const auto define_tables :
          {define_role_tables, define_activity_views, define_size_views, define_recovery_views,
-          define_catalog_tables, define_topology_views}) {
+          define_catalog_tables, define_topology_views, define_placement_views}) {
       for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }

@@ -63,6 +63,10 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   std::optional<std::string> peek_mirrored_row(SiteId site, std::string_view key) override {
     return router_.peek_mirrored_row(site, key);
   }
+  std::vector<kv::KeySpaceRoundTrips> list_round_trips() const override {
+    return router_.round_trip_log.list_round_trips(*router_.mirrors.get_mirrored_key_spaces());
+  }
+  void reset_round_trips() override { router_.round_trip_log.clear(); }
 
   SiteId get_home_site() const override { return options_.address.site; }
   SiteSet get_connected_sites() const override { return options_.mirrors->get_sites(); }

@@ -50,6 +50,17 @@ proto::RoundResult decode_reply(const proto::RoundReply& reply, int part_count, 
   return result;
 }
 
+void log_round_trip(const kv::Round& round, Cause cause, Router& router) {
+  kv::KeySpaceSet key_spaces;
+  for (const kv::Part& part : round.parts) {
+    if (part.site == router.home_site) continue;
+    for (const kv::Operation& operation : part.operations)
+      RoundTripLog::add_key_spaces(operation.make_view(), key_spaces);
+  }
+  router.round_trip_log.record_round_trip(key_spaces, *router.mirrors.get_mirrored_key_spaces(),
+                                          cause);
+}
+
 proto::RoundResult make_result_without_rows() {
   proto::RoundResult result;
   result.set_catalog_status(proto::CATALOG_SPECULATED);
@@ -306,6 +317,7 @@ proto::RoundRequest CurrentRounds::make_request(const kv::Round& round, SiteMask
   const bool is_remote = std::ranges::any_of(
       request.parts(), [this](const auto& part) { return part.site() != router_.home_site; });
   if (is_remote || (round.commit && has_remote_writes_)) ++round_trips_[cause];
+  if (is_remote && !round.commit && !round.is_schema_change) log_round_trip(round, cause, router_);
   if (round.commit && first_position_)
     router_.record_commit(first_program_hash_, is_remote || has_remote_writes_);
   if (!attempt_) attempt_ = router_.environment.begin_attempt(session_id_, start_time_);

@@ -18,6 +18,7 @@
 #include "mirror/mirror_set.h"
 #include "txn/admission/gateway_admission.h"
 #include "txn/router/locking_attempt.h"
+#include "txn/router/round_trip_log.h"
 #include "txn/router/snapshot_client.h"
 #include "txn/router/statement_history.h"
 #include "txn/speculation/local_copies.h"
@@ -132,6 +133,7 @@ class Router {
   StatementHistory& history;
   RouterEnvironment& environment;
   SnapshotClient snapshot_client;
+  RoundTripLog round_trip_log;
   proto::RoundResult inline_result;  // See kv::Transaction::try_inline_round().
 
  private:

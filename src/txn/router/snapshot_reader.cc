@@ -60,6 +60,19 @@ std::unique_ptr<Future<bool>> start_local_read(const std::shared_ptr<LocalRead>&
   return finished;
 }
 
+void log_read_round_trip(std::span<const proto::SnapshotRead> requests, Router& router) {
+  kv::KeySpaceSet key_spaces;
+  kv::PartView part;
+  for (const proto::SnapshotRead& request : requests) {
+    if (request.site() == router.home_site) continue;
+    CHECK(kv::parse_part(request.part(), part));
+    for (const kv::OperationView& operation : part.operations)
+      RoundTripLog::add_key_spaces(operation, key_spaces);
+  }
+  router.round_trip_log.record_round_trip(key_spaces, *router.mirrors.get_mirrored_key_spaces(),
+                                          kv::RoundTripCause::read);
+}
+
 }  // namespace
 
 std::optional<LogicalTime>& SnapshotReader::get_observed_clock(SiteId site) {
@@ -78,6 +91,7 @@ Task<SnapshotReader::Replies> SnapshotReader::send_reads(std::vector<Request> re
   if (std::ranges::any_of(
           requests, [this](const Request& read) { return read.site() != router_.home_site; })) {
     ++round_trips_[kv::RoundTripCause::read];
+    log_read_round_trip(requests, router_);
   }
   const Future<Replies> received;
   const auto call =

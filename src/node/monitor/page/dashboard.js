@@ -186,6 +186,16 @@ function renderLogReaders(status) {
   ], [...new Map(rows.map(row => [row.kind + row.reader_id, row])).values()], describeEmpty(status, "No backup"));
 }
 
+function renderPlacement(status) {
+  renderTable(getElement("placement"), [
+    makeTextColumn("Table", "table_name"),
+    makeTextColumn("Placement", "placement"),
+    makeNumberColumn("Round trips", "round_trips"),
+    makeWrappedColumn("Causes", row => Object.entries(row.round_trip_causes).map(entry => entry.join(": ")).join(", ")),
+    makeWrappedColumn("Recommendation", row => row.recommendation),
+  ], status.placement, describeEmpty(status, "No round trips before COMMIT"));
+}
+
 function renderJobs(status) {
   const maxEndedCount = 5;
   const jobs = status.views.interlock_jobs;
@@ -271,6 +281,7 @@ async function refreshStatus() {
   renderHotRows(status);
   renderMirrors(status);
   renderLogReaders(status);
+  renderPlacement(status);
   renderJobs(status);
   renderDetails(status);
   renderTrials(status);
