@@ -105,7 +105,8 @@ SqlThread::SqlThread(ReplicaThread& replica, const NodeOptions& options, const S
                                    .address = options.address,
                                    .gateway_index = gateway_.get_index(),
                                    .gateway_count = services_.thread_count,
-                                   .slow_statement_duration = settings.slow_statement_duration},
+                                   .slow_statement_duration = settings.slow_statement_duration,
+                                   .max_connection_count = settings.max_connection_count},
                                   gateway_.get_service(), *this);
 }
 

@@ -34,6 +34,7 @@ struct ServerOptions {
   std::uint32_t gateway_index = 0;                  // Among the servers of this node.
   std::uint32_t gateway_count = 256;                // Any bound on their indexes.
   std::optional<Duration> slow_statement_duration;  // The default of log_min_duration_statement.
+  std::size_t max_connection_count = 0;             // Of the node. Only for display.
 };
 
 class ServerEnvironment {

@@ -283,6 +283,7 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
     throw error;
   }
   Login login{message.user_name, user.id, sql::Settings(message.user_name, user.is_administrator)};
+  login.settings.set_max_connection_count(options.max_connection_count);
   if (options.slow_statement_duration) {
     login.settings.set_default_value("log_min_duration_statement",
                                      std::to_string(*options.slow_statement_duration / 1ms));

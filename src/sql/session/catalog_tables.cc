@@ -69,14 +69,6 @@ Task<std::vector<Row>> read_table(Session& session, const VirtualTable& table) {
   co_return rows;
 }
 
-Task<std::vector<Row>> read_settings(Session& session, const VirtualTable&) {
-  std::vector<Row> rows;
-  session.get_settings().visit_values([&](std::string_view name, std::string_view value) {
-    rows.push_back({Value(std::string(name)), Value(std::string(value))});
-  });
-  co_return rows;
-}
-
 Task<Value> call_function(const SystemFunction* function, Session& session, Row arguments) {
   if (function->is_strict && std::ranges::any_of(arguments, &Value::is_null)) co_return Value();
   co_await confirm_first_look(session);
@@ -136,10 +128,7 @@ std::shared_ptr<const CatalogSnapshot> make_snapshot(Session& session,
 }  // namespace
 
 std::vector<VirtualTableDefinition> define_catalog_tables() {
-  std::vector<VirtualTableDefinition> tables = {
-      {{"pg_settings", {{"name", TypeId::text}, {"setting", TypeId::text}}},
-       "pg_catalog",
-       read_settings}};
+  std::vector<VirtualTableDefinition> tables;
   for (const SystemTable& table : get_system_tables()) {
     tables.push_back({table, "pg_catalog", read_table});
     tables.back().shows_catalog = true;

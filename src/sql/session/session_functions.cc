@@ -40,6 +40,12 @@ Task<Value> get_process_id(Session& session, Row) { co_return Value(session.get_
 
 Task<Value> get_recovery_state(Session&, Row) { co_return Value(false); }
 
+// Monitoring queries name these functions beside views that have no rows.
+Task<Value> refuse_log_position(Session&, Row) {
+  throw Error(error_code::feature_not_supported,
+              "write-ahead log positions are not supported, because each site has its own log");
+}
+
 Task<Value> get_home_site_value(Session& session, Row) {
   co_return Value(session.get_engine().transactions.get_home_site());
 }
@@ -231,14 +237,17 @@ std::span<const SessionFunctionDefinition> get_session_functions() {
       {{"interlock_site_count", {}, integer, stable}, count_active_sites, immediate},
 
       {{"pg_backend_pid", {}, integer, stable}, get_process_id, immediate},
+      {{"pg_current_wal_lsn", {}, text}, refuse_log_position},
       {{"pg_current_xact_id", {}, bigint, stable}, get_transaction_id},
       {{"pg_is_in_recovery", {}, boolean, stable}, get_recovery_state, immediate},
+      {{"pg_lsn", {text}, text}, refuse_log_position},
       // An earlier statement's error rolls the notification back, so the call need not wait for it.
       {{"pg_notify", {text, text}, void_type},
        send_notification,
        !immediate,
        PendingStatement::TaskOrder::before_next_round},
       {{"pg_sleep", {double_precision}, void_type}, sleep_seconds},
+      {{"pg_wal_lsn_diff", {text, text}, numeric}, refuse_log_position},
       {{"pg_xact_status", {bigint}, text}, sql::get_transaction_status},
       {{"session_user", {}, TypeId::name, stable}, get_session_user, immediate},
       {{"set_config", {text, text, boolean}, text}, set_setting},

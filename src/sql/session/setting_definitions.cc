@@ -179,6 +179,7 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
     {"lock_timeout", "0", normalize_duration, durations},
     {"log_min_duration_statement", "-1", normalize_optional_duration, "-1 or a duration"},
     {"maintenance_work_mem", "64MB", normalize_text},
+    {"max_connections", "0"},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
     {"max_prepared_transactions", "0"},
@@ -205,6 +206,18 @@ constexpr auto definitions = std::to_array<SettingDefinition>({
 // clang-format on
 
 }  // namespace
+
+SettingType get_setting_type(const SettingDefinition& definition) {
+  if (definition.normalize == normalize_duration ||
+      definition.normalize == normalize_optional_duration) {
+    return SettingType::duration;
+  }
+  if (definition.default_value == "on" || definition.default_value == "off")
+    return SettingType::boolean;
+  int number = 0;
+  return absl::SimpleAtoi(to_absl(definition.default_value), &number) ? SettingType::integer
+                                                                      : SettingType::text;
+}
 
 std::span<const SettingDefinition> get_setting_definitions() { return definitions; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
@@ -17,6 +18,10 @@ struct SettingDefinition {
   std::string_view accepted_values;  // For the error message.
   bool is_reported = false;          // In ParameterStatus.
 };
+
+enum class SettingType : std::uint8_t { boolean, duration, integer, text };
+
+SettingType get_setting_type(const SettingDefinition& definition);
 
 std::span<const SettingDefinition> get_setting_definitions();
 // Case-insensitive. Returns nullptr if there is none.

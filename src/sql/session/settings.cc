@@ -108,6 +108,10 @@ void Settings::set_default_value(std::string_view name, std::string_view value) 
   update_derived_values();
 }
 
+void Settings::set_max_connection_count(std::size_t count) {
+  startup_["max_connections"] = current_["max_connections"] = std::to_string(count);
+}
+
 void Settings::set_value(std::string_view name, std::optional<std::string_view> value,
                          bool is_local) {
   const std::string key = get_canonical_name(name);

@@ -59,6 +59,7 @@ class Settings {
   void set_startup_value(std::string_view name, std::string_view value);
   // As set_startup_value(), for a value from the catalog or the configuration, not the client.
   void set_default_value(std::string_view name, std::string_view value);
+  void set_max_connection_count(std::size_t count);  // The read-only max_connections.
   void set_value(std::string_view name, std::optional<std::string_view> value, bool is_local);
   void reset_values();
   // Returns nullopt if `name` is unknown.

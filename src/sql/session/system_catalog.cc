@@ -15,6 +15,7 @@
 #include "sql/session/role_tables.h"
 #include "sql/session/sequence_functions.h"
 #include "sql/session/session_functions.h"
+#include "sql/session/settings_view.h"
 #include "sql/session/site_views.h"
 #include "sql/session/size_functions.h"
 #include "sql/session/topology_functions.h"
@@ -39,7 +40,8 @@ class SessionObjects final : public SystemObjects {
   SessionObjects() : tables_(define_site_views()) {
     for (const auto define_tables :
          {define_role_tables, define_activity_views, define_size_views, define_recovery_views,
-          define_catalog_tables, define_topology_views, define_placement_views}) {
+          define_catalog_tables, define_topology_views, define_placement_views,
+          define_settings_views}) {
       for (VirtualTableDefinition& table : define_tables()) tables_.push_back(std::move(table));
     }
   }

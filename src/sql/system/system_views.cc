@@ -31,6 +31,50 @@ constexpr auto views = std::to_array<SystemView>({
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     JOIN pg_index ON indrelid = c.oid JOIN pg_class i ON i.oid = indexrelid)sql"},
 
+  // Sites do not count by database, so the cluster's first one has the counts of all.
+  {"pg_catalog", "pg_stat_database", R"sql(
+    SELECT d.oid AS datid, datname,
+      (SELECT count(*)::integer FROM pg_stat_activity a WHERE a.datid = d.oid) AS numbackends,
+      xact_commit, xact_rollback, deadlocks
+    FROM pg_database d LEFT JOIN (
+      SELECT sum(commits + read_only_commits)::bigint AS xact_commit,
+        sum(lock_timeouts + other_aborts)::bigint AS xact_rollback,
+        sum(lock_timeouts)::bigint AS deadlocks
+      FROM interlock_sites) totals ON d.oid = 5)sql"},
+
+  // PostgreSQL's standbys, archiver and background writer have no counterparts here.
+  {"pg_catalog", "pg_stat_database_conflicts", R"sql(
+    SELECT oid AS datid, datname, 0::bigint AS confl_tablespace, 0::bigint AS confl_lock,
+      0::bigint AS confl_snapshot, 0::bigint AS confl_bufferpin, 0::bigint AS confl_deadlock
+    FROM pg_database)sql"},
+
+  {"pg_catalog", "pg_stat_replication", R"sql(
+    SELECT NULL::integer AS pid, NULL::name AS usename, NULL::text AS application_name,
+      NULL::text AS client_addr, NULL::text AS state, NULL::text AS sent_lsn,
+      NULL::text AS write_lsn, NULL::text AS flush_lsn, NULL::text AS replay_lsn,
+      NULL::interval AS write_lag, NULL::interval AS flush_lag, NULL::interval AS replay_lag,
+      NULL::text AS sync_state
+    WHERE false)sql"},
+
+  {"pg_catalog", "pg_replication_slots", R"sql(
+    SELECT NULL::name AS slot_name, NULL::name AS plugin, NULL::text AS slot_type,
+      NULL::name AS database, NULL::boolean AS active, NULL::text AS restart_lsn,
+      NULL::text AS confirmed_flush_lsn
+    WHERE false)sql"},
+
+  {"pg_catalog", "pg_stat_archiver", R"sql(
+    SELECT 0::bigint AS archived_count, NULL::text AS last_archived_wal,
+      NULL::timestamptz AS last_archived_time, 0::bigint AS failed_count,
+      NULL::text AS last_failed_wal, NULL::timestamptz AS last_failed_time,
+      'epoch'::timestamptz AS stats_reset)sql"},
+
+  {"pg_catalog", "pg_stat_bgwriter", R"sql(
+    SELECT 0::bigint AS checkpoints_timed, 0::bigint AS checkpoints_req,
+      0::float8 AS checkpoint_write_time, 0::float8 AS checkpoint_sync_time,
+      0::bigint AS buffers_checkpoint, 0::bigint AS buffers_clean, 0::bigint AS maxwritten_clean,
+      0::bigint AS buffers_backend, 0::bigint AS buffers_backend_fsync, 0::bigint AS buffers_alloc,
+      'epoch'::timestamptz AS stats_reset)sql"},
+
   {"pg_catalog", "pg_statio_all_tables", R"sql(
     SELECT c.oid AS relid, nspname AS schemaname, relname
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relkind = 'r')sql"},
