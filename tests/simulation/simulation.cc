@@ -118,9 +118,7 @@ class Simulation {
 
   void run_phases() {
     wait_for_convergence();
-    start_task(create_schema());
-    wait_for_tasks("unavailable: the schema is not created",
-                   (integrity_clients_ ? 60s : 20s) * get_slowdown());
+    create_schema();
     context_.loop.run_for(1500ms);  // Until then a stale read may precede the first rows.
 
     const TimePoint end_time = context_.get_time() + scenario_.load_duration;
@@ -294,44 +292,38 @@ class Simulation {
     }
   }
 
-  Task<> create_schema() {
+  // Returns the setup statements of each optional workload.
+  std::vector<std::vector<std::string>> list_optional_setups() {
+    std::vector<std::vector<std::string>> setups;
+    if (progress_clients_) setups.push_back(progress_clients_->get_setup_statements());
+    if (column_clients_) setups.push_back(column_clients_->get_setup_statements());
+    if (catalog_clients_) setups.push_back(catalog_clients_->get_setup_statements());
+    if (job_clients_) setups.push_back(job_clients_->get_setup_statements());
+    if (online_change_clients_) setups.push_back(online_change_clients_->get_setup_statements());
+    if (search_clients_) setups.push_back(search_clients_->get_setup_statements());
+    if (load_clients_) setups.push_back(load_clients_->get_setup_statements());
+    if (statement_clients_) setups.push_back(statement_clients_->get_setup_statements());
+    if (sequence_clients_) setups.push_back(sequence_clients_->get_setup_statements());
+    if (integrity_clients_) setups.push_back(integrity_clients_->draw_setup_statements());
+    if (site_clients_) setups.push_back(site_clients_->get_setup_statements());
+    if (!limit_clients_.empty())
+      setups.push_back(LimitClient::get_setup_statements(scenario_.get_site_count()));
+    return setups;
+  }
+
+  void create_schema() {
     std::vector<std::string> statements = workload_.get_setup_statements();
     std::ranges::move(generation_client_.get_setup_statements(), std::back_inserter(statements));
-    if (progress_clients_) {
-      std::ranges::move(progress_clients_->get_setup_statements(), std::back_inserter(statements));
-    }
-    if (column_clients_) {
-      std::ranges::move(column_clients_->get_setup_statements(), std::back_inserter(statements));
-    }
-    if (catalog_clients_) {
-      std::ranges::move(catalog_clients_->get_setup_statements(), std::back_inserter(statements));
-    }
-    if (job_clients_) {
-      std::ranges::move(job_clients_->get_setup_statements(), std::back_inserter(statements));
-    }
-    if (online_change_clients_) {
-      std::ranges::move(online_change_clients_->get_setup_statements(),
-                        std::back_inserter(statements));
-    }
-    if (search_clients_)
-      std::ranges::move(search_clients_->get_setup_statements(), std::back_inserter(statements));
-    if (load_clients_)
-      std::ranges::move(load_clients_->get_setup_statements(), std::back_inserter(statements));
-    if (statement_clients_)
-      std::ranges::move(statement_clients_->get_setup_statements(), std::back_inserter(statements));
-    if (sequence_clients_) {
-      std::ranges::move(sequence_clients_->get_setup_statements(), std::back_inserter(statements));
-    }
-    if (integrity_clients_) {
-      std::ranges::move(integrity_clients_->draw_setup_statements(),
-                        std::back_inserter(statements));
-    }
-    if (site_clients_)
-      std::ranges::move(site_clients_->get_setup_statements(), std::back_inserter(statements));
-    if (!limit_clients_.empty()) {
-      std::ranges::move(LimitClient::get_setup_statements(scenario_.get_site_count()),
-                        std::back_inserter(statements));
-    }
+    const std::vector<std::vector<std::string>> setups = list_optional_setups();
+    for (const auto& setup : setups) std::ranges::copy(setup, std::back_inserter(statements));
+    start_task(run_setup_statements(std::move(statements)));
+    // The statements run one at a time, so each further workload needs time of its own.
+    const Duration timeout =
+        (integrity_clients_ ? 60s : 20s) + 15s * std::max<std::int64_t>(std::ssize(setups) - 1, 0);
+    wait_for_tasks("unavailable: the schema is not created", timeout * get_slowdown());
+  }
+
+  Task<> run_setup_statements(std::vector<std::string> statements) {
     if (scenario_.has_mirrors) {
       for (std::string& statement : statements) {
         absl::StrReplaceAll({{"WITH (site_column", "WITH (mirrored = true, site_column"}},
