@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from browser import open_web_page, wait_for_health
-from fault_support import check_history, execute_with_retries, wait_for_commits
+from fault_support import check_history, execute_with_retries, run_process, wait_for_commits
 from forced_recovery import force_recovery_after
-from local_cluster import wait_until
+from local_cluster import EXECUTABLE, wait_until
 from log_readers import (create_backup, follow_changes, restore_cluster, run_archive,
                          wait_for_archive)
 from port_reservation import reserve_ports
@@ -263,6 +263,26 @@ def test_lost_site_is_removed_by_force(start_cluster, tmp_path):
     with follow_changes(cluster) as feed:
         cluster.execute("DELETE FROM tariffs", site=3)
         assert len(feed.read_changes()) == 10
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["retired", "lost"])
+def test_removed_site_exits_with_its_old_disks(start_cluster, is_lost):
+    cluster = start_cluster(2, 3)
+    create_items(cluster)
+    cluster.run_command("kill", site=2)
+    config_path = shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "old.toml")
+    directories = {node: shutil.copytree(cluster.get_data_directory(2, node),
+                                         cluster.directory / f"copy{node}") for node in (1, 2, 3)}
+    if not is_lost:
+        cluster.start()
+    cluster.remove_site(2, *(["--force"] if is_lost else ["--move-to", 1]))
+    with contextlib.ExitStack() as stack:
+        processes = [stack.enter_context(run_process(
+            [EXECUTABLE, "node", "--config", config_path, "--site", 2, "--node", node,
+             "--data-dir", directory])) for node, directory in directories.items()]
+        assert [process.wait(60) for process in processes] == [REMOVED_EXIT_STATUS] * 3
+    assert execute_with_retries(cluster, "SELECT site, count(*) FROM items GROUP BY site") == [
+        ["1", str(ROW_COUNT if is_lost else 2 * ROW_COUNT)]]
 
 
 def test_forced_removal_decides_a_schema_change_that_is_in_doubt(start_cluster):
