@@ -69,6 +69,8 @@ def inject_step_faults(injector: Injector, command: str, generator: random.Rando
             if victim_index < len(leaders):
                 fault = fail_leader(injector, command, leaders[victim_index])
             else:
+                if step_index == 0:  # The command adds it to the cluster file after the epoch.
+                    wait_until(lambda: cluster.get_nodes(site))
                 nodes = cluster.get_nodes(site) if victim != VICTIMS[-1] else []
                 fault = fail_changing_site(injector, command, site,
                                            nodes[0]["node"] if nodes else None)
