@@ -257,7 +257,13 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (get_unsent_byte_count() > 0) schedule_flush();
     if (!was_established && tls_->is_established()) handler_->handle_tls_established();
     if (!plaintext.empty() && is_delivering_events()) handler_->receive_bytes(plaintext);
-    if (!is_open) fail("the other side closed the TLS session");
+    if (is_open) return;
+    // With unencrypted output left, a notification would make the truncated stream look complete.
+    if (is_connected_ && unencrypted_.get_size() == 0) {
+      tls_->send_close_notification();
+      std::ignore = write_to_socket();
+    }
+    fail("the other side closed the TLS session");
   }
 
   void schedule_flush() {

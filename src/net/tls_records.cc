@@ -19,6 +19,8 @@ constexpr std::size_t record_tag_size = EVP_GCM_TLS_TAG_LEN;  // Of every suite 
 constexpr std::string_view record_prefix = "\x17\x03\x03";    // Application data, version 1.2.
 // The type and the length of the message. One byte follows: whether it requests an update.
 constexpr std::string_view key_update_prefix("\x18\0\0\1", 4);
+// Consecutive records without application data. A key update costs much more than its 27 bytes.
+constexpr std::uint32_t max_control_record_count = 32;
 
 const unsigned char* to_octets(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
@@ -42,7 +44,10 @@ TrafficKey::TrafficKey(Use use, const EVP_CIPHER* cipher, const EVP_MD* digest,
   derive_key();
 }
 
-TrafficKey::~TrafficKey() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+TrafficKey::~TrafficKey() {
+  OPENSSL_cleanse(secret_.data(), secret_.size());
+  OPENSSL_cleanse(iv_.data(), iv_.size());
+}
 
 // HKDF-Expand-Label, with an empty context.
 void TrafficKey::expand_secret(std::string_view label, std::span<unsigned char> output) const {
@@ -120,6 +125,7 @@ bool TrafficKey::open_record(std::string_view record, std::span<char> content) {
 TlsRecordLayer::TlsRecordLayer(const Parameters& parameters, std::string& output)
     : output_(output),
       max_fragment_size_(parameters.max_fragment_size),
+      max_key_record_count_(parameters.max_key_record_count),
       read_key_(TrafficKey::Use::decryption, parameters.cipher, parameters.digest,
                 parameters.read_secret),
       write_key_(TrafficKey::Use::encryption, parameters.cipher, parameters.digest,
@@ -136,51 +142,59 @@ std::size_t TlsRecordLayer::get_record_size(std::string_view bytes) {
 }
 
 bool TlsRecordLayer::decrypt(std::string_view ciphertext, std::string& plaintext) {
-  while (!ciphertext.empty()) {
+  while (!ciphertext.empty() && !is_input_closed_) {
     const std::size_t size =
         get_record_size(partial_record_.empty() ? ciphertext : partial_record_);
     const std::string_view piece = ciphertext.substr(0, size - partial_record_.size());
     ciphertext.remove_prefix(piece.size());
     if (piece.size() == size) {
-      if (!read_record(piece, plaintext)) return false;
+      read_record(piece, plaintext);
       continue;
     }
     partial_record_.append(piece);
     if (partial_record_.size() < get_record_size(partial_record_)) continue;
-    if (!read_record(std::exchange(partial_record_, {}), plaintext)) return false;
+    read_record(std::exchange(partial_record_, {}), plaintext);
   }
-  return true;
+  return !is_input_closed_;
 }
 
-bool TlsRecordLayer::read_record(std::string_view record, std::string& plaintext) {
+void TlsRecordLayer::read_record(std::string_view record, std::string& plaintext) {
   const std::size_t start = plaintext.size();
   plaintext.resize(start + record.size() - record_header_size - record_tag_size);
   if (!read_key_.open_record(record, std::span(plaintext).subspan(start))) {
+    plaintext.resize(start);
     ERR_clear_error();
     throw_alert(SSL_AD_BAD_RECORD_MAC, "decryption failed or bad record mac");
   }
   // The content is followed by its type, and then by zeros.
   const std::size_t size = std::string_view(plaintext).substr(start).find_last_not_of('\0');
-  if (size == std::string_view::npos) throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "no content type");
-  const char content_type = plaintext[start + size];
-  if (content_type == SSL3_RT_APPLICATION_DATA && partial_key_update_.empty()) {
+  const char content_type = size != std::string_view::npos ? plaintext[start + size] : '\0';
+  if (content_type == SSL3_RT_APPLICATION_DATA && size != 0 && partial_key_update_.empty()) {
     plaintext.resize(start + size);
-    return true;
+    control_record_count_ = 0;
+    return;
   }
   const std::string content = plaintext.substr(start, size);
   plaintext.resize(start);
+  if (++control_record_count_ > max_control_record_count)
+    throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "too many records without application data");
+  if (content_type == SSL3_RT_HANDSHAKE && !content.empty()) return read_key_update(content);
+  if (!partial_key_update_.empty())
+    throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "a record interrupts a key update");
   if (content_type == SSL3_RT_ALERT) return read_alert(content);
-  if (content_type != SSL3_RT_HANDSHAKE || content.empty())
+  if (content_type != SSL3_RT_APPLICATION_DATA)
     throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "unexpected content type");
-  read_key_update(content);
-  return true;
 }
 
-bool TlsRecordLayer::read_alert(std::string_view alert) {
+// The description alone determines whether an alert is fatal.
+void TlsRecordLayer::read_alert(std::string_view alert) {
+  if (alert.empty()) throw_alert(SSL_AD_UNEXPECTED_MESSAGE, "empty alert");
   if (alert.size() != 2) throw_alert(SSL_AD_DECODE_ERROR, "invalid alert");
   const int description = static_cast<unsigned char>(alert[1]);
-  if (description == SSL_AD_CLOSE_NOTIFY) return false;
-  if (description == SSL_AD_USER_CANCELLED) return true;  // The close notification follows it.
+  if (description == SSL_AD_USER_CANCELLED) return;  // The close notification follows it.
+  is_input_closed_ = true;
+  if (description == SSL_AD_CLOSE_NOTIFY) return;
+  is_output_closed_ = true;
   const char* reason =
       ERR_reason_error_string(ERR_PACK(ERR_LIB_SSL, 0, SSL_AD_REASON_OFFSET + description));
   throw_tls_error(reason != nullptr ? reason : "unknown alert");
@@ -206,13 +220,18 @@ void TlsRecordLayer::read_key_update(std::string_view fragment) {
 
 void TlsRecordLayer::encrypt(std::string_view plaintext) {
   if (is_output_closed_) throw_tls_error("the session is closed");
-  if (std::exchange(is_key_update_requested_, false)) {
-    write_record(SSL3_RT_HANDSHAKE,
-                 std::string(key_update_prefix) + char{SSL_KEY_UPDATE_NOT_REQUESTED});
-    write_key_.update_secret();
-  }
-  for (std::size_t offset = 0; offset < plaintext.size(); offset += max_fragment_size_)
+  for (std::size_t offset = 0; offset < plaintext.size(); offset += max_fragment_size_) {
+    if (is_key_update_requested_ || write_key_.get_record_count() + 1 >= max_key_record_count_)
+      update_write_key();
     write_record(SSL3_RT_APPLICATION_DATA, plaintext.substr(offset, max_fragment_size_));
+  }
+}
+
+void TlsRecordLayer::update_write_key() {
+  write_record(SSL3_RT_HANDSHAKE,
+               std::string(key_update_prefix) + char{SSL_KEY_UPDATE_NOT_REQUESTED});
+  write_key_.update_secret();
+  is_key_update_requested_ = false;
 }
 
 void TlsRecordLayer::write_record(char content_type, std::string_view content) {
@@ -237,6 +256,7 @@ void TlsRecordLayer::send_close_notification() {
 }
 
 void TlsRecordLayer::throw_alert(char description, std::string_view reason) {
+  is_input_closed_ = true;
   if (!std::exchange(is_output_closed_, true))
     write_record(SSL3_RT_ALERT, std::string{SSL3_AL_FATAL, description});
   throw_tls_error(reason);

@@ -29,6 +29,7 @@ class TrafficKey {
   bool open_record(std::string_view record, std::span<char> content);
   // Switches to the key that follows a KeyUpdate.
   void update_secret();
+  std::uint64_t get_record_count() const { return sequence_number_; }  // Under the current key.
 
  private:
   void derive_key();
@@ -53,6 +54,8 @@ class TlsRecordLayer {
     std::string_view read_secret;
     std::string_view write_secret;
     std::size_t max_fragment_size;  // Of the records that it writes.
+    // Of those under one key, with the KeyUpdate. AES-GCM allows 2^24.5 (RFC 8446, section 5.5).
+    std::uint64_t max_key_record_count = std::uint64_t{1} << 24;
   };
 
   // It appends the bytes for the socket to `output`, which outlives it.
@@ -66,15 +69,19 @@ class TlsRecordLayer {
  private:
   // Returns the size of the record at the start of `bytes`, or of a header if that is incomplete.
   std::size_t get_record_size(std::string_view bytes);
-  bool read_record(std::string_view record, std::string& plaintext);
-  bool read_alert(std::string_view alert);
+  void read_record(std::string_view record, std::string& plaintext);
+  void read_alert(std::string_view alert);
   void read_key_update(std::string_view fragment);
+  void update_write_key();
   void write_record(char content_type, std::string_view content);
   [[noreturn]] void throw_alert(char description, std::string_view reason);
 
   std::string& output_;
   const std::size_t max_fragment_size_;
+  const std::uint64_t max_key_record_count_;
+  std::uint32_t control_record_count_ = 0;  // Those read since the last application data.
   bool is_key_update_requested_ = false;
+  bool is_input_closed_ = false;
   bool is_output_closed_ = false;
   std::string partial_record_;
   std::string partial_key_update_;

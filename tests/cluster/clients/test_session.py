@@ -1,5 +1,8 @@
 """Users, cancellation, settings, transaction ids and system views, through psycopg."""
 import contextlib
+import socket
+import ssl
+import struct
 import threading
 
 import psycopg
@@ -37,6 +40,19 @@ def test_login(cluster, sslmode):
     with cluster.connect(sslmode=sslmode) as connection:
         assert connection.pgconn.ssl_in_use == (sslmode == "require")
         assert connection.execute("SHOW is_superuser").fetchone() == ("on",)
+
+
+def test_tls_close_notification_is_answered(cluster):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    parameters = cluster.get_connection_parameters()
+    with socket.create_connection((parameters["host"], parameters["port"]), 30) as plain_socket:
+        plain_socket.sendall(struct.pack("!II", 8, 80877103))  # SSLRequest.
+        assert plain_socket.recv(1) == b"S"
+        with context.wrap_socket(plain_socket) as tls_socket:
+            assert tls_socket.unwrap().recv(1) == b""  # unwrap() fails without the answer.
 
 
 @pytest.mark.parametrize("overrides, message", [

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "base/error.h"
 #include "net/openssl.h"
@@ -141,6 +142,23 @@ TEST_P(TlsSessionTest, FollowsKeyUpdates) {
   }
 }
 
+TEST_P(TlsSessionTest, RejectsEndlessKeyUpdates) {
+  if (!is_version_1_3()) return;
+  connect_client();
+  const auto update_keys = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      CHECK(SSL_key_update(client.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1);
+      CHECK(SSL_do_handshake(client.get()) == 1);
+    }
+  };
+  update_keys(32);
+  write_at_client("x");
+  update_keys(32);
+  EXPECT_TRUE(deliver_to_server());
+  update_keys(1);
+  EXPECT_THROW(deliver_to_server(), Error);
+}
+
 TEST_P(TlsSessionTest, RejectsAChangedOrRepeatedRecord) {
   for (std::size_t index = 0;; ++index) {
     connect_client();
@@ -178,6 +196,75 @@ TEST_P(TlsSessionTest, ExchangesCloseNotifications) {
   server->send_close_notification();
   deliver_to_client();
   EXPECT_EQ(SSL_shutdown(client.get()), 1);
+}
+
+// A record layer that reads what it writes, and a key that forges its input.
+class TlsRecordLayerTest : public testing::Test {
+ protected:
+  std::string make_record(char content_type, std::string_view content) {
+    std::string record = std::string("\x17\x03\x03\0", 4) + static_cast<char>(content.size() + 17);
+    record.append(content).append(1, content_type).append(16, '\0');
+    peer_key.seal_record(record);
+    return record;
+  }
+
+  const std::string secret = std::string(32, 's');
+  TrafficKey peer_key{TrafficKey::Use::encryption, EVP_aes_128_gcm(), EVP_sha256(), secret};
+  std::string output;
+  std::string input;
+  TlsRecordLayer records{{.cipher = EVP_aes_128_gcm(),
+                          .digest = EVP_sha256(),
+                          .read_secret = secret,
+                          .write_secret = secret,
+                          .max_fragment_size = 5,
+                          .max_key_record_count = 4},
+                         output};
+};
+
+TEST_F(TlsRecordLayerTest, UpdatesItsKeyAtTheRecordLimit) {
+  const std::string text = make_text(50);
+  records.encrypt(text);
+  std::vector<std::size_t> update_indexes;
+  constexpr std::size_t record_size = 27;  // Either kind has 5 bytes of content.
+  for (std::size_t index = 0; index * record_size < output.size(); ++index) {
+    const std::size_t input_size = input.size();
+    records.decrypt(output.substr(index * record_size, record_size), input);
+    if (input.size() == input_size) update_indexes.push_back(index);
+  }
+  EXPECT_EQ(input, text);
+  EXPECT_THAT(update_indexes, testing::ElementsAre(3, 7, 11));
+}
+
+TEST_F(TlsRecordLayerTest, IgnoresInputAfterACloseNotification) {
+  EXPECT_TRUE(
+      records.decrypt(make_record(SSL3_RT_ALERT, std::string{1, SSL_AD_USER_CANCELLED}), input));
+  EXPECT_FALSE(
+      records.decrypt(make_record(SSL3_RT_ALERT, std::string{1, SSL_AD_CLOSE_NOTIFY}), input));
+  EXPECT_FALSE(records.decrypt(make_record(SSL3_RT_APPLICATION_DATA, "late"), input));
+  EXPECT_EQ(input, "");
+}
+
+TEST_F(TlsRecordLayerTest, SendsNothingAfterAnErrorAlertOfAnyLevel) {
+  EXPECT_THROW(
+      records.decrypt(make_record(SSL3_RT_ALERT, std::string{1, SSL_AD_DECODE_ERROR}), input),
+      Error);
+  EXPECT_THROW(records.encrypt("reply"), Error);
+  records.send_close_notification();
+  EXPECT_EQ(output, "");
+}
+
+TEST_F(TlsRecordLayerTest, RejectsAnAlertWithinAKeyUpdate) {
+  EXPECT_TRUE(records.decrypt(make_record(SSL3_RT_HANDSHAKE, "\x18"), input));
+  EXPECT_THROW(
+      records.decrypt(make_record(SSL3_RT_ALERT, std::string{1, SSL_AD_USER_CANCELLED}), input),
+      Error);
+}
+
+TEST_F(TlsRecordLayerTest, ReturnsNothingOfAForgedRecord) {
+  std::string record = make_record(SSL3_RT_APPLICATION_DATA, "forged");
+  record.back() ^= 1;
+  EXPECT_THROW(records.decrypt(record, input), Error);
+  EXPECT_EQ(input, "");
 }
 
 }  // namespace
