@@ -26,8 +26,7 @@ forms, but two agreeing orders prove nothing about a third. The first runs showe
 | With `EXECUTE`, statement triggers and triggers on actions: seeds 1 to 30, mirrored and not | 60 | 0 |
 | The same from seed 5000, not mirrored, with the variants for exclusion constraints and notifications | Under 90 | 4: seeds 5010 (twice), 5022 and 5025 |
 
-In those four, a `DELETE` runs `SET DEFAULT` of one key and `CASCADE` of another, and only one database fails. Two are the order of actions and checks in
-`docs/foreign_keys.md`. The two with 23P01 seem to be the order of the actions, which was not confirmed. The generator still draws such statements.
+In those four, a `DELETE` runs `SET DEFAULT` of one key and `CASCADE` of another, and only one database fails. [Two are fixed](bugs/order_of_referential_actions.md), and in two PostgreSQL's own result depends on the order of its rows.
 
 The runs with both releases used `ManualCluster`, and preceded the fixes of BUG-153 and 155 to 157.
 

@@ -18,6 +18,7 @@
 #include "kv/error_conversion.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/execute/changed_rows.h"
+#include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/referential_action.h"
 #include "sql/plan/global_key_plan.h"
@@ -126,6 +127,36 @@ bool ForeignKeyPlan::may_round_key() const {
                                return !type.has_modifier() ||
                                       type == parent->columns[parent_column].type;
                              });
+}
+
+KeySet ForeignKeyPlan::find_default_keys(KeySet keys, bool is_delete,
+                                         Environment& environment) const {
+  const KeyedProgram& action = (is_delete ? delete_program : update_program).value();
+  for (const Assignment& assignment : action.get_program().get_definition().assignments) {
+    const std::size_t index =
+        std::ranges::find(definition.columns, assignment.column) - definition.columns.begin();
+    if (index == definition.columns.size()) continue;
+    Expression value = assignment.value;
+    fold_constants(value, {.environment = environment});
+    if (value.kind != ExpressionKind::constant || value.value.is_null()) return {};
+    absl::erase_if(keys, [&](const auto& entry) {
+      return compare_values(entry.second[index], value.value) != 0;
+    });
+  }
+  return keys;
+}
+
+bool ForeignKeyPlan::may_default_to_conflict() const {
+  if (definition.delete_action != ReferentialAction::set_default) return false;
+  const auto& assignments = delete_program.value().get_program().get_definition().assignments;
+  const auto may_change = [&](std::uint32_t column) {
+    return column >= first_expression_column || child->columns[column].generated_value ||
+           std::ranges::count(assignments, column, &Assignment::column) != 0;
+  };
+  return std::ranges::any_of(child->indexes, [&](const Index& index) {
+    return (index.is_unique || index.is_exclusion) &&
+           (index.predicate || std::ranges::any_of(index.columns, may_change));
+  });
 }
 
 Row ForeignKeyPlan::arrange_key(const Row& key) const {

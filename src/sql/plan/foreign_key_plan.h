@@ -55,6 +55,11 @@ class ForeignKeyPlan {
   std::vector<KeyUpdate> sort_updates(std::vector<KeyUpdate> updates) const;
   // True if the cast of a parent's key to the child's columns may change its value.
   bool may_round_key() const;
+  // Returns those of `keys` that the SET DEFAULT of a deletion, or else of an update, leaves in
+  // their children, as far as the defaults are known in advance.
+  KeySet find_default_keys(KeySet keys, bool is_delete, Environment& environment) const;
+  // True if ON DELETE SET DEFAULT may give two children conflicting entries in an index.
+  bool may_default_to_conflict() const;
 
   const std::shared_ptr<const Table> child;
   const std::shared_ptr<const Table> parent;

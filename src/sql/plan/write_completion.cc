@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "sql/logical/referential_action.h"
 #include "sql/operators/memory_grant.h"
 #include "sql/operators/spool.h"
 #include "sql/plan/deferred_checks.h"
@@ -186,7 +187,7 @@ class CompletionRun {
     for (const ForeignKeyPlan* key : plan.referencing_keys) {
       // As in PostgreSQL, a change from 1.0 to 1.00 runs the action too.
       if (!keeps_columns(change, key->definition.parent_columns, are_identical))
-        add_removal(*key, change);
+        add_removal(plan, *key, change);
     }
   }
 
@@ -224,16 +225,31 @@ class CompletionRun {
       if (program.get_definition().kind == ProgramKind::update)
         updated_tables.insert(program.get_table().id);
     };
+    // As in PostgreSQL, it does not matter if a later action removes the children of such a key.
+    const auto check_default_keys = [&](const ForeignKeyPlan& plan, KeySet keys, bool is_delete) {
+      keys =
+          plan.find_default_keys(std::move(keys), is_delete, execution_.get_context().environment);
+      if (keys.empty()) return;
+      complete_actions();
+      plan.verify_keys(execution_, std::move(keys), true);
+    };
     for (Action& action : actions) {
       const ForeignKeyPlan& plan = *action.plan;
       if (!action.earlier_work.empty()) complete_actions();
       check_keys(action.earlier_work);
       may_have_changed_child_ = true;
       if (!action.deleted_keys.empty()) {
+        if (plan.definition.delete_action == ReferentialAction::set_default)
+          check_default_keys(plan, action.deleted_keys, true);
         const KeyedProgram& program = plan.delete_program.value();
         run_program(program, [&] { program.submit(execution_, action.deleted_keys); });
       }
       if (action.updates.empty()) continue;
+      if (plan.definition.update_action == ReferentialAction::set_default) {
+        KeySet old_keys;
+        for (const KeyUpdate& update : action.updates) add_key(old_keys, update.old_key);
+        check_default_keys(plan, std::move(old_keys), false);
+      }
       // In this order, no update needs the rows of an earlier one.
       run_program(plan.update_program.value(), [&] {
         for (auto& [old_key, new_key] : plan.sort_updates(std::move(action.updates))) {
@@ -278,10 +294,22 @@ class CompletionRun {
     }
   }
 
-  Action& get_action(const ForeignKeyPlan& plan) {
-    const auto open_actions = std::span(actions_).subspan(first_open_action_);
-    const auto action = std::ranges::find(open_actions, &plan, &Action::plan);
-    if (action != open_actions.end()) return *action;
+  // The actions on one table run in the order of its keys, whichever of them a row needs first.
+  Action& get_action(const WriteCompletion::TablePlan& parent, const ForeignKeyPlan& plan) {
+    const auto find_action = [&] {
+      const auto open_actions = std::span(actions_).subspan(first_open_action_);
+      const auto action = std::ranges::find(open_actions, &plan, &Action::plan);
+      return action != open_actions.end() ? &*action : nullptr;
+    };
+    if (Action* action = find_action()) return *action;
+    for (const ForeignKeyPlan* key : parent.referencing_keys) {
+      if (key->child->id == plan.child->id) add_action(*key);
+    }
+    return *find_action();
+  }
+
+  Action& add_action(const ForeignKeyPlan& plan) {
+    reserve_memory(sizeof(Action));
     Action& added = actions_.emplace_back(Action{&plan});
     if (is_running_actions_) return added;
     // As in PostgreSQL, the statement's own writes have their checks and actions in their order.
@@ -305,7 +333,8 @@ class CompletionRun {
     if (keys.size() > key_count) reserve_memory(byte_count);
   }
 
-  void add_removal(const ForeignKeyPlan& plan, const ChangedRow& change) {
+  void add_removal(const WriteCompletion::TablePlan& parent, const ForeignKeyPlan& plan,
+                   const ChangedRow& change) {
     const ForeignKey& definition = plan.definition;
     std::optional<Row> key = extract_key(change.old_row, definition.parent_columns);
     if (!key) return;
@@ -319,12 +348,17 @@ class CompletionRun {
     // The default, or the new key as the child rounds it, may be the removed key itself.
     if (action == ReferentialAction::set_default) keep_key(work.defaulted_keys, *key);
     if (!is_delete && plan.may_round_key()) keep_key(work.removed_keys, *key);
-    if (is_delete) return keep_key(get_action(plan).deleted_keys, std::move(*key));
+    if (is_delete) {
+      Action& deletion = parent.row_ordered_children.contains(plan.child->id)
+                             ? add_action(plan)
+                             : get_action(parent, plan);
+      return keep_key(deletion.deleted_keys, std::move(*key));
+    }
     Row new_key;
     for (const std::uint32_t column : definition.parent_columns)
       new_key.push_back(change.new_row[column]);
     reserve_memory(2 * estimate_row_bytes(new_key));
-    get_action(plan).updates.push_back({std::move(*key), std::move(new_key)});
+    get_action(parent, plan).updates.push_back({std::move(*key), std::move(new_key)});
   }
 
   void use_checks(absl::FunctionRef<void(DeferredChecks&)> function) {
@@ -531,6 +565,12 @@ const WriteCompletion::TablePlan& WriteCompletion::add_table(
       const ForeignKeyPlan& key_plan =
           *plan.referencing_keys.emplace_back(get_key_plan(child, key));
       if (key_plan.delete_program || key_plan.update_program) add_table(logical, child, true);
+      const auto is_other_action = [&](const ForeignKey& other) {
+        return other.id != key.id && other.parent_id == table->id && has_action(other, true);
+      };
+      if (key_plan.may_default_to_conflict() &&
+          std::ranges::any_of(child->foreign_keys, is_other_action))
+        plan.row_ordered_children.insert(child->id);
     }
   }
   return plan;

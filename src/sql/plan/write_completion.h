@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "sql/execute/changed_rows.h"
@@ -33,6 +34,9 @@ class WriteCompletion {
     std::shared_ptr<const Table> table;
     std::vector<const ForeignKeyPlan*> own_keys;
     std::vector<const ForeignKeyPlan*> referencing_keys;
+    // The ids of the tables in which one key's ON DELETE SET DEFAULT can cause a conflict that
+    // another key's action removes. As in PostgreSQL, each deleted row runs both before the next.
+    std::set<std::uint64_t> row_ordered_children;
     std::list<GlobalKeyPlan> global_keys;
     std::optional<ShadowPlan> shadow;
     std::optional<Program> insert_program;  // For the rows that move.
