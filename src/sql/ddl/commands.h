@@ -51,6 +51,10 @@ void set_triggers_disabled(SchemaContext& context, Table& table, const char* nam
 // Completes `change`: refuses it, or cascades, if it drops the function of a trigger.
 void update_triggers(SchemaContext& context, CatalogChange& change);
 
+// In expiry_policy.cc.
+Task<> create_expiry_policy(SchemaContext& context);
+Task<> drop_expiry_policy(SchemaContext& context);
+
 // In comment_command.cc.
 Task<> set_comment(SchemaContext& context);
 

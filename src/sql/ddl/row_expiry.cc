@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 #include <span>
 #include <utility>
 #include <vector>
@@ -15,6 +17,8 @@
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/partitioned_write_job.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/expression/evaluator.h"
+#include "sql/expression/expression_builder.h"
 #include "sql/jobs/job_driver.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/row_encoding.h"
@@ -25,9 +29,9 @@ namespace {
 constexpr Duration expiry_pass_interval = 10s;
 constexpr std::size_t max_expired_batch_size = 1000;
 constexpr std::uint64_t max_searched_row_count = 50'000;  // In one query without an index.
-// A pass ends once this many rows have refused their deletion.
-constexpr std::size_t max_refused_row_count = 1000;
-constexpr std::size_t max_conflict_count = 100;  // Likewise for aborted deletions.
+// A pass pauses for one interval whenever this many more deletions of single rows have failed.
+constexpr std::size_t max_failed_deletion_count = 1000;
+constexpr std::size_t max_conflict_count = 100;  // A pass ends after this many aborted deletions.
 
 // Returns a condition for the expired rows that an index of `table` can serve, or an empty string.
 // It needs an expiry that is a column, or a column plus a constant.
@@ -65,8 +69,10 @@ std::string format_index_bound(const Catalog& catalog, const Table& table) {
 class ExpiryPass {
  public:
   ExpiryPass(LeaderJobContext& context, const SystemObjects& system_objects,
-             std::shared_ptr<const Catalog> catalog, const Table& table)
+             std::shared_ptr<const Catalog> catalog, const Table& table,
+             std::function<void(const Error&)> report_failure)
       : context_(context),
+        report_failure_(std::move(report_failure)),
         system_objects_(system_objects),
         catalog_(std::move(catalog)),
         table_(reveal_hidden_columns(table)),
@@ -80,48 +86,108 @@ class ExpiryPass {
 
   Task<> expire_rows(SiteSpan span) {
     if (const std::string bound = format_index_bound(*catalog_, table_); !bound.empty()) {
-      co_await expire_matches(
+      const bool is_complete = co_await expire_matches(
           fmt::format("{} AND {}", format_chunk_condition(table_, span), bound));
-      co_return;
+      if (is_complete) co_return;
     }
+    co_await visit_chunks(std::move(span), max_searched_row_count, &ExpiryPass::search_chunk);
+  }
+
+  // The error of the first row that could not be evaluated or deleted.
+  const std::optional<Error>& get_refusal() const { return refusal_; }
+
+ private:
+  Task<> visit_chunks(SiteSpan span, std::uint64_t row_count,
+                      Task<> (ExpiryPass::*visit)(SiteSpan)) {
+    span.is_chunk = false;
     for (SpanList spans = {std::move(span)}; !spans.empty();) {
       const SiteSpan next = std::move(spans.front());
       spans.erase(spans.begin());
       if (next.is_chunk) {
-        co_await expire_matches(format_chunk_condition(table_, next));
+        co_await (this->*visit)(next);
       } else {
-        spans = co_await split_span(context_, next, max_searched_row_count, 4);
+        spans = co_await split_span(context_, next, row_count, 4);
       }
     }
   }
 
-  // The error of the first row that could not be deleted.
-  const std::optional<Error>& get_refusal() const { return refusal_; }
+  Task<> search_chunk(SiteSpan chunk) {
+    const bool is_complete = co_await expire_matches(format_chunk_condition(table_, chunk));
+    if (!is_complete)
+      co_await visit_chunks(std::move(chunk), max_expired_batch_size, &ExpiryPass::evaluate_chunk);
+  }
 
- private:
-  Task<> expire_matches(std::string condition) {
-    const std::vector<std::uint32_t>& key_columns = table_.get_primary_key().columns;
+  // Returns false if the expression has failed for a row, which ends a query.
+  Task<bool> expire_matches(std::string condition) {
     for (const std::size_t earlier_count = refused_row_count_;;) {
       const std::int64_t start_time = context_.read_clock();
-      Environment environment = make_environment();
-      const std::unique_ptr<JobTransaction> search = context_.begin_transaction_in(environment);
-      search->use_snapshot();
-      Task<StatementResult> query = search->run_query(
-          fmt::format("SELECT {} FROM {} WHERE {} AND {} LIMIT {} OFFSET {}",
-                      format_column_names(table_, key_columns),
-                      catalog_->format_qualified_name(table_.name), condition, is_expired_,
-                      max_expired_batch_size, refused_row_count_ - earlier_count),
-          search_catalog_);
-      const StatementResult result = co_await query;
+      Task<std::vector<Row>> search =
+          select_rows(table_.get_primary_key().columns,
+                      fmt::format("{} AND {} LIMIT {} OFFSET {}", condition, is_expired_,
+                                  max_expired_batch_size, refused_row_count_ - earlier_count));
       std::vector<Row> keys;
-      for (std::string_view unread = result.rows.get_bytes(); !unread.empty();)
-        consume_row(unread, keys.emplace_back());
-      if (!keys.empty()) co_await delete_rows(keys);
-      if (context_.estimate_commit_rate() >= JobDriver::busy_commit_rate) {
-        co_await context_.sleep_for(
-            std::clamp<Duration>(Duration(context_.read_clock() - start_time), 0s, 1s));
+      try {
+        keys = co_await search;
+      } catch (const Error& error) {
+        if (is_transient_failure(error)) throw;
+        co_return false;
       }
-      if (result.row_count < max_expired_batch_size) co_return;
+      co_await delete_batch(keys, start_time);
+      if (keys.size() < max_expired_batch_size) co_return true;
+    }
+  }
+
+  // Evaluates the expression here, so that its failure for one row does not affect the others.
+  Task<> evaluate_chunk(SiteSpan chunk) {
+    const std::int64_t start_time = context_.read_clock();
+    const Expression expiry_time =
+        make_cast(table_.expiry->value, TypeId::timestamptz, CastContext::implicit);
+    std::vector<std::uint32_t> columns = table_.get_primary_key().columns;
+    const std::size_t key_size = columns.size();
+    std::ranges::copy(get_used_columns(expiry_time), std::back_inserter(columns));
+    Task<std::vector<Row>> search = select_rows(columns, format_chunk_condition(table_, chunk));
+    std::vector<Row> rows = co_await search;
+    Environment environment = make_environment();
+    Row values(table_.columns.size());
+    std::vector<Row> keys;
+    for (Row& row : rows) {
+      for (std::size_t index = key_size; index < columns.size(); ++index)
+        values[columns[index]] = std::move(row[index]);
+      row.resize(key_size);
+      try {
+        const Value time =
+            evaluate_expression(expiry_time, {.columns = values, .environment = environment});
+        if (!time.is_null() && time.get_integer() <= environment.transaction_timestamp)
+          keys.push_back(std::move(row));
+      } catch (const Error& error) {
+        if (!refusal_) refusal_ = error;
+      }
+    }
+    co_await delete_batch(keys, start_time);
+  }
+
+  Task<std::vector<Row>> select_rows(std::span<const std::uint32_t> columns,
+                                     std::string condition) {
+    Environment environment = make_environment();
+    const std::unique_ptr<JobTransaction> search = context_.begin_transaction_in(environment);
+    search->use_snapshot();
+    Task<StatementResult> query = search->run_query(
+        fmt::format("SELECT {} FROM {} WHERE {}", format_column_names(table_, columns),
+                    catalog_->format_qualified_name(table_.name), condition),
+        search_catalog_);
+    const StatementResult result = co_await query;
+    std::vector<Row> rows;
+    for (std::string_view unread = result.rows.get_bytes(); !unread.empty();)
+      consume_row(unread, rows.emplace_back());
+    co_return rows;
+  }
+
+  // On a busy site, it then sleeps for as long as the batch has taken since `start_time`.
+  Task<> delete_batch(std::span<const Row> keys, std::int64_t start_time) {
+    if (!keys.empty()) co_await delete_rows(keys);
+    if (context_.estimate_commit_rate() >= JobDriver::busy_commit_rate) {
+      co_await context_.sleep_for(
+          std::clamp<Duration>(Duration(context_.read_clock() - start_time), 0s, 1s));
     }
   }
 
@@ -142,7 +208,10 @@ class ExpiryPass {
       co_return;
     }
     if (!refusal_ && !is_transient_failure(*failure)) refusal_ = failure;
-    if (++refused_row_count_ > max_refused_row_count) throw *failure;
+    ++refused_row_count_;
+    if (++failed_deletion_count_ % max_failed_deletion_count != 0) co_return;
+    if (refusal_) report_failure_(*refusal_);
+    co_await context_.sleep_for(expiry_pass_interval);
   }
 
   // The statement tests the expiry again, because the row may have changed since the search.
@@ -177,12 +246,14 @@ class ExpiryPass {
   }
 
   LeaderJobContext& context_;
+  const std::function<void(const Error&)> report_failure_;  // Precedes a pause.
   const SystemObjects& system_objects_;
   const std::shared_ptr<const Catalog> catalog_;
   const Table table_;  // Without hidden columns.
   const std::string is_expired_;
   std::shared_ptr<const Catalog> search_catalog_;  // With `table_`.
-  std::size_t refused_row_count_ = 0;
+  std::size_t refused_row_count_ = 0;              // With those that a trigger has skipped.
+  std::size_t failed_deletion_count_ = 0;
   std::size_t conflict_count_ = 0;
   std::optional<Error> refusal_;
 };
@@ -240,22 +311,21 @@ Task<> RowExpiry::expire_table(std::shared_ptr<const Catalog> catalog,
   const SiteMap sites = context_.get_site_map(*catalog);
   const SiteId site = context_.get_home_site();
   if (table->is_replicated && site != sites.get_schema_lock_site()) co_return;
-  std::optional<Error> failure;
+  const auto report_failure = [&](const Error& error) {
+    if (std::exchange(tables_[table->id].error_message, error.message) == error.message) return;
+    context_.log_event(fmt::format(R"(could not delete expired rows of table "{}": {})",
+                                   table->name, error.message));
+  };
   try {
-    ExpiryPass pass(context_, system_objects_, catalog, *table);
+    ExpiryPass pass(context_, system_objects_, catalog, *table, report_failure);
     const SpanList spans = get_row_spans(*table, sites);
     for (const SiteSpan& span : spans) {
       if (span.site == site) co_await pass.expire_rows(span);
     }
-    failure = pass.get_refusal();
+    if (pass.get_refusal()) co_return report_failure(*pass.get_refusal());
+    tables_[table->id].error_message.clear();
   } catch (const Error& error) {
-    if (is_transient_failure(error)) co_return;
-    failure = error;
-  }
-  const std::string message = failure ? failure->message : "";
-  if (std::exchange(tables_[table->id].error_message, message) != message && failure) {
-    context_.log_event(
-        fmt::format(R"(could not delete expired rows of table "{}": {})", table->name, message));
+    if (!is_transient_failure(error)) report_failure(error);
   }
 }
 

@@ -21,6 +21,8 @@ Command get_drop_command(const PgQuery__DropStmt& node) {
       return {"DROP SEQUENCE", drop_sequences};
     case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
       return {"DROP TRIGGER", drop_trigger};
+    case PG_QUERY__OBJECT_TYPE__OBJECT_POLICY:
+      return {"DROP POLICY", drop_expiry_policy};
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       return {"DROP SCHEMA", drop_schemas};
     case PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION:
@@ -114,6 +116,8 @@ std::optional<Command> find_command(const Node& node) {
       return Command{"CREATE DOMAIN", create_domain};
     case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
       return Command{"CREATE TRIGGER", create_trigger};
+    case PG_QUERY__NODE__NODE_CREATE_POLICY_STMT:
+      return Command{"CREATE POLICY", create_expiry_policy};
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
       return Command{"COMMENT", set_comment};
     case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:

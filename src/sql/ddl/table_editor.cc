@@ -185,18 +185,22 @@ StoredExpression TableEditor::bind_immutable(const Node& node, std::string_view 
 }
 
 void TableEditor::set_expiry(const PgQuery__DefElem& option) {
-  refuse_if(context_.get_session().get_cluster_version() < ClusterVersion::v5,
-            "ttl_expression before every node is upgraded");
   if (option.arg == nullptr || option.arg->node_case != PG_QUERY__NODE__NODE_STRING)
     throw Error(error_code::invalid_parameter_value, "ttl_expression must be a string");
   try {
     const ParsedStatement parsed = parse_client_expression(option.arg->string->sval);
-    edit_.table.expiry = {bind_row_expression(edit_.table, *parsed.node, "ttl_expression"),
-                          deparse_expression(*parsed.node)};
+    set_expiry(*parsed.node);
   } catch (Error& error) {
     error.position = 0;  // It is relative to the string.
     throw;
   }
+}
+
+void TableEditor::set_expiry(const Node& time) {
+  refuse_if(context_.get_session().get_cluster_version() < ClusterVersion::v5,
+            "ttl_expression before every node is upgraded");
+  edit_.table.expiry = {bind_row_expression(edit_.table, time, "ttl_expression"),
+                        deparse_expression(time)};
   check_expiry();
 }
 

@@ -77,6 +77,7 @@ class TableEditor {
   void set_site_column(std::string_view name);
   // Applies the option ttl_expression.
   void set_expiry(const PgQuery__DefElem& option);
+  void set_expiry(const Node& time);
   void request_rewrite() { edit_.needs_rewrite = true; }
   // Binds an expression whose value depends only on the table's columns.
   StoredExpression bind_immutable(const Node& node, std::string_view construct);

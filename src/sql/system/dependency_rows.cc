@@ -198,8 +198,16 @@ void list_rules(const CatalogSnapshot& snapshot, SystemRows& rows) {
 }
 
 void list_dependencies(const CatalogSnapshot& snapshot, SystemRows& rows) {
-  for (const CatalogObject& object : snapshot.get_objects())
+  constexpr std::uint32_t policy_class_oid = 3256;
+  for (const CatalogObject& object : snapshot.get_objects()) {
     DependencyLister(snapshot, object, rows).list_dependencies();
+    if (object.kind != ObjectClass::table || !object.table->expiry) continue;
+    rows.add_row({{"classid", policy_class_oid},
+                  {"objid", object.oid},
+                  {"refclassid", system_oid::pg_class},
+                  {"refobjid", object.oid},
+                  {"deptype", 'a'}});
+  }
 }
 
 }  // namespace interlock::sql

@@ -282,6 +282,20 @@ void list_sequences(const CatalogSnapshot& snapshot, SystemRows& rows) {
   }
 }
 
+// A policy has the OID of its table.
+void list_expiry_policies(const CatalogSnapshot& snapshot, SystemRows& rows) {
+  for (const CatalogObject& object : snapshot.get_objects()) {
+    if (object.kind != ObjectClass::table || !object.table->expiry) continue;
+    rows.add_row({{"oid", object.oid},
+                  {"polname", "ttl_expression"},
+                  {"polrelid", object.oid},
+                  {"polcmd", 'd'},
+                  {"polpermissive", true},
+                  {"polroles", make_array(Row{Value(0)})},
+                  {"polqual", make_expression_handle(object)}});
+  }
+}
+
 void list_triggers(const CatalogSnapshot& snapshot, SystemRows& rows) {
   for (const CatalogObject& object : snapshot.get_objects()) {
     if (object.kind != ObjectClass::trigger) continue;

@@ -65,6 +65,11 @@ Value get_expression(const CatalogSnapshot& snapshot, const Row& arguments) {
       object->kind == ObjectClass::domain_constraint) {
     return Value(format_check_condition(snapshot, *object, is_pretty));
   }
+  if (object->kind == ObjectClass::table && table->expiry) {
+    const auto& [value, text] = *table->expiry;
+    return Value(fmt::format("({} <= now())", format_expression(snapshot.get_catalog(), value, text,
+                                                                *table, is_pretty)));
+  }
   if (object->kind != ObjectClass::index) return {};
   const Index& index = table->indexes[object->position];
   std::vector<std::string> texts;

@@ -61,6 +61,7 @@ void list_defaults(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_indexes(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_constraints(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_sequences(const CatalogSnapshot& snapshot, SystemRows& rows);
+void list_expiry_policies(const CatalogSnapshot& snapshot, SystemRows& rows);
 void list_triggers(const CatalogSnapshot& snapshot, SystemRows& rows);
 
 // In type_rows.cc.

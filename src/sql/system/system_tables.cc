@@ -167,6 +167,7 @@ constexpr auto row_listers =
         {"pg_rewrite", list_rules},
         {"pg_sequence", list_sequences},
         {"pg_tablespace", list_tablespaces},
+        {"pg_policy", list_expiry_policies},
         {"pg_trigger", list_triggers},
         {"pg_type", list_types},
     });

@@ -2,7 +2,7 @@
 import pytest
 
 from local_cluster import poll_until, wait_until
-from support import BY_SITE, SUCCESS, fetch_value, try_statement
+from support import BY_SITE, SUCCESS, assert_script_results, fetch_value, try_statement
 
 OPTION = "ttl_expression = $$created_at + interval '3 months'$$"
 EXPIRY = "SELECT ttl_expression FROM interlock_tables WHERE table_name = 'holds'"
@@ -49,6 +49,81 @@ def test_deletion_runs_triggers_and_foreign_keys(start_cluster):
     wait_until(lambda: "could not delete expired rows" in cluster.read_log(), 60)
     assert connection.execute("TABLE seats ORDER BY 1").fetchall() == [(1,), (12,)]
     assert fetch_value(connection, "SELECT sum(id) FROM history") == 210 - 13
+
+
+def test_rows_that_cannot_expire_do_not_keep_the_others(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    connection.execute("""
+        CREATE TABLE tokens (id int PRIMARY KEY, expiry text);
+        INSERT INTO tokens SELECT id, (ARRAY['never', '2020-01-01', '2999-01-01', NULL])[id % 4 + 1]
+          FROM generate_series(1, 6000) id;
+        CREATE TABLE permits (id int PRIMARY KEY, created_at date);
+        CREATE INDEX ON permits (created_at);
+        INSERT INTO permits VALUES (0, '5000000-01-01'), (1, '4700-01-01 BC');
+        CREATE TABLE holds (id int PRIMARY KEY, created_at date);
+        CREATE TABLE payments (hold int PRIMARY KEY REFERENCES holds);
+        INSERT INTO holds SELECT generate_series(1, 1100), '2020-01-01';
+        INSERT INTO payments SELECT generate_series(1, 1010)""")
+    # The bound for the index of permits is out of range, and so is the expiry of its first row.
+    connection.execute("""
+        ALTER TABLE tokens SET (ttl_expression = 'expiry::date');
+        ALTER TABLE permits SET (ttl_expression = $$created_at + interval '6000 years'$$);
+        ALTER TABLE holds SET (ttl_expression = 'created_at')""")
+
+    def list_remainders():
+        return [cluster.execute(query) for query in (
+            "SELECT id % 4, count(*) FROM tokens GROUP BY 1 ORDER BY 1", "SELECT id FROM permits",
+            "SELECT count(*) FROM holds")]
+    expected = [[(0, 1500), (2, 1500), (3, 1500)], [(0,)], [(1010,)]]
+    poll_until(lambda: list_remainders() == expected, 120)
+    assert list_remainders() == expected
+    wait_until(lambda: "invalid input syntax for type date" in cluster.read_log(), 60)
+
+
+def test_dump_restores_the_option_last(start_cluster, postgresql):
+    """Otherwise an expired row could be deleted before its foreign key protects it again."""
+    source, target = start_cluster(), start_cluster()
+    source.execute(f"""
+        CREATE TABLE holds (id int PRIMARY KEY, created_at date) WITH ({OPTION});
+        CREATE TABLE payments (hold int REFERENCES holds)""")
+    dump = source.run_client("pg_dump", "--no-owner", "--clean", "--if-exists").stdout
+    assert dump.index("CREATE POLICY ttl_expression") > dump.index("FOREIGN KEY")
+    for server in (target, target, postgresql):
+        server.run_client("psql", "-X", "-v", "ON_ERROR_STOP=1", input=dump)
+    query = "SELECT pg_get_expr(polqual, polrelid) FROM pg_policy"
+    assert target.execute(query) == source.execute(query) == postgresql.execute(query)
+    assert target.execute(EXPIRY)[0][0].startswith("created_at + ")
+
+
+def test_only_the_owner_changes_the_policy(start_cluster):
+    policy = "CREATE POLICY ttl_expression ON holds FOR DELETE"
+    assert_script_results(start_cluster().connect(), f"""
+CREATE TABLE holds (created_at date)
+CREATE ROLE clerk
+GRANT ALL ON holds TO clerk
+{policy} USING (created_at <= current_date)
+-- expected: ERROR 0A000
+{policy} TO clerk USING (created_at <= now())
+-- expected: ERROR 0A000
+CREATE POLICY other ON holds FOR DELETE USING (created_at <= now())
+-- expected: ERROR 0A000
+SET ROLE clerk
+{policy} USING (created_at <= now())
+-- expected: ERROR 42501
+RESET ROLE
+{policy} USING (created_at <= now())
+{policy} USING (created_at <= now())
+-- expected: ERROR 42710
+SET ROLE clerk
+DROP POLICY ttl_expression ON holds
+-- expected: ERROR 42501
+RESET ROLE
+DROP POLICY ttl_expression ON holds
+{EXPIRY}
+-- expected: NULL
+DROP POLICY ttl_expression ON holds
+-- expected: ERROR 42704""")
 
 
 def test_expression_follows_schema_changes(start_cluster):
