@@ -39,8 +39,8 @@ Not checked: standby, forced recovery, restored backups, rolling upgrades, loads
 | 3 | `ALTER TYPE` waits for a whole load | The target has a column of that type | The staging table has a pending change | In the manual |
 | 4 | A loop called a writing function for every row despite `EXIT`, and a `FETCH` missed an earlier update | A `COMMIT` anywhere in the procedure | Such a procedure's cursors computed all rows at once | Fixed |
 | 5 | Overlapping periods committed, and a search by overlap missed rows | `add-site` with a replicated table; `remove-site --move-to` with a table of that site | Exclusion entries start with the byte `ff`, where `get_key_range()` ends, so the copy omitted them | [Fixed](bugs/exclusion_entries_outside_their_range.md) |
-| 6 | No row of a table expires | One row for which the expression raises an error | Each pass ends at that row | In the manual |
+| 6 | No row of a table expires | One row for which the expression raises an error | Each pass ended at that row | [Fixed](row_expiry.md#rows-that-cannot-expire) |
 | 7 | A `FOR UPDATE` cursor returns a row that its transaction has deleted or updated | A correlated subquery, or a function that reads a table, among its outputs | The outputs read ahead, through the check for changed rows | Fixed, and not rechecked by the tester |
 
-These differences from PostgreSQL also remain. A `SECURITY DEFINER` procedure can `COMMIT`, where PostgreSQL gives 2D000. A `FOR` loop in a procedure that commits computes 10 rows at once, not one.
-A locking cursor does not evaluate `nextval()` for a row that it omits. A locking query can raise the error of an output for a row that is never fetched.
+Two smaller differences from PostgreSQL are fixed: a `SECURITY DEFINER` procedure could `COMMIT`, and a `FOR` loop in a procedure that commits computed 10 rows at once, not one.
+Two remain, and neither changes a returned or stored row. A locking cursor does not evaluate `nextval()` for a row that it omits. A locking query can raise the error of an output for a row that is never fetched.

@@ -384,6 +384,10 @@ class ProcedureBinder {
         return steps.push_back(
             {StepKind::raise_error, {}, get_current_error("RAISE without parameters")});
       case StatementKind::transaction_end:
+        if (signature_.is_security_definer || signature_.search_path) {
+          return steps.push_back(make_failure(error_code::invalid_transaction_termination,
+                                              "invalid transaction termination"));
+        }
         return steps.push_back(
             {statement.word == "commit" ? StepKind::commit : StepKind::rollback});
       case StatementKind::diagnostics:

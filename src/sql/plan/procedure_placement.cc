@@ -57,6 +57,7 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
   std::vector<ProcedureStatement> statements(node.inputs.size());
   const bool is_whole_statement = &find_pipeline_source(get_plan().root, false) == &node &&
                                   (!call.routine || call.routine->is_procedure);
+  const bool may_prefetch = !is_whole_statement || !procedure::ends_transactions(*call.procedure);
   procedure::visit_steps(call.procedure->block, [&](const procedure::Step& step) {
     if (!has_statement(step)) return;
     const bool is_loop = step.kind != procedure::StepKind::query;
@@ -94,7 +95,8 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
         .has_limit_of_one = is_plain_read(input) && has_limit_of_one(input),
         .may_lock_rows = summary.may_lock_existing_rows(),
         .locked_rows = std::move(locked_rows),
-        .prefetches_rows = step.kind == procedure::StepKind::query_loop && !step.is_cursor_loop,
+        .prefetches_rows =
+            may_prefetch && step.kind == procedure::StepKind::query_loop && !step.is_cursor_loop,
         .is_lazy = is_lazy,
         .index = source.index};
     for (const std::uint32_t index : summary.subqueries) {

@@ -33,6 +33,8 @@ BODIES = [
        INSERT INTO parents VALUES (number + 100); COMMIT; EXIT WHEN number = 15; END LOOP""",
     """FOR number IN SELECT add_step(id) FROM generate_series(1, 70) id LOOP
        EXIT WHEN number = 10; END LOOP; COMMIT""",
+    """FOR number IN SELECT add_step(id) FROM generate_series(1, 70) id LOOP
+       EXIT WHEN number = 3; END LOOP; COMMIT""",
     "OPEN rows; COMMIT; FETCH rows INTO number",
     """started := now(); INSERT INTO steps VALUES (1); COMMIT;
        INSERT INTO steps SELECT 2 WHERE now() > started""",
@@ -66,6 +68,14 @@ def test_result_is_that_of_postgresql(connections, body, statement):
 def test_only_a_whole_call_may_commit(connections, statement):
     actual, expected = [run_body(connection, BODIES[0], statement) for connection in connections]
     assert actual == expected and actual[0] == "2D000"
+
+
+@pytest.mark.parametrize("option", ["SECURITY DEFINER", "SET search_path = public"])
+def test_procedure_with_its_own_role_or_path_may_not_commit(connections, option):
+    for connection in connections:
+        connection.execute(f"CREATE OR REPLACE PROCEDURE end_work() LANGUAGE plpgsql {option} "
+                           "AS 'BEGIN COMMIT; END'")
+        assert try_statement(connection, "CALL end_work()") == "2D000"
 
 
 def test_transactions_together_exceed_the_size_limit(start_cluster):
