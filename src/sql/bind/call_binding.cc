@@ -103,6 +103,35 @@ std::vector<const Node*> list_argument_values(const PgQuery__FuncCall& call) {
   return values;
 }
 
+// Throws 0A000 if `name` is a function that the installed pgcrypto has only in PostgreSQL.
+void refuse_missing_extension_function(const Catalog& catalog, std::string_view name) {
+  constexpr auto names = std::to_array<std::string_view>(
+      {"armor", "crypt", "dearmor", "decrypt", "decrypt_iv", "encrypt", "encrypt_iv", "gen_salt",
+       "pgp_armor_headers", "pgp_key_id", "pgp_pub_decrypt", "pgp_pub_decrypt_bytea",
+       "pgp_pub_encrypt", "pgp_pub_encrypt_bytea", "pgp_sym_decrypt", "pgp_sym_decrypt_bytea",
+       "pgp_sym_encrypt", "pgp_sym_encrypt_bytea"});
+  if (std::ranges::count(names, name) != 0 && catalog.get_extensions().contains("pgcrypto"))
+    throw_unimplemented_function(name);
+}
+
+// As make_call(), but a function that only PostgreSQL has gets 0A000.
+Expression make_builtin_call(const Catalog& catalog, std::string_view name,
+                             const PgQuery__FuncCall& call, std::vector<Expression> arguments) {
+  if (!get_overloads(name).empty()) return make_call(name, std::move(arguments));
+  std::vector<TypeId> types;
+  types.reserve(arguments.size());
+  for (const Expression& argument : arguments) types.push_back(argument.type.id);
+  try {
+    return make_call(name, std::move(arguments));
+  } catch (const Error& error) {
+    if (error.code != error_code::undefined_function) throw;
+    refuse_missing_extension_function(catalog, name);
+    if (types.size() == call.n_args && is_catalog_call(name, call, types, {}))
+      throw_unimplemented_function(name);
+    throw;
+  }
+}
+
 }  // namespace
 
 Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
@@ -146,7 +175,7 @@ Expression ExpressionBinder::bind_call(const PgQuery__FuncCall& original_call) {
     throw_error(error_code::undefined_function, "function {} needs the extension \"{}\"", name,
                 find_function_extension(name));
   }
-  Expression result = make_call(name, std::move(arguments));
+  Expression result = make_builtin_call(context_.catalog, name, call, std::move(arguments));
   if (result.kind == ExpressionKind::call && result.function->needs_version_5)
     require_version_5(context_, result.function->name);
   if (!find_version_5_feature(result.type).empty() && find_type_by_name(name))
@@ -481,6 +510,8 @@ BoundQuery ExpressionBinder::bind_routine_call(const PgQuery__FuncCall& call, bo
   }
   const auto matched = routine != nullptr ? match_arguments(*routine, call) : std::nullopt;
   if (!matched) {
+    if (routine == nullptr && !is_procedure)
+      refuse_missing_extension_function(context_.catalog, get_function_name(call));
     bind_arguments(call, {call.args, call.n_args}, kind, nullptr);
     return {};
   }

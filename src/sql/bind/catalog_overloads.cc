@@ -21,6 +21,8 @@ struct CatalogEntry {
 };
 
 constexpr std::string_view cast_signature = "::";  // The name is that of a type.
+constexpr std::string_view unimplemented_function_detail =
+    "It exists in PostgreSQL, but not in Interlock.";
 
 // Sorted by name.
 // NOLINTNEXTLINE(modernize-avoid-c-arrays): the length is that of the included list.
@@ -145,6 +147,18 @@ bool is_catalog_call(std::string_view name, const PgQuery__FuncCall& call,
   candidates.push_back({name, {parameter_types.begin(), parameter_types.end()}});
   return select_overloads(candidates, argument_types) !=
          std::vector<const BuiltinFunction*>{&candidates.back()};
+}
+
+void throw_unimplemented_function(std::string_view name) {
+  Error error(error_code::feature_not_supported,
+              fmt::format("function {}() is not supported", name));
+  error.detail = unimplemented_function_detail;
+  throw std::move(error);
+}
+
+bool is_missing_function_error(const Error& error) {
+  return error.code == error_code::undefined_function ||
+         error.detail == unimplemented_function_detail;
 }
 
 }  // namespace interlock::sql

@@ -3,6 +3,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/error.h"
 #include "sql/parse/nodes.h"
 #include "sql/types/type.h"
 
@@ -23,5 +24,10 @@ bool may_be_catalog_call(std::string_view name, const PgQuery__FuncCall& call);
 bool is_catalog_call(std::string_view name, const PgQuery__FuncCall& call,
                      std::span<const TypeId> argument_types,
                      std::span<const TypeId> parameter_types);
+
+// Throws 0A000 for a function `name` that PostgreSQL has and Interlock lacks.
+[[noreturn]] void throw_unimplemented_function(std::string_view name);
+// True for that error and for 42883. A new routine can resolve either.
+bool is_missing_function_error(const Error& error);
 
 }  // namespace interlock::sql

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "sql/bind/catalog_overloads.h"
 #include "sql/bind/column_origins.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/expression_binder.h"
@@ -284,7 +285,7 @@ void ProcedureBuilder::defer_errors(Steps& steps, absl::FunctionRef<void()> bind
                                    (error.code.starts_with("42") ||
                                     error.code == error_code::object_not_in_prerequisite_state);
     if (error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
-        error.code == error_code::undefined_function) {
+        is_missing_function_error(error)) {
       // Another node may have created the object, so the plan is valid only for this catalog.
       if (context_.catalog.get_version() == 0) throw;
       require_current_catalog();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "kv/topology.h"
+#include "sql/bind/catalog_overloads.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/parse/relation_name.h"
@@ -18,8 +19,7 @@ constexpr Duration table_decision_timeout = 1s;
 
 bool is_unknown_name(const Error& error) {
   return error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
-         error.code == error_code::undefined_function ||
-         error.code == error_code::undefined_object ||
+         is_missing_function_error(error) || error.code == error_code::undefined_object ||
          error.code == error_code::invalid_schema_name;
 }
 

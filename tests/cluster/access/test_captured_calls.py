@@ -78,7 +78,7 @@ SELECT int4(login) FROM saved
 SELECT int4((SELECT current_user))
 -- expected: ERROR 22P02
 SELECT has_language_privilege(login, 'sql', 'usage') FROM logins
--- expected: ERROR 42883
+-- expected: ERROR 0A000
 CREATE VIEW casts AS SELECT text(login) FROM saved
 SELECT public.text(login), text(login::text), strip(login), calls.*, casts.*
   FROM saved, calls, casts
@@ -205,7 +205,7 @@ CREATE FUNCTION run_call() RETURNS text LANGUAGE plpgsql SECURITY DEFINER
 SET ROLE other
 CREATE FUNCTION pg_reload_conf() RETURNS text RETURN 'routine'
 SELECT run_call()
--- expected: ERROR 42883
+-- expected: ERROR 0A000
 SELECT public.pg_reload_conf()
 -- expected: routine
 RESET ROLE
@@ -217,7 +217,7 @@ ALTER FUNCTION pg_reload_conf OWNER TO other
 TABLE reloads
 -- expected: routine
 SELECT run_call()
--- expected: ERROR 42883
+-- expected: ERROR 0A000
 """)
 
 
