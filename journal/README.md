@@ -125,7 +125,8 @@ Each page records one design decision or measurement: the problem, the options w
 - [The local cluster, the WAN proxy and the build](local_cluster.md)
 - [Checking the promises with real processes](fault_checks.md)
 - [An independent check of `standby`](standby_fault_check.md)
-- [An independent check of loads, exclusion constraints, searches and routines](feature_fault_check.md), [the defect tests](defect_suite.md)
+- [An independent check of loads, exclusion constraints, searches and routines](feature_fault_check.md)
+- [The independent defect tests](defect_suite.md)
 - [Wrong answers: a comparison with PostgreSQL](wrong_answers.md)
 - [A new user's run](new_user_run.md)
 
