@@ -113,6 +113,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [Exclusion constraints without false conflicts](exclusion_constraints.md)
 - [Delivering notifications](notifications.md)
 - [pg_catalog, schemas and enums](system-catalog.md)
+- [Several databases](databases.md)
 - [Privileges and activity views](access_and_activity.md)
 
 ## Testing

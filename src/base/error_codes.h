@@ -94,6 +94,7 @@ inline constexpr std::string_view reserved_name = "42939";
 inline constexpr std::string_view undefined_table = "42P01";
 inline constexpr std::string_view undefined_parameter = "42P02";
 inline constexpr std::string_view duplicate_cursor = "42P03";
+inline constexpr std::string_view duplicate_database = "42P04";
 inline constexpr std::string_view duplicate_prepared_statement = "42P05";
 inline constexpr std::string_view duplicate_schema = "42P06";
 inline constexpr std::string_view duplicate_table = "42P07";

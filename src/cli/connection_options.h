@@ -18,6 +18,7 @@ class ConnectionOptions {
  private:
   std::vector<std::string> urls_;
   std::string local_directory_;
+  std::string local_database_;
 };
 
 }  // namespace interlock::cli

@@ -39,8 +39,8 @@ CommandProcessor::CommandProcessor(ClientStream& stream, sql::Engine& engine, Lo
                                    std::uint32_t process_id)
     : stream_(stream),
       batch_memory_(stream.get_memory_budget()),
-      session_(engine, *this, std::move(login.user_name), login.user_id, process_id,
-               std::move(login.settings)) {
+      session_(engine, *this, std::move(login.user_name), login.user_id, std::move(login.database),
+               process_id, std::move(login.settings)) {
   session_.get_transaction().set_closed_cursor_test([this](const sql::Cursor& cursor) {
     return portals_.has_removed_object(
         [&](const Portal& portal) { return portal.cursor.get() == &cursor; });
@@ -308,7 +308,7 @@ void CommandProcessor::write_notifications(sql::Notifications& notifications) {
     }
     MessageWriter(stream_.get_output(), Backend::notification_response)
         .write_int32(notification->process_id())
-        .write_string(notification->channel())
+        .write_string(sql::get_client_channel(notification->channel()))
         .write_string(notification->payload());
   }
   notifications.schedule_delivery(drain_interval);

@@ -100,7 +100,8 @@ std::shared_ptr<sql::CachedStatement> get_cached_statement(sql::Session& session
   absl::InlinedVector<sql::Type, 16> types;
   for (const std::uint32_t oid : message.type_oids)
     types.push_back(get_parameter_type(session, oid));
-  return session.get_engine().statement_cache.get_statement(message.text, types);
+  return session.get_engine().statement_cache.get_statement(session.get_database().id, message.text,
+                                                            types);
 }
 
 // Appends to the empty `parameters`.
@@ -431,7 +432,7 @@ void CommandProcessor::revalidate_statement(PreparedStatement& prepared) {
   if (prepared.source) {
     session_.run_planning_work([&] {
       prepared.statement = session_.get_engine().statement_cache.get_statement(
-          prepared.source->text, prepared.source->declared_types);
+          session_.get_database().id, prepared.source->text, prepared.source->declared_types);
     });
     if (const auto& plan = prepared.source->normalized_plan) {
       sql::StatementDescription description = plan->get_description();

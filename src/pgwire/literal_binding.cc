@@ -49,7 +49,8 @@ std::shared_ptr<sql::CachedStatement> get_normalized_statement(
   absl::InlinedVector<sql::Type, 16> types;
   for (const sql::Literal& literal : normalized.literals)
     types.push_back(get_literal_type(literal.kind));
-  return session.get_engine().statement_cache.get_statement(normalized.text, types);
+  return session.get_engine().statement_cache.get_statement(session.get_database().id,
+                                                            normalized.text, types);
 }
 
 std::shared_ptr<const sql::Statement> bind_literals(

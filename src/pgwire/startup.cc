@@ -134,13 +134,14 @@ StartupMessage parse_startup_message(std::string_view packet, std::string& outpu
 }
 
 struct Account {
-  sql::User user;  // An unknown user has no verifier.
-  bool has_direct_connect_privilege = true;
+  sql::User user;                            // An unknown user has no verifier.
+  bool has_direct_connect_privilege = true;  // On the initial database.
 };
 
-bool can_connect(const sql::Catalog& catalog, std::string_view user_name) {
+bool can_connect(const sql::Catalog& catalog, std::string_view user_name,
+                 sql::DatabaseId database) {
   return sql::RolePrivileges(catalog, user_name)
-      .has_privilege({sql::identify_database(""), sql::privilege::connect});
+      .has_privilege({sql::identify_database({database}), sql::privilege::connect});
 }
 
 Task<Account> look_up_user(const std::string& name, const StartupContext& context) {
@@ -156,7 +157,7 @@ Task<Account> look_up_user(const std::string& name, const StartupContext& contex
     const sql::Catalog rows = co_await sql::read_login_rows(context.engine, name);
     if (const std::shared_ptr<const sql::User> stored = rows.find_user(name))
       account.user = *stored;
-    account.has_direct_connect_privilege = can_connect(rows, name);
+    account.has_direct_connect_privilege = can_connect(rows, name, sql::initial_database);
   } catch (const Error& error) {
     throw_error(error_code::cannot_connect_now, "could not read the list of users: {}",
                 error.message);
@@ -164,17 +165,36 @@ Task<Account> look_up_user(const std::string& name, const StartupContext& contex
   co_return account;
 }
 
-// Only a user who may have the privilege through a role waits for the whole catalog.
-Task<> check_inherited_connect_privilege(const std::string& name, sql::Engine& engine) {
+// Only a client of another database, or a user who may have the privilege through a role, waits for
+// the whole catalog.
+Task<sql::Database> open_database(const StartupMessage& message, const Account& account,
+                                  sql::Engine& engine) {
+  if (message.database_name == engine.database_name && account.has_direct_connect_privilege)
+    co_return sql::Database{sql::initial_database, engine.database_name};
   try {
     co_await sql::reload_catalog(engine);
   } catch (const Error& error) {
-    throw_error(error_code::cannot_connect_now, "could not read the list of roles: {}",
-                error.message);
+    throw_error(error_code::cannot_connect_now,
+                "could not read the lists of roles and databases: {}", error.message);
   }
-  if (can_connect(*engine.catalog_cache.get_catalog(), name)) co_return;
+  const sql::Catalog& catalog = *engine.catalog_cache.get_catalog();
+  const std::optional<sql::Database> database =
+      sql::find_database(catalog, engine.database_name, message.database_name);
+  if (!database) {
+    Error error(error_code::invalid_catalog_name,
+                fmt::format("database \"{}\" does not exist", message.database_name));
+    error.hint = fmt::format("This cluster's initial database is \"{}\".", engine.database_name);
+    throw error;
+  }
+  // An upgrade adds the maintenance database, which must not admit a user who could not log in.
+  if (account.user.is_administrator ||
+      (can_connect(catalog, message.user_name, database->id) &&
+       (database->id != sql::maintenance_database ||
+        can_connect(catalog, message.user_name, sql::initial_database)))) {
+    co_return *database;
+  }
   Error error(error_code::insufficient_privilege,
-              fmt::format("permission denied for database \"{}\"", engine.database_name));
+              fmt::format("permission denied for database \"{}\"", database->name));
   error.detail = "User does not have CONNECT privilege.";
   throw error;
 }
@@ -219,8 +239,8 @@ Task<bool> run_scram_exchange(ClientStream& stream, std::string verifier,
   co_return true;
 }
 
-Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
-                                  const StartupContext& context) {
+Task<Account> authenticate_user(ClientStream& stream, const std::string& name,
+                                const StartupContext& context) {
   const Account account = co_await look_up_user(name, context);
   const sql::User& user = account.user;
   std::string verifier = user.password_verifier;
@@ -237,9 +257,7 @@ Task<sql::User> authenticate_user(ClientStream& stream, const std::string& name,
     throw_error(error_code::invalid_authorization_specification,
                 "role \"{}\" is not permitted to log in", name);
   }
-  if (!account.has_direct_connect_privilege)
-    co_await check_inherited_connect_privilege(name, context.engine);
-  co_return user;
+  co_return account;
 }
 
 [[noreturn]] void throw_too_many_connections() {
@@ -268,27 +286,30 @@ Task<Login> run_startup(ClientStream& stream, StartupContext context) {
   }
   const ServerOptions& options = context.server_options;
   sql::User user{.is_administrator = true};
+  sql::Database database{sql::initial_database, options.database_name};
   if (options.is_authentication_enabled) {
-    user = co_await authenticate_user(stream, message.user_name, context);
+    const Account account = co_await authenticate_user(stream, message.user_name, context);
+    user = account.user;
+    database = co_await open_database(message, account, context.engine);
   } else {
     message.user_name = options.administrator_name;
   }
   if (!stream.get_transport().try_admit_client(user.is_administrator)) throw_too_many_connections();
   MessageWriter(stream.get_output(), Backend::authentication).write_int32(authenticated);
 
-  if (options.is_authentication_enabled && message.database_name != options.database_name) {
-    Error error(error_code::invalid_catalog_name,
-                fmt::format("database \"{}\" does not exist", message.database_name));
-    error.hint = fmt::format("This cluster's database is \"{}\".", options.database_name);
-    throw error;
-  }
-  Login login{message.user_name, user.id, sql::Settings(message.user_name, user.is_administrator)};
+  Login login{message.user_name, user.id, sql::Settings(message.user_name, user.is_administrator),
+              database};
   login.settings.set_max_connection_count(options.max_connection_count);
   if (options.slow_statement_duration) {
     login.settings.set_default_value("log_min_duration_statement",
                                      std::to_string(*options.slow_statement_duration / 1ms));
   }
-  for (const auto& [name, value] : user.settings) login.settings.set_default_value(name, value);
+  for (const auto scope : {std::optional<sql::DatabaseId>(), std::optional(database.id)}) {
+    for (const sql::RoleSetting& setting : user.settings) {
+      if (setting.database_id == scope)
+        login.settings.set_default_value(setting.name, setting.value);
+    }
+  }
   for (const auto& [name, value] : message.settings) login.settings.set_startup_value(name, value);
   co_return login;
 }

@@ -6,6 +6,7 @@
 #include "base/task.h"
 #include "pgwire/client_stream.h"
 #include "pgwire/connection.h"
+#include "sql/catalog/databases.h"
 #include "sql/session/engine.h"
 #include "sql/session/settings.h"
 
@@ -15,6 +16,7 @@ struct Login {
   std::string user_name;
   std::uint64_t user_id = 0;
   sql::Settings settings;
+  sql::Database database;
 };
 
 struct StartupContext {

@@ -23,7 +23,7 @@ class WriteFormatter {
  private:
   void append_site_writes(std::string& output, SiteId site, std::string_view writes) const;
 
-  ChangeEncoder catalog_{nullptr};
+  ChangeEncoder catalog_{nullptr, std::nullopt};
   // It is null for the key spaces that hold no rows of a user's table, such as an index.
   KeySpaceMap<const TableEncoder*> encoders_;
 };

@@ -12,6 +12,7 @@
 #include "kv/key_space_set.h"
 #include "site/log_page.h"
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/databases.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/session/system_catalog.h"
@@ -50,11 +51,15 @@ Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
 
 Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
   std::optional<TablesById> previous_tables;
+  std::string own_writes;  // With the keys that are relative to the database.
   kv::visit_writes(writes, [&](const kv::Write& write) {
     if (sql::is_table_key(write.key) || write.kind == kv::WriteKind::erase_range) return;
     const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
     if (!kind) return;
     if (!previous_tables) previous_tables = tables_;
+    if (find_row_database(write) == database_)
+      kv::append_write(own_writes,
+                       {write.kind, sql::split_stored_key(write.key).relative_key, write.value});
     catalog_rows_.erase(std::string(write.key));
     if (write.kind == kv::WriteKind::put) catalog_rows_.emplace(write.key, write.value);
     if (kind == sql::CatalogRowKind::catalog_version) {
@@ -70,9 +75,18 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
     return found != feed_ids_.end() ? found->second.front() : id;
   };
   Json result = {{"changes", describe_differences(*previous_tables, tables_, find_feed_id)}};
-  if (Json definitions = describe_definitions(writes); !definitions.is_null())
+  if (Json definitions = describe_definitions(own_writes); !definitions.is_null())
     result["definitions"] = std::move(definitions);
   return result;
+}
+
+sql::DatabaseId ChangeEncoder::find_row_database(const kv::Write& write) const {
+  if (sql::get_catalog_row_kind(write.key) != sql::CatalogRowKind::sequence)
+    return sql::split_stored_key(write.key).database;
+  if (write.kind == kv::WriteKind::put) return sql::decode_sequence(write.value).database_id;
+  const auto row = catalog_rows_.find(std::string(write.key));
+  return row != catalog_rows_.end() ? sql::decode_sequence(row->second).database_id
+                                    : sql::initial_database;
 }
 
 // A shadow table is a table of its own in the feed, and takes the name of the original at the
@@ -95,6 +109,11 @@ void ChangeEncoder::apply_table_write(const kv::Write& write) {
   if (sql::is_shadow_table(table)) return;
   const std::shared_ptr<const sql::PendingChange> pending = table.pending;
   const auto add_table = [&](sql::Table shown) {
+    if (!database_) {
+      shown.name = sql::format_cluster_name(shown.database_id, shown.name);
+    } else if (shown.database_id != database_) {
+      shown.indexed_table_name = shown.name;  // The feed omits an internal table and its writes.
+    }
     const std::uint64_t feed_id = feed_ids_[id].emplace_back(shown.id);
     tables_[feed_id] = std::make_shared<const TableEncoder>(std::move(shown));
   };
@@ -119,7 +138,8 @@ Json ChangeEncoder::describe_definitions(std::string_view writes) const {
     rows.reserve(catalog_rows_.size());
     for (const auto& [key, row] : catalog_rows_) rows.push_back({key, row});
     const sql::PrepareEnvironment environment =
-        sql::make_prepare_environment(std::make_shared<const sql::Catalog>(rows));
+        sql::make_prepare_environment(std::make_shared<const sql::Catalog>(
+            sql::Catalog(rows).select_database(database_.value())));
     return snapshot.emplace(environment.catalog, *environment.system_objects, "");
   };
   Json definitions;

@@ -25,8 +25,10 @@ class ChangeEncoder {
   using TablesById = absl::btree_map<std::uint64_t, std::shared_ptr<const TableEncoder>>;
 
   // `write_output` gets the text in parts of bounded size, however large a transaction is.
-  explicit ChangeEncoder(std::function<void(std::string_view)> write_output)
-      : write_output_(std::move(write_output)) {}
+  // Without `database`, it shows the tables of all, under the names of sql::format_cluster_name().
+  ChangeEncoder(std::function<void(std::string_view)> write_output,
+                std::optional<sql::DatabaseId> database)
+      : write_output_(std::move(write_output)), database_(database) {}
 
   // The catalog rows of the write batch `writes` take effect. Returns an object that describes them
   // in the arrays `changes` and `definitions`, or null if the batch has none.
@@ -58,6 +60,8 @@ class ChangeEncoder {
   };
 
   nlohmann::ordered_json describe_definitions(std::string_view writes) const;
+  // `write` has not taken effect yet.
+  sql::DatabaseId find_row_database(const kv::Write& write) const;
   void apply_table_write(const kv::Write& write);
   void check_history(std::string_view writes);
   // A table whose key differs in `previous_tables` gets its hidden key.
@@ -68,6 +72,7 @@ class ChangeEncoder {
                           kv::WriteKind kind);
 
   const std::function<void(std::string_view)> write_output_;
+  const std::optional<sql::DatabaseId> database_;
   SiteId copy_site_ = 1;
   std::string output_;
   bool has_open_line_ = false;

@@ -429,7 +429,7 @@ class ChangeFeed {
   const FollowerFactory create_follower_;
   std::vector<Site> sites_;
   std::optional<TransactionMerger> merger_;
-  ChangeEncoder encoder_{write_stdout};
+  ChangeEncoder encoder_{write_stdout, sql::get_database_id(endpoints_.fetch_database_oid())};
   proto::ChangeCursor cursor_;  // Reused for each line.
   LogicalTime held_timestamp_;  // That of the start, until the tables have been read at it.
   std::set<std::string> failed_table_names_;  // Those at which an initial scan has failed.

@@ -97,9 +97,7 @@ Json describe_foreign_key(const sql::Table& table, const sql::ForeignKey& key,
 }
 
 Json describe_sequence(std::string_view row) {
-  sql::SequenceSet sequences;
-  sequences.add_row(row);
-  const sql::Sequence& sequence = *sequences.get_all().begin()->second;
+  const sql::Sequence sequence = sql::decode_sequence(row);
   return {{"name", sequence.name},
           {"type", sql::format_type(sequence.type)},
           {"start", std::to_string(sequence.start)},

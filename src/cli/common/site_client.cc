@@ -61,16 +61,33 @@ kv::Topology ClusterEndpoints::fetch_topology() const {
   return fetch_topology(connection);
 }
 
-kv::Topology ClusterEndpoints::fetch_topology(std::optional<SqlConnection>& connection) const {
+template <typename Query>
+auto ClusterEndpoints::query_any_endpoint(std::optional<SqlConnection>& connection,
+                                          Query query) const {
   for (std::size_t index = 0;;) {
     try {
       if (!connection) connection.emplace(connection_strings_[index++], response_timeout);
-      return query_topology(*connection);
+      return query(*connection);
     } catch (const Error& error) {
       connection.reset();
       if (!is_transient_error(error) || index == connection_strings_.size()) throw;
     }
   }
+}
+
+kv::Topology ClusterEndpoints::fetch_topology(std::optional<SqlConnection>& connection) const {
+  return query_any_endpoint(connection, query_topology);
+}
+
+std::uint32_t ClusterEndpoints::fetch_database_oid() const {
+  std::optional<SqlConnection> connection;
+  return query_any_endpoint(connection, [](SqlConnection& connected) {
+    return std::stoul(connected
+                          .execute("SELECT oid FROM pg_catalog.pg_database WHERE datname = "
+                                   "pg_catalog.current_database()")
+                          .at(0)
+                          .at(0));
+  });
 }
 
 SqlConnection ClusterEndpoints::connect_to_site(std::size_t index, SiteId site) const {

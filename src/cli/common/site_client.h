@@ -25,12 +25,16 @@ class ClusterEndpoints {
   kv::Topology fetch_topology() const;
   // As above, but it keeps its connection in `connection`.
   kv::Topology fetch_topology(std::optional<SqlConnection>& connection) const;
+  // Returns that of the database to which the same string connects.
+  std::uint32_t fetch_database_oid() const;
   std::size_t get_count() const { return connection_strings_.size(); }
   // Connects with the string at `index`. Throws Error, also if `site` answers there from another
   // cluster than an earlier connection's: a copy of both would hold halves of transactions.
   SqlConnection connect_to_site(std::size_t index, SiteId site) const;
 
  private:
+  template <typename Query>
+  auto query_any_endpoint(std::optional<SqlConnection>& connection, Query query) const;
   void merge_site_ids(SiteId site, std::string_view text) const;
 
   const std::vector<std::string> connection_strings_;

@@ -183,8 +183,9 @@ void record_name_read(const BindContext& context, NameKind kind, QualifiedName n
 // A leader of release 0.3.1 validates no read set, so cluster version 4 needs these checks.
 void require_unhidden_name(const BindContext& context, NameKind kind, QualifiedName found) {
   const Catalog& catalog = context.catalog;
-  const auto require_row = [&checks = context.get_plan().name_checks](std::string key,
-                                                                      std::string row) {
+  const auto require_row = [&checks = context.get_plan().name_checks, &catalog](std::string key,
+                                                                                std::string row) {
+    key = make_stored_key(catalog.get_database_id(), key);
     if (std::ranges::count(checks, key, &KeyValue::key) == 0)
       checks.push_back({std::move(key), std::move(row)});
   };
@@ -343,6 +344,7 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
 
 void BindContext::require_definition(std::string key, std::string row) const {
   std::vector<KeyValue>& definitions = get_plan().definitions;
+  key = make_stored_key(catalog.get_database_id(), key);
   if (std::ranges::count(definitions, key, &KeyValue::key) != 0) return;
   definitions.push_back({std::move(key), std::move(row)});
 }

@@ -132,8 +132,14 @@ OwnedObject identify_schema(std::string_view name) {
                                 : make_access_key(make_schema_key(name))};
 }
 
-OwnedObject identify_database(std::string name) {
-  return {ObjectKind::database, std::move(name), make_fixed_access_key("database")};
+OwnedObject identify_database(Database database) {
+  return {ObjectKind::database, std::move(database.name), make_database_access_key(database.id)};
+}
+
+OwnedObject identify_shown_database(const Catalog& catalog) {
+  const std::optional<Database> database =
+      find_database(catalog, "of this cluster", catalog.get_database_id());
+  return identify_database(database.value_or(Database{catalog.get_database_id()}));
 }
 
 std::optional<OwnedObject> find_owned_relation(const Catalog& catalog, std::string_view name) {

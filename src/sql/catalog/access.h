@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/databases.h"
 
 // Who owns each object, and which privileges on it are granted.
 //
@@ -83,7 +84,9 @@ OwnedObject identify_object(const Sequence& sequence);
 OwnedObject identify_object(const Routine& routine);
 OwnedObject identify_object(const UserType& type);
 OwnedObject identify_schema(std::string_view name);
-OwnedObject identify_database(std::string name);
+OwnedObject identify_database(Database database);
+// For a caller that does not know the name of initial_database.
+OwnedObject identify_shown_database(const Catalog& catalog);
 // Returns the table, view or sequence `name`.
 std::optional<OwnedObject> find_owned_relation(const Catalog& catalog, std::string_view name);
 // Omits the schema public and the database.

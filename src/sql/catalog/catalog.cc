@@ -6,9 +6,7 @@
 #include <utility>
 
 #include "base/ascii.h"
-#include "base/big_endian.h"
 #include "base/error.h"
-#include "kv/topology.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/overloads.h"
@@ -23,12 +21,6 @@ std::shared_ptr<const T> find_by_name(const Catalog::ByName<T>& descriptors,
                                       std::string_view name) {
   const auto entry = descriptors.find(to_absl(name));
   return entry == descriptors.end() ? nullptr : entry->second;
-}
-
-template <typename T>
-void add_descriptor(Catalog::ByName<T>& descriptors, T descriptor) {
-  auto shared = std::make_shared<const T>(std::move(descriptor));
-  descriptors[shared->name] = shared;
 }
 
 std::string make_stored_name(std::string_view schema, std::string_view name) {
@@ -64,6 +56,12 @@ void CatalogChange::drop_job(KeySpace key_space) {
   writes[make_job_progress_key(static_cast<JobId>(key_space))] = std::nullopt;
 }
 
+void CatalogChange::drop_sequence(const Sequence& sequence) {
+  if (get_catalog_row_kind(sequence.defining_key) == CatalogRowKind::sequence)
+    writes[sequence.defining_key] = std::nullopt;
+  dropped_ranges.push_back({sequence.counter_key, sequence.counter_key + '\0'});
+}
+
 void CatalogChange::put_routine(const Routine& routine) {
   writes[make_routine_key(routine.name)] = encode_routine(routine);
 }
@@ -90,29 +88,14 @@ void CatalogChange::put_user(const User& user) {
 
 void CatalogChange::drop_user(std::string_view name) { writes[make_user_key(name)] = std::nullopt; }
 
-Catalog::Catalog(std::span<const KeyValue> rows) {
-  for (const KeyValue& row : rows) add_row(row.key, row.value);
-  sequences_.name_implicit_sequences();
-}
-
-Catalog Catalog::apply_change(const CatalogChange& change) const {
-  Catalog result = *this;
-  result.version_ = change.version;
-  // All removals come first, because a new table may take the name of a dropped one.
-  for (const auto& [key, row] : change.writes) result.remove_row(key);
-  for (const auto& [key, row] : change.writes) {
-    if (row) result.add_row(key, *row);
-  }
-  result.sequences_.name_implicit_sequences();
-  return result;
-}
-
 void Catalog::check_size(const CatalogChange& change) const {
   const kv::KeyRange range = get_catalog_range();
   std::size_t byte_count = byte_count_;
   for (const auto& [key, row] : change.writes) {
-    if (const auto old = row_sizes_.find(key); old != row_sizes_.end()) byte_count -= old->second;
-    if (row && range.contains(key)) byte_count += key.size() + row->size();
+    const std::string stored_key = make_stored_key(database_id_, key);
+    if (const auto old = row_sizes_->find(stored_key); old != row_sizes_->end())
+      byte_count -= old->second;
+    if (row && range.contains(key)) byte_count += stored_key.size() + row->size();
   }
   if (byte_count <= std::max(byte_count_, max_catalog_bytes)) return;
   Error error(error_code::program_limit_exceeded,
@@ -120,6 +103,63 @@ void Catalog::check_size(const CatalogChange& change) const {
                           byte_count, max_catalog_bytes));
   error.hint = "Drop large views, routines or comments.";
   throw std::move(error);
+}
+
+const std::shared_ptr<const Catalog::Contents>& Catalog::get_contents(DatabaseId database) const {
+  static const auto empty = std::make_shared<const Contents>();
+  const auto entry = contents_by_database_.find(database);
+  return entry != contents_by_database_.end() ? entry->second : empty;
+}
+
+Catalog Catalog::select_database(DatabaseId database) const {
+  Catalog result = *this;
+  result.database_id_ = database;
+  result.contents_ = get_contents(database);
+  result.search_path_ = {std::string(public_schema)};
+  result.role_schemas_ = {};
+  return result;
+}
+
+std::shared_ptr<const Catalog> select_database(std::shared_ptr<const Catalog> catalog,
+                                               DatabaseId database) {
+  if (catalog->get_database_id() == database) return catalog;
+  return std::make_shared<const Catalog>(catalog->select_database(database));
+}
+
+std::vector<DatabaseId> Catalog::list_database_ids() const {
+  std::vector<DatabaseId> ids = {initial_database, maintenance_database};
+  for (const auto& [id, name] : created_databases_) ids.push_back(id);
+  return ids;
+}
+
+std::vector<std::shared_ptr<const Table>> Catalog::list_cluster_tables() const {
+  std::vector<std::shared_ptr<const Table>> tables;
+  for (const auto& [database, contents] : contents_by_database_) {
+    for (const auto& [name, table] : contents->tables) tables.push_back(table);
+  }
+  return tables;
+}
+
+absl::btree_map<std::uint64_t, SequenceSet::Pointer> Catalog::list_cluster_sequences() const {
+  absl::btree_map<std::uint64_t, SequenceSet::Pointer> sequences;
+  for (const auto& [database, contents] : contents_by_database_)
+    sequences.insert(contents->sequences.get_all().begin(), contents->sequences.get_all().end());
+  return sequences;
+}
+
+std::optional<std::uint32_t> Catalog::find_next_oid() const {
+  const auto record = find_by_name(get_contents(initial_database)->object_records, "");
+  return record ? std::optional(record->oid) : std::nullopt;
+}
+
+std::vector<std::string> Catalog::list_scoped_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, size] : *row_sizes_) {
+    DatabaseKey parts = split_stored_key(key);
+    if (parts.database == database_id_ && parts.relative_key != key)
+      keys.push_back(std::move(parts.relative_key));
+  }
+  return keys;
 }
 
 std::uint64_t Catalog::make_next_version(std::uint64_t random_bits) const {
@@ -144,7 +184,7 @@ SearchPath Catalog::resolve_search_path(std::string_view setting,
 }
 
 bool Catalog::has_schema(std::string_view name) const {
-  return name == public_schema || schemas_.contains(to_absl(name));
+  return name == public_schema || contents_->schemas.contains(to_absl(name));
 }
 
 bool Catalog::is_missing_schema(std::string_view name) const {
@@ -156,7 +196,8 @@ QualifiedName Catalog::split_name(std::string_view stored_name) const {
   if (stored_name.find(overload_separator) != std::string_view::npos && find_routine(stored_name))
     stored_name = get_shared_name(stored_name);
   const std::size_t dot = stored_name.find('.');
-  if (dot == std::string_view::npos || !schemas_.contains(to_absl(stored_name.substr(0, dot))))
+  if (dot == std::string_view::npos ||
+      !contents_->schemas.contains(to_absl(stored_name.substr(0, dot))))
     return {public_schema, stored_name};
   return {stored_name.substr(0, dot), stored_name.substr(dot + 1)};
 }
@@ -233,27 +274,29 @@ bool Catalog::has_object(NameKind kind, std::string_view stored_name) const {
   if (kind == NameKind::routine) return !list_overloads(*this, stored_name).empty();
   if (kind == NameKind::type) return find_type(stored_name) != nullptr;
   return find_table(stored_name) || find_view(stored_name) ||
-         sequences_.find_by_name(stored_name) || find_indexed_table(stored_name);
+         contents_->sequences.find_by_name(stored_name) || find_indexed_table(stored_name);
 }
 
 std::shared_ptr<const UserType> Catalog::find_type(std::string_view name) const {
-  return find_by_name(types_, name);
+  return find_by_name(contents_->types, name);
 }
 
 std::shared_ptr<const Table> Catalog::find_table(std::string_view name) const {
-  return find_by_name(tables_, name);
+  return find_by_name(contents_->tables, name);
 }
 
 std::shared_ptr<const Table> Catalog::find_table_by_id(std::uint64_t id) const {
-  for (const auto& [name, table] : tables_) {
-    if (table->id == id) return table;
+  for (const auto& [database, contents] : contents_by_database_) {
+    for (const auto& [name, table] : contents->tables) {
+      if (table->id == id) return table;
+    }
   }
   return nullptr;
 }
 
 std::shared_ptr<const Table> Catalog::find_indexed_table(std::string_view index_name) const {
   const QualifiedName index = split_name(index_name);
-  for (const auto& [name, table] : tables_) {
+  for (const auto& [name, table] : contents_->tables) {
     if (std::ranges::count(table->indexes, index.name, &Index::name) > 0 &&
         split_name(name).schema == index.schema && !table->is_internal())
       return table;
@@ -262,11 +305,11 @@ std::shared_ptr<const Table> Catalog::find_indexed_table(std::string_view index_
 }
 
 std::shared_ptr<const Routine> Catalog::find_routine(std::string_view name) const {
-  return find_by_name(routines_, name);
+  return find_by_name(contents_->routines, name);
 }
 
 std::shared_ptr<const View> Catalog::find_view(std::string_view name) const {
-  return find_by_name(views_, name);
+  return find_by_name(contents_->views, name);
 }
 
 std::shared_ptr<const User> Catalog::find_user(std::string_view name) const {
@@ -274,59 +317,9 @@ std::shared_ptr<const User> Catalog::find_user(std::string_view name) const {
 }
 
 const Access* Catalog::find_access(std::string_view key) const {
-  return find_by_name(accesses_, key).get();
-}
-
-void Catalog::add_row(std::string_view key, std::string_view row) {
-  if (get_catalog_range().contains(key)) {
-    byte_count_ += row_sizes_[std::string(key)] = key.size() + row.size();
-  }
-  const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
-  if (kind == CatalogRowKind::catalog_version) version_ = load_big_endian(row);
-  if (kind == CatalogRowKind::topology) {
-    topology_row_ = row;
-    site_map_.emplace(kv::decode_topology(kv::parse_topology(row)));
-  }
-  if (kind == CatalogRowKind::sequence) sequences_.add_row(row);
-  if (kind == CatalogRowKind::table) {
-    Table table = decode_table(row);
-    sequences_.add_implicit_sequences(table);
-    add_descriptor(tables_, std::move(table));
-  }
-  if (kind == CatalogRowKind::routine) add_descriptor(routines_, decode_routine(row));
-  if (kind == CatalogRowKind::view) add_descriptor(views_, decode_view(row));
-  if (kind == CatalogRowKind::type) add_descriptor(types_, decode_user_type(row));
-  if (kind == CatalogRowKind::schema) schemas_.emplace(get_catalog_key_suffix(key));
-  if (kind == CatalogRowKind::extension)
-    extensions_[std::string(get_catalog_key_suffix(key))] = row.substr(schema_row.size());
-  if (kind == CatalogRowKind::object_record) {
-    object_records_[std::string(get_catalog_key_suffix(key))] =
-        std::make_shared<const ObjectRecord>(decode_object_record(row));
-  }
-  if (kind == CatalogRowKind::user) add_descriptor(users_, decode_user(row));
-  if (kind == CatalogRowKind::access)
-    accesses_[std::string(key)] = std::make_shared<Access>(decode_access(row));
-}
-
-void Catalog::remove_row(std::string_view key) {
-  if (const auto size = row_sizes_.extract(std::string(key))) byte_count_ -= size.mapped();
-  const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
-  if (kind == CatalogRowKind::sequence || kind == CatalogRowKind::table_version) {
-    sequences_.remove_row(key);
-  }
-  if (kind == CatalogRowKind::table) {
-    const std::uint64_t table_id = load_big_endian(get_catalog_key_suffix(key));
-    absl::erase_if(tables_, [&](const auto& entry) { return entry.second->id == table_id; });
-  }
-  if (kind == CatalogRowKind::routine) routines_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::view) views_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::type) types_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::extension) extensions_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::schema) schemas_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::object_record)
-    object_records_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::user) users_.erase(to_absl(get_catalog_key_suffix(key)));
-  if (kind == CatalogRowKind::access) accesses_.erase(to_absl(key));
+  const bool is_of_database = key.starts_with(make_database_access_key(initial_database));
+  return find_by_name((is_of_database ? get_contents(initial_database) : contents_)->accesses, key)
+      .get();
 }
 
 }  // namespace interlock::sql

@@ -31,7 +31,8 @@ struct KeyValue {
   std::string value;
 };
 
-// The writes of one DDL statement, which make_catalog_change_operation() applies at a site.
+// The writes of one DDL statement, which make_catalog_change_operation() applies at a site. Their
+// keys are relative to the database of the statement's Catalog; see sql/catalog/keys.h.
 struct CatalogChange {
   void put_table(const Table& table);
   // Also drops its rows and indexes.
@@ -42,6 +43,7 @@ struct CatalogChange {
   void drop_key_space(KeySpace key_space);
   // Erases the rows of the job that builds the index `key_space`.
   void drop_job(KeySpace key_space);
+  void drop_sequence(const Sequence& sequence);  // With its counters.
   void put_routine(const Routine& routine);
   void drop_routine(std::string_view name);
   void put_view(const View& view);
@@ -77,6 +79,9 @@ struct RoleSchemas {
 
 // An immutable snapshot of the schema. Thread-safe. Look-ups return null for an unknown name.
 //
+// It holds every database, but shows the objects of one, which is at first initial_database. Only
+// the methods that say so cover the whole cluster. Roles and the topology belong to no database.
+//
 // An object's *stored name* is "schema.name", or only its name in the schema public. Descriptors
 // and look-ups use stored names, but Index::name lacks the schema, which is that of its table. No
 // schema has a dot in its name, and no object of public starts with another schema's name and a
@@ -93,6 +98,22 @@ class Catalog {
 
   // Returns the catalog as it is after `change`.
   Catalog apply_change(const CatalogChange& change) const;
+
+  DatabaseId get_database_id() const { return database_id_; }
+  // Returns a copy that shows `database`, with the default search path. A dropped one is empty.
+  Catalog select_database(DatabaseId database) const;
+  // The names of those that CREATE DATABASE has made. See sql/catalog/databases.h.
+  const absl::btree_map<DatabaseId, std::string>& get_created_databases() const {
+    return created_databases_;
+  }
+  std::vector<DatabaseId> list_database_ids() const;
+  // These cover the whole cluster.
+  std::vector<std::shared_ptr<const Table>> list_cluster_tables() const;
+  absl::btree_map<std::uint64_t, SequenceSet::Pointer> list_cluster_sequences() const;
+  // Returns nullopt until an object has an OID of its own.
+  std::optional<std::uint32_t> find_next_oid() const;
+  // Returns the relative keys of the shown database's rows whose stored keys identify it.
+  std::vector<std::string> list_scoped_keys() const;
 
   // Throws Error if `change` enlarges the catalog, and leaves it above max_catalog_bytes.
   void check_size(const CatalogChange& change) const;
@@ -116,9 +137,13 @@ class Catalog {
   bool has_schema(std::string_view name) const;
   // True if a new schema could give a meaning to `name`, an element of the setting search_path.
   bool is_missing_schema(std::string_view name) const;
-  const absl::btree_set<std::string>& get_schemas() const { return schemas_; }  // Without public.
+  const absl::btree_set<std::string>& get_schemas() const {
+    return contents_->schemas;
+  }  // Without public.
   // The schema of each installed extension, by the name of the extension.
-  const absl::btree_map<std::string, std::string>& get_extensions() const { return extensions_; }
+  const absl::btree_map<std::string, std::string>& get_extensions() const {
+    return contents_->extensions;
+  }
   // The result points into `stored_name`.
   QualifiedName split_name(std::string_view stored_name) const;
   // Returns the stored name of the object that `name` refers to, or one that no object has.
@@ -143,12 +168,13 @@ class Catalog {
   bool has_object(NameKind kind, std::string_view stored_name) const;
 
   std::shared_ptr<const UserType> find_type(std::string_view name) const;
-  const ByName<UserType>& get_types() const { return types_; }
+  const ByName<UserType>& get_types() const { return contents_->types; }
   const ByName<ObjectRecord>& get_object_records() const {
-    return object_records_;
+    return contents_->object_records;
   }  // By identity.
 
   std::shared_ptr<const Table> find_table(std::string_view name) const;
+  // Covers the whole cluster.
   std::shared_ptr<const Table> find_table_by_id(std::uint64_t id) const;
   // Returns the table that has an index named `index_name`.
   std::shared_ptr<const Table> find_indexed_table(std::string_view index_name) const;
@@ -165,33 +191,46 @@ class Catalog {
 
   const std::string& get_topology_row() const { return topology_row_; }  // Empty if it has none.
 
-  const SequenceSet& get_sequences() const { return sequences_; }
-  const ByName<Table>& get_tables() const { return tables_; }
-  const ByName<Routine>& get_routines() const { return routines_; }
-  const ByName<View>& get_views() const { return views_; }
+  const SequenceSet& get_sequences() const { return contents_->sequences; }
+  const ByName<Table>& get_tables() const { return contents_->tables; }
+  const ByName<Routine>& get_routines() const { return contents_->routines; }
+  const ByName<View>& get_views() const { return contents_->views; }
   const ByName<User>& get_users() const { return users_; }
 
  private:
-  void add_row(std::string_view key, std::string_view row);
-  void remove_row(std::string_view key);
+  // The objects of one database. The copies of a catalog share those that they do not change.
+  struct Contents {
+    SequenceSet sequences;
+    ByName<Table> tables;
+    ByName<Routine> routines;
+    ByName<View> views;
+    ByName<UserType> types;
+    ByName<ObjectRecord> object_records;
+    absl::btree_set<std::string> schemas;
+    absl::btree_map<std::string, std::string> extensions;
+    ByName<Access> accesses;  // By relative key.
+  };
+  using RowSizes = absl::btree_map<std::string, std::size_t>;  // By stored key, and including it.
+  class Editor;
+
+  const std::shared_ptr<const Contents>& get_contents(DatabaseId database) const;
 
   std::uint64_t version_ = 0;
   std::string topology_row_;
   std::optional<SiteMap> site_map_;
-  SequenceSet sequences_;
-  ByName<Table> tables_;
-  ByName<Routine> routines_;
-  ByName<View> views_;
-  ByName<UserType> types_;
-  ByName<ObjectRecord> object_records_;
-  absl::btree_set<std::string> schemas_;
-  absl::btree_map<std::string, std::string> extensions_;
+  absl::btree_map<DatabaseId, std::string> created_databases_;
+  absl::btree_map<DatabaseId, std::shared_ptr<const Contents>> contents_by_database_;
+  DatabaseId database_id_ = initial_database;
+  std::shared_ptr<const Contents> contents_ = get_contents(database_id_);
   SearchPath search_path_ = {std::string(public_schema)};
   RoleSchemas role_schemas_;
   ByName<User> users_;
-  ByName<Access> accesses_;                              // By key.
-  absl::btree_map<std::string, std::size_t> row_sizes_;  // By key, and including it.
-  std::size_t byte_count_ = 0;                           // Their sum.
+  std::shared_ptr<const RowSizes> row_sizes_ = std::make_shared<RowSizes>();
+  std::size_t byte_count_ = 0;  // Their sum.
 };
+
+// Returns `catalog` itself if it shows `database`.
+std::shared_ptr<const Catalog> select_database(std::shared_ptr<const Catalog> catalog,
+                                               DatabaseId database);
 
 }  // namespace interlock::sql

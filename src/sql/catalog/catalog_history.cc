@@ -1,6 +1,7 @@
 #include "sql/catalog/catalog_history.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <utility>
@@ -25,12 +26,23 @@ std::uint32_t count_changes(std::uint64_t earlier, std::uint64_t later) {
 
 // Returns a write batch that restores the views, routines, types, sequences, schemas and OIDs that
 // `change` replaces in `catalog`.
-std::string make_definition_undo_batch(const Catalog& catalog, const CatalogChange& change) {
+std::string make_definition_undo_batch(const Catalog& shown, const CatalogChange& change) {
   std::string batch;
-  for (const auto& [key, row] : change.writes) {
+  std::map<DatabaseId, Catalog> other_databases;
+  const auto select_owner = [&](DatabaseId database) -> const Catalog& {
+    if (database == shown.get_database_id()) return shown;
+    if (!other_databases.contains(database))
+      other_databases.emplace(database, shown.select_database(database));
+    return other_databases.at(database);
+  };
+  const auto sequences = shown.list_cluster_sequences();
+  for (const auto& [written_key, row] : change.writes) {
+    const std::string key = make_stored_key(shown.get_database_id(), written_key);
     const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
     if (!kind) continue;
-    const std::string_view name = get_catalog_key_suffix(key);
+    const auto [database, relative_key] = split_stored_key(key);
+    const Catalog& catalog = select_owner(database);
+    const std::string_view name = get_catalog_key_suffix(relative_key);
     std::optional<std::string> replaced;
     if (kind == CatalogRowKind::view) {
       if (const auto view = catalog.find_view(name)) replaced = encode_view(*view);
@@ -39,8 +51,9 @@ std::string make_definition_undo_batch(const Catalog& catalog, const CatalogChan
     } else if (kind == CatalogRowKind::type) {
       if (const auto type = catalog.find_type(name)) replaced = encode_user_type(*type);
     } else if (kind == CatalogRowKind::sequence) {
-      const auto sequence = catalog.get_sequences().find_by_id(load_big_endian(name));
-      if (sequence != nullptr && sequence->defining_key == key) replaced = sequence->defining_row;
+      const auto sequence = sequences.find(load_big_endian(name));
+      if (sequence != sequences.end() && sequence->second->defining_key == key)
+        replaced = sequence->second->defining_row;
     } else if (kind == CatalogRowKind::object_record) {
       const auto record = catalog.get_object_records().find(std::string(name));
       if (record != catalog.get_object_records().end())
@@ -75,7 +88,7 @@ void add_history_row(const Catalog& catalog, CatalogChange& change) {
   }
   const std::string definitions = make_definition_undo_batch(catalog, change);
   if (replaced_tables.empty() && definitions.empty()) return;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (replaced_tables.contains(table->id)) replaced_tables[table->id] = table.get();
   }
   std::string row = encode_version(change.version) + definitions;

@@ -406,6 +406,7 @@ std::string encode_table(const Table& table) {
   encoded.set_original_key_space(static_cast<std::uint64_t>(table.original_key_space));
   if (table.pending) encode_pending_change(*table.pending, *encoded.mutable_pending());
   encoded.set_feed_id(table.feed_id);
+  encoded.set_database_id(static_cast<std::uint32_t>(table.database_id));
   if (table.expiry) encode_stored_expression(*table.expiry, *encoded.mutable_expiry());
   return serialize_descriptor(encoded);
 }
@@ -434,6 +435,7 @@ Table decode_table(std::string_view row) {
   if (encoded.has_pending())
     table.pending = std::make_shared<const PendingChange>(decode_pending_change(encoded.pending()));
   table.feed_id = encoded.feed_id();
+  table.database_id = DatabaseId{encoded.database_id()};
   if (encoded.has_expiry()) table.expiry = decode_stored_expression(encoded.expiry());
   check_column_positions(table);
   return table;
@@ -532,6 +534,8 @@ std::string encode_user(const User& user) {
     proto::RoleSetting& encoded_setting = *attributes.add_settings();
     encoded_setting.set_name(setting.name);
     encoded_setting.set_value(setting.value);
+    if (setting.database_id)
+      encoded_setting.set_database_id(static_cast<std::uint32_t>(*setting.database_id));
   }
   return serialize_descriptor(encoded);
 }
@@ -552,6 +556,8 @@ User decode_user(std::string_view row) {
   }
   for (const proto::RoleSetting& setting : attributes.settings()) {
     user.settings.push_back({setting.name(), setting.value()});
+    if (setting.has_database_id())
+      user.settings.back().database_id = DatabaseId{setting.database_id()};
   }
   return user;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "sql/catalog/database_id.h"
 #include "sql/catalog/name_bindings.h"
 #include "sql/expression/expression.h"
 #include "sql/types/type.h"
@@ -213,6 +214,7 @@ struct Table {
   std::uint64_t feed_id = 0;  // If not 0, the change feed shows it instead of `id`.
   // The option ttl_expression: the timestamptz at which a row is deleted. Cluster version 5.
   std::optional<StoredExpression> expiry;
+  DatabaseId database_id{};
 };
 
 // Visits each expression that `table` stores, with its SQL.
@@ -299,6 +301,7 @@ struct RoleSetting {
 
   std::string name;
   std::string value;
+  std::optional<DatabaseId> database_id;  // Absent if it applies in every database.
 };
 
 // A user or a role.
@@ -313,7 +316,7 @@ struct User {
   // A user that was stored before cluster version 3 has those of make_unrestricted_user().
   bool inherits_privileges = true;
   bool can_create_roles = false;
-  bool can_create_databases = false;         // Only for display.
+  bool can_create_databases = false;
   bool can_replicate = false;                // It may read backups and the log.
   std::int64_t password_expiry = INT64_MAX;  // A timestamptz.
   std::vector<Membership> memberships;

@@ -36,6 +36,41 @@ std::string make_job_key(std::string_view tag, JobId id, char letter) {
          encode_version(static_cast<std::uint64_t>(id)) + letter;
 }
 
+constexpr std::string_view database_access_suffix = "#database";
+// No name contains it. The id of a database follows.
+constexpr char database_marker = '\0';
+
+std::string encode_database_id(DatabaseId id) {
+  std::string bytes;
+  append_big_endian(bytes, static_cast<std::uint32_t>(id), sizeof(id));
+  return bytes;
+}
+
+// True if each database can have its own row with the relative `key`.
+bool is_database_scoped(std::string_view key) {
+  const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
+  if (!kind) return false;
+  switch (*kind) {
+    case CatalogRowKind::access:
+      return !get_catalog_key_suffix(key).starts_with(database_access_suffix);
+    case CatalogRowKind::object_record:  // All databases share the counter of OIDs.
+      return !get_catalog_key_suffix(key).empty();
+    case CatalogRowKind::extension:
+    case CatalogRowKind::routine:
+    case CatalogRowKind::schema:
+    case CatalogRowKind::table_name:
+    case CatalogRowKind::type:
+    case CatalogRowKind::view:
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool has_database_marker(std::string_view key) {
+  return is_database_scoped(key) && get_catalog_key_suffix(key).starts_with(database_marker);
+}
+
 }  // namespace
 
 KeySpace make_key_space(std::uint64_t random_bits) {
@@ -78,6 +113,38 @@ std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key) {
 
 std::string_view get_catalog_key_suffix(std::string_view key) {
   return key.substr(kv::key_space_size + 1);
+}
+
+std::string make_absolute_key(DatabaseId database, std::string_view relative_key) {
+  std::string key(relative_key);
+  if (is_database_scoped(key) && !has_database_marker(key))
+    key.insert(kv::key_space_size + 1, database_marker + encode_database_id(database));
+  return key;
+}
+
+std::string make_stored_key(DatabaseId database, std::string_view key) {
+  if (!has_database_marker(key))
+    return database == initial_database ? std::string(key) : make_absolute_key(database, key);
+  DatabaseKey parts = split_stored_key(key);
+  return parts.database == initial_database ? std::move(parts.relative_key) : std::string(key);
+}
+
+DatabaseKey split_stored_key(std::string_view key) {
+  DatabaseKey parts{initial_database, std::string(key)};
+  if (!has_database_marker(key)) return parts;
+  parts.database = static_cast<DatabaseId>(
+      load_big_endian(get_catalog_key_suffix(key).substr(1, sizeof(DatabaseId))));
+  parts.relative_key.erase(kv::key_space_size + 1, 1 + sizeof(DatabaseId));
+  return parts;
+}
+
+std::string make_database_key(DatabaseId id) {
+  return make_catalog_key(CatalogRowKind::database, encode_database_id(id));
+}
+
+std::string make_database_access_key(DatabaseId id) {
+  return make_catalog_key(CatalogRowKind::access, database_access_suffix) +
+         (id == initial_database ? "" : encode_database_id(id));
 }
 
 std::string make_catalog_version_key() { return make_catalog_key(CatalogRowKind::catalog_version); }

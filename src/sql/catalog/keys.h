@@ -23,6 +23,7 @@ bool is_table_key(std::string_view key);
 enum class CatalogRowKind : char {
   access = 'a',
   catalog_version = 'c',
+  database = 'd',  // Cluster version 5. Its row is `schema_row`, and then its name.
   routine = 'f',
   schema = 'n',
   object_record = 'o',
@@ -49,6 +50,22 @@ std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key);
 // Returns what follows the kind in a catalog key: a table id or a name.
 std::string_view get_catalog_key_suffix(std::string_view key);
 
+// The functions below return *relative keys*, which are the same in every database. The *stored
+// key* of a row also identifies its database, unless that is initial_database, or the row belongs
+// to the whole cluster, or its key has a random id.
+struct DatabaseKey {
+  DatabaseId database{};
+  std::string relative_key;
+};
+
+// `key` is relative to `database`, or is a result of make_absolute_key().
+std::string make_stored_key(DatabaseId database, std::string_view key);
+// Returns a key for a row of `database`, in a CatalogChange of any other database.
+std::string make_absolute_key(DatabaseId database, std::string_view relative_key);
+DatabaseKey split_stored_key(std::string_view key);
+
+std::string make_database_key(DatabaseId id);
+std::string make_database_access_key(DatabaseId id);
 std::string make_catalog_version_key();
 // Never has a row. A schema change that is all of its transaction erases it, which records that
 // fact in the prepared writes of every site.

@@ -162,7 +162,11 @@ bool mentions_changed_name(std::string_view text, const Catalog& before, const C
     const auto is_changed_schema = [&](const std::string& schema) {
       return is_mentioned(schema) && !other.has_schema(schema);
     };
-    return has_changed_object(NameKind::relation, catalog.get_tables()) ||
+    const auto is_changed_database = [&](const auto& entry) {
+      return is_mentioned(entry.second) && !other.get_created_databases().contains(entry.first);
+    };
+    return std::ranges::any_of(catalog.get_created_databases(), is_changed_database) ||
+           has_changed_object(NameKind::relation, catalog.get_tables()) ||
            has_changed_object(NameKind::relation, catalog.get_views()) ||
            has_changed_object(NameKind::relation, catalog.get_sequences().get_all()) ||
            has_changed_object(NameKind::routine, catalog.get_routines()) ||

@@ -27,8 +27,7 @@ std::uint32_t derive_oid(std::string_view identity) {
 }
 
 std::uint32_t get_next_oid(const Catalog& catalog) {
-  const auto record = catalog.get_object_records().find("");
-  return record == catalog.get_object_records().end() ? first_user_oid : record->second->oid;
+  return catalog.find_next_oid().value_or(first_user_oid);
 }
 
 void append_table(const Table& table, QualifiedName name, std::vector<CatalogObject>& objects) {
@@ -189,6 +188,12 @@ void update_relation_names(const Catalog& catalog, ClusterVersion version, Catal
   for (const std::string& name : new_names) {
     if (!old_names.contains(name)) change.writes[make_table_name_key(name)] = "1";
   }
+}
+
+std::uint32_t reserve_database_oid(const Catalog& catalog, CatalogChange& change) {
+  const std::uint32_t oid = get_next_oid(catalog);
+  change.writes[make_object_record_key("")] = encode_object_record({oid + 1});
+  return oid;
 }
 
 std::uint32_t reserve_type_oid(const Catalog& catalog, std::string_view name,

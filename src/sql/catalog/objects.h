@@ -65,6 +65,7 @@ std::vector<CatalogObject> list_objects(const Catalog& catalog);
 // it drops. With `is_renaming`, a new object takes the record of a dropped one of its kind.
 void update_object_records(const Catalog& catalog, CatalogChange& change, bool is_renaming);
 
+std::uint32_t reserve_database_oid(const Catalog& catalog, CatalogChange& change);
 // Adds the record of a new type to `change`, and returns its OID, which an enum's definition
 // contains.
 std::uint32_t reserve_type_oid(const Catalog& catalog, std::string_view name,

@@ -219,6 +219,7 @@ std::string encode_sequence(const Sequence& sequence) {
   encoded.set_site_count(sequence.site_count);
   encoded.set_counter_sites(sequence.counter_sites.get_mask());
   encoded.set_block_size(sequence.block_size);
+  encoded.set_database_id(static_cast<std::uint32_t>(sequence.database_id));
   return serialize_message(encoded);
 }
 
@@ -237,32 +238,33 @@ SequenceSet::Pointer SequenceSet::find_by_id(std::uint64_t id) const {
   return entry == by_id_.end() ? nullptr : entry->second;
 }
 
-void SequenceSet::add_row(std::string_view row) {
+Sequence decode_sequence(std::string_view row) {
   proto::Sequence encoded;
   if (!parse_message(row, encoded) || encoded.format_version() != sequence_format_version ||
       !find_type_by_oid(encoded.type_oid()) || encoded.increment() == 0 ||
       encoded.site_count() == 0 || encoded.block_size() == 0) {
     throw_malformed_encoding();
   }
-  add_sequence({.id = encoded.id(),
-                .name = encoded.name(),
-                .type = *find_type_by_oid(encoded.type_oid()),
-                .start = encoded.start(),
-                .increment = encoded.increment(),
-                .min_value = encoded.min_value(),
-                .max_value = encoded.max_value(),
-                .cache_size = encoded.cache_size(),
-                .is_cycling = encoded.is_cycling(),
-                .owner_table_id = encoded.owner_table_id(),
-                .owner_column = encoded.owner_column(),
-                .is_identity = encoded.is_identity(),
-                .counter_key = encoded.counter_key(),
-                .origin = encoded.origin(),
-                .site_count = encoded.site_count(),
-                .counter_sites = SiteSet::from_mask(encoded.counter_sites()),
-                .block_size = encoded.block_size(),
-                .defining_key = make_sequence_descriptor_key(encoded.id()),
-                .defining_row = std::string(row)});
+  return {.id = encoded.id(),
+          .name = encoded.name(),
+          .type = *find_type_by_oid(encoded.type_oid()),
+          .start = encoded.start(),
+          .increment = encoded.increment(),
+          .min_value = encoded.min_value(),
+          .max_value = encoded.max_value(),
+          .cache_size = encoded.cache_size(),
+          .is_cycling = encoded.is_cycling(),
+          .owner_table_id = encoded.owner_table_id(),
+          .owner_column = encoded.owner_column(),
+          .is_identity = encoded.is_identity(),
+          .counter_key = encoded.counter_key(),
+          .origin = encoded.origin(),
+          .site_count = encoded.site_count(),
+          .counter_sites = SiteSet::from_mask(encoded.counter_sites()),
+          .block_size = encoded.block_size(),
+          .defining_key = make_sequence_descriptor_key(encoded.id()),
+          .defining_row = std::string(row),
+          .database_id = DatabaseId{encoded.database_id()}};
 }
 
 void SequenceSet::add_implicit_sequences(const Table& table) {

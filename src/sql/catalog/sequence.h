@@ -70,10 +70,12 @@ struct Sequence {
   // The catalog row that defines the sequence, which operations on its counters check.
   std::string defining_key;
   std::string defining_row;
+  DatabaseId database_id{};
 };
 
 std::string make_sequence_descriptor_key(std::uint64_t sequence_id);
 std::string encode_sequence(const Sequence& sequence);
+Sequence decode_sequence(std::string_view row);  // Throws Error.
 // Returns the id of the sequence of an identity column.
 std::uint64_t get_sequence_id(const Table& table, std::uint32_t column);
 
@@ -88,7 +90,7 @@ class SequenceSet {
   Pointer find_by_id(std::uint64_t id) const;
   const absl::btree_map<std::uint64_t, Pointer>& get_all() const { return by_id_; }
 
-  void add_row(std::string_view row);  // Throws Error.
+  void add_sequence(Sequence sequence);
   void add_implicit_sequences(const Table& table);
   // Makes the implicit sequences visible, each under a name that depends only on the catalog's rows
   // and is unique. Call it after the last change.
@@ -97,8 +99,6 @@ class SequenceSet {
   void remove_row(std::string_view key);
 
  private:
-  void add_sequence(Sequence sequence);
-
   absl::btree_map<std::uint64_t, Pointer> by_id_;
   absl::btree_map<std::string, Pointer> by_name_;
   absl::btree_map<std::uint64_t, Pointer>

@@ -136,7 +136,8 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   // The layout of a column's sequence depends on fixed_site.
   TableEditor editor(context, {.id = context.draw_id(),
                                .name = context.make_relation_name(*node.relation),
-                               .fixed_site = site_column.empty() ? home_site : SiteId{}});
+                               .fixed_site = site_column.empty() ? home_site : SiteId{},
+                               .database_id = context.get_catalog().get_database_id()});
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
   if (query != nullptr) add_query_columns(context, *query, editor);

@@ -20,7 +20,7 @@ namespace {
 
 void check_can_change_extensions(const SchemaContext& context) {
   RolePrivileges(context.get_catalog(), context.get_role())
-      .check_privilege({identify_database("of this cluster"), privilege::create});
+      .check_privilege({identify_shown_database(context.get_catalog()), privilege::create});
 }
 
 bool calls_extension(std::string_view text, std::string_view extension) {

@@ -23,7 +23,8 @@ Table define_entry_table(const Table& table, const Index& index) {
   // No statement can write an identifier of this length.
   Table entries{.id = get_entry_table_id(index),
                 .name = fmt::format("pg_global_key_{:050x}", get_entry_table_id(index)),
-                .is_mirrored = table.is_mirrored};
+                .is_mirrored = table.is_mirrored,
+                .database_id = table.database_id};
   entries.indexed_table_name = table.is_internal() ? table.indexed_table_name : table.name;
   entries.columns.push_back({"key_site", TypeId::integer, true});
   for (const std::uint32_t column : index.columns) {

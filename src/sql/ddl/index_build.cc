@@ -49,7 +49,7 @@ proto::IndexJob make_initial_progress(const Table& table, const SiteMap& sites) 
 Task<std::vector<JobDefinition>> list_missing_index_builds(JobContext& context) {
   const Catalog catalog = co_await context.read_home_catalog();
   std::vector<JobDefinition> definitions;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     for (const Index& index : table->indexes) {
       if (index.state != IndexState::building) continue;
       std::optional<JobDefinition> definition =
@@ -272,11 +272,13 @@ Task<> IndexBuild::finish_build(JobSteps& steps, std::shared_ptr<void> schema_lo
   Environment& environment = context_.get_environment();
   table.version = environment.draw_random_bits();
   change.put_table(table);
+  if (catalog_.get_database_id() != table.database_id)
+    catalog_ = catalog_.select_database(table.database_id);
   update_relation_names(catalog_, context_.get_cluster_version(), change);
   change.version = catalog_.make_next_version(environment.draw_random_bits());
   add_history_row(catalog_, change);
   change.writes[make_standalone_marker_key()] = std::nullopt;
-  const proto::Operation operation = make_catalog_change_operation(catalog_.get_version(), change);
+  const proto::Operation operation = make_catalog_change_operation(catalog_, change);
   for (const SiteId site : context_.get_site_map(catalog_).get_catalog_sites()) {
     if (!job_.is_rolling_back()) append_marker_checks(site, operations);
     operations.push_back({site, operation});
@@ -351,7 +353,7 @@ JobType make_index_build_type(LeaderJobContext& context) {
 }
 
 std::shared_ptr<const Table> find_indexed_table(const Catalog& catalog, KeySpace key_space) {
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (find_index_position(*table, key_space) < table->indexes.size()) return table;
   }
   return nullptr;

@@ -87,8 +87,9 @@ class OnlineChangeJob final : public Job {
     Catalog catalog = co_await context_.read_home_catalog();
     // Another schema change has failed the step, which is no reason to give up.
     if (catalog_ && catalog.get_version() != catalog_->get_version()) steps.reset_failure_count();
-    catalog_ = std::make_shared<const Catalog>(std::move(catalog));
-    table_ = find_changing_table(*catalog_, steps.get_job_id());
+    table_ = find_changing_table(catalog, steps.get_job_id());
+    catalog_ = std::make_shared<const Catalog>(table_ ? catalog.select_database(table_->database_id)
+                                                      : std::move(catalog));
   }
 
   void start_pass(OnlinePass pass) {
@@ -244,8 +245,7 @@ class OnlineChangeJob final : public Job {
                        SiteOperations operations) {
     change.version = catalog_->make_next_version(context_.get_environment().draw_random_bits());
     add_history_row(*catalog_, change);
-    const proto::Operation operation =
-        make_catalog_change_operation(catalog_->get_version(), change);
+    const proto::Operation operation = make_catalog_change_operation(*catalog_, change);
     for (const SiteId site : transaction.get_site_map().get_catalog_sites())
       operations.push_back({site, operation});
     co_await steps.commit_last_step(std::move(operations));
@@ -261,7 +261,7 @@ class OnlineChangeJob final : public Job {
 Task<std::vector<JobDefinition>> list_missing_online_changes(JobContext& context) {
   const Catalog catalog = co_await context.read_home_catalog();
   std::vector<JobDefinition> definitions;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (!table->pending) continue;
     std::optional<JobDefinition> definition = co_await find_missing_online_change(context, *table);
     if (definition) definitions.push_back(std::move(*definition));
@@ -286,7 +286,7 @@ Task<> roll_back_pending_change(LeaderJobContext& context, const SystemObjects& 
 }
 
 std::shared_ptr<const Table> find_changing_table(const Catalog& catalog, JobId id) {
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (table->pending && table->pending->job_id == id) return table;
   }
   return nullptr;

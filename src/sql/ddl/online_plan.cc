@@ -174,7 +174,8 @@ class OnlinePlanner {
                     .version = context_.draw_id(),
                     .name = target_.name,
                     .columns = target_.columns,
-                    .fixed_site = target_.fixed_site};
+                    .fixed_site = target_.fixed_site,
+                    .database_id = target_.database_id};
     for (std::uint32_t position = 0; position < target_.columns.size(); ++position) {
       Column& column = shadow.table.columns[position];
       if (!has_new_value(position)) column.generated_value.reset();

@@ -253,7 +253,7 @@ void update_access(SchemaContext& context, CatalogChange& change) {
     }
     if (object && !old_object) {
       if (object->kind == ObjectKind::schema) {
-        privileges.check_privilege({identify_database("of this cluster"), privilege::create});
+        privileges.check_privilege({identify_shown_database(before), privilege::create});
       } else {
         check_can_create(privileges, after.split_name(object->name).schema);
       }

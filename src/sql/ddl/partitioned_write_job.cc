@@ -91,7 +91,9 @@ class PartitionedWriteJob final : public Job {
     read.push_back({context_.get_home_site(), make_get_operation(make_catalog_version_key())});
     const OperationResults results = co_await context_.run_transaction(std::move(read));
     if (!catalog_ || decode_catalog(results.front()).get_version() != catalog_->get_version()) {
-      const Catalog catalog = co_await context_.read_home_catalog();
+      Catalog catalog = co_await context_.read_home_catalog();
+      if (const std::shared_ptr<const Table> table = catalog.find_table_by_id(job_.table_id()))
+        catalog = catalog.select_database(table->database_id);
       if (catalog_) steps.reset_failure_count();
       catalog_ =
           make_job_catalog(hide_secondary_indexes(catalog, job_.table_id()), job_.statement());

@@ -297,11 +297,11 @@ Task<> RowExpiry::read_catalog() {
   }
   std::erase_if(tables_,
                 [&](const auto& entry) { return !catalog->find_table_by_id(entry.first); });
-  for (const auto& [name, table] : catalog->get_tables()) {
+  for (const auto& table : catalog->list_cluster_tables()) {
     if (!table->expiry) continue;
     Task<>& pass = tables_[table->id].pass;
     if (pass && !pass.is_done()) continue;
-    pass = expire_table(catalog, table);
+    pass = expire_table(select_database(catalog, table->database_id), table);
     pass.start();
   }
 }

@@ -195,6 +195,7 @@ PrepareEnvironment SchemaContext::make_environment() const {
 }
 
 void SchemaContext::complete_change(CatalogChange& change) {
+  if (is_change_complete) return catalog_->check_size(change);
   if (!is_load) check_change_permitted(*this, change);
   update_sequences(*this, change);
   update_foreign_keys(*this, change);
@@ -210,13 +211,19 @@ void SchemaContext::complete_change(CatalogChange& change) {
 }
 
 Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& change) {
+  if (const DatabaseId database = catalog_->get_database_id(); database != initial_database) {
+    refuse_if(session_.get_cluster_version() < ClusterVersion::v5,
+              "a schema change in this database before cluster version 5");
+    if (std::ranges::count(catalog_->list_database_ids(), database) == 0)
+      throw Error(error_code::invalid_catalog_name, "the database of this session was dropped");
+  }
   complete_change(change);
   if (const std::shared_ptr<const Table> busy_table = find_busy_table(*catalog_, change))
     co_await wait_for_pending_change(*this, busy_table);
   change.version = catalog_->make_next_version(draw_id());
   add_history_row(*catalog_, change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;
-  proto::Operation operation = make_catalog_change_operation(catalog_->get_version(), change);
+  proto::Operation operation = make_catalog_change_operation(*catalog_, change);
   operation.set_precedence(
       choose_precedence(get_node(), RolePrivileges(*catalog_, role_).is_superuser()));
   std::vector<std::shared_ptr<const Table>> leasable_tables;
@@ -242,6 +249,8 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
 }
 
 void SchemaContext::set_catalog(Catalog catalog) {
+  if (catalog.get_database_id() != catalog_->get_database_id())
+    catalog = catalog.select_database(catalog_->get_database_id());
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   session_.set_transaction_catalog(catalog_);
 }

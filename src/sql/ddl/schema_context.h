@@ -89,9 +89,10 @@ class SchemaContext {
   Task<SiteOperations> build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
 
-  bool is_load = false;         // It only publishes rows, so its role need not own the table.
-  std::uint64_t row_count = 0;  // For the command tag.
-  std::string_view tag;         // See StatementResult::tag.
+  bool is_load = false;             // It only publishes rows, so its role need not own the table.
+  bool is_change_complete = false;  // complete_change() only checks the size of its change.
+  std::uint64_t row_count = 0;      // For the command tag.
+  std::string_view tag;             // See StatementResult::tag.
   // The foreign keys whose values the statement converts. A deferred check has the old values, so
   // the next change replaces each of these keys with one that has a new id.
   std::set<std::uint64_t> converted_key_ids;

@@ -184,12 +184,6 @@ Task<> apply_alteration(SchemaContext& context, Sequence& sequence, NodeList opt
   check_sequence_bounds(sequence, "RESTART", sequence.origin.value());
 }
 
-void drop_sequence(const Sequence& sequence, CatalogChange& change) {
-  if (get_catalog_row_kind(sequence.defining_key) == CatalogRowKind::sequence)
-    change.writes[sequence.defining_key] = std::nullopt;
-  change.dropped_ranges.push_back({sequence.counter_key, sequence.counter_key + '\0'});
-}
-
 void drop_defaults(SchemaContext& context, const Sequence& sequence, CatalogChange& change) {
   const Catalog catalog = context.get_catalog().apply_change(change);
   edit_users(context, catalog, sequence, change, [&](const Table& table, Column& column) {
@@ -225,7 +219,9 @@ bool drops_owner(const CatalogChange& change, const Sequence& sequence) {
 Task<> create_sequence(SchemaContext& context) {
   const PgQuery__CreateSeqStmt& node = *context.get_node().create_seq_stmt;
   const NodeList options(node.options, node.n_options);
-  Sequence sequence{.id = context.draw_id(), .name = context.make_relation_name(*node.sequence)};
+  Sequence sequence{.id = context.draw_id(),
+                    .name = context.make_relation_name(*node.sequence),
+                    .database_id = context.get_catalog().get_database_id()};
   if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
   const Table* owner = apply_owner_option(context, sequence, options);
@@ -267,7 +263,7 @@ Task<> set_sequence_name(SchemaContext& context, std::uint64_t id, std::string n
 
 void add_sequence_drop(SchemaContext& context, const Sequence& sequence, CatalogChange& change) {
   drop_defaults(context, sequence, change);
-  drop_sequence(sequence, change);
+  change.drop_sequence(sequence);
 }
 
 Task<> drop_sequences(SchemaContext& context) {
@@ -300,7 +296,8 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
                     .type = column.type.id,
                     .owner_table_id = table.id,
                     .owner_column = position,
-                    .is_identity = is_identity};
+                    .is_identity = is_identity,
+                    .database_id = context.get_catalog().get_database_id()};
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
   start_counter(context, sequence, &table, restart.value_or(sequence.start));
   column.sequence_id = sequence.id;
@@ -414,14 +411,14 @@ void update_sequences(SchemaContext& context, CatalogChange& change) {
   for (const Sequence& sequence : context.take_pending_sequences()) {
     const auto original = sequences.find_by_id(sequence.id);
     if (original != nullptr && original->counter_key != sequence.counter_key)
-      drop_sequence(*original, change);
+      change.drop_sequence(*original);
     if (!drops_owner(change, sequence))
       change.writes[make_sequence_descriptor_key(sequence.id)] = encode_sequence(sequence);
   }
   for (const auto& [id, sequence] : sequences.get_all()) {
     if (!drops_owner(change, *sequence)) continue;
     if (!sequence->is_identity) drop_defaults(context, *sequence, change);
-    drop_sequence(*sequence, change);
+    change.drop_sequence(*sequence);
   }
 }
 

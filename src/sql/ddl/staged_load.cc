@@ -119,8 +119,10 @@ Task<> StagedLoad::create_job() {
   const SiteMap sites = co_await context_->read_site_map();
   co_await transaction->run_operation(sites.get_schema_lock_site(),
                                       make_schema_lock_operation(precedence_));
-  Catalog stored = co_await context_->read_home_catalog();
-  auto catalog = std::make_shared<const Catalog>(std::move(stored));
+  const Catalog stored = co_await context_->read_home_catalog();
+  if (std::ranges::count(stored.list_database_ids(), staging_.database_id) == 0)
+    throw Error(error_code::invalid_catalog_name, "the database of this session was dropped");
+  auto catalog = std::make_shared<const Catalog>(stored.select_database(staging_.database_id));
   // An earlier attempt may have had an unknown outcome.
   if (catalog->find_table_by_id(staging_.id) == nullptr) {
     definition_.recovery_epoch = co_await read_recovery_epoch(*context_, definition_.site);
@@ -133,8 +135,7 @@ Task<> StagedLoad::create_job() {
     update_entry_tables(schema, change);
     catalog->check_size(change);
     add_history_row(*catalog, change);
-    const proto::Operation operation =
-        make_catalog_change_operation(catalog->get_version(), change);
+    const proto::Operation operation = make_catalog_change_operation(*catalog, change);
     SiteOperations operations;
     for (const SiteId site : transaction->get_site_map().get_catalog_sites())
       operations.push_back({site, operation});

@@ -12,10 +12,6 @@
 namespace interlock::sql {
 namespace {
 
-kv::KeyRange get_chunk_marker_range(JobId job_id) {
-  return get_backfill_marker_range(static_cast<KeySpace>(job_id));
-}
-
 std::string encode_definition(Table table) {
   table.version = table.feed_id = 0;
   table.original_key_space = {};
@@ -35,7 +31,8 @@ Table define_staging_table(const Table& target, JobId job_id, Environment& envir
                 .checks = target.checks,
                 .fixed_site = target.fixed_site,
                 .is_replicated = target.is_replicated,
-                .indexed_table_name = target.name};
+                .indexed_table_name = target.name,
+                .database_id = target.database_id};
   staging.name = make_shadow_name(staging.id, /*is_internal=*/true);
   for (Column& column : staging.columns) remove_default(column);
   for (Index& index : staging.indexes)
@@ -43,6 +40,10 @@ Table define_staging_table(const Table& target, JobId job_id, Environment& envir
   staging.pending = std::make_shared<const PendingChange>(PendingChange{
       .job_id = job_id, .index_count = static_cast<std::uint32_t>(staging.indexes.size())});
   return staging;
+}
+
+kv::KeyRange get_chunk_marker_range(JobId job_id) {
+  return get_backfill_marker_range(static_cast<KeySpace>(job_id));
 }
 
 void drop_staging_table(SchemaContext& context, const Table& staging, CatalogChange& change) {
@@ -61,7 +62,8 @@ std::shared_ptr<const Catalog> reveal_staging_table(const Catalog& catalog, cons
   table.indexed_table_name.clear();
   CatalogChange change{.version = catalog.get_version()};
   change.put_table(table);
-  return std::make_shared<const Catalog>(catalog.apply_change(change));
+  return std::make_shared<const Catalog>(
+      catalog.select_database(staging.database_id).apply_change(change));
 }
 
 void restore_target_name(const Table& staging, Error& error) {

@@ -17,6 +17,7 @@ void drop_staging_table(SchemaContext& context, const Table& staging, CatalogCha
 
 // Returns the key of the row which shows that a chunk of the job has committed.
 std::string make_chunk_marker_key(JobId job_id, std::uint64_t chunk_number);
+kv::KeyRange get_chunk_marker_range(JobId job_id);
 
 // Returns `catalog` with a copy of `staging` that a statement can name, with all its columns. The
 // copy is no internal table, so an insert checks its site column.

@@ -94,7 +94,8 @@ Table make_source_table(const Catalog& catalog, const Table& original, SiteId si
   Table source{.id = environment.draw_random_bits(),
                .version = environment.draw_random_bits(),
                .fixed_site = site,
-               .is_replicated = original.is_replicated};
+               .is_replicated = original.is_replicated,
+               .database_id = original.database_id};
   source.name = catalog.make_sibling_name(original.name, fmt::format("{}_{:x}", prefix, source.id));
   for (const Column& column : original.columns) {
     source.columns.push_back({.name = column.name,

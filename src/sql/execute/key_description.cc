@@ -8,6 +8,7 @@
 
 #include "base/ascii.h"
 #include "base/big_endian.h"
+#include "sql/catalog/databases.h"
 #include "sql/catalog/keys.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/text_format.h"
@@ -34,7 +35,7 @@ kv::KeyDescription describe_table_key(const Table& table, std::string_view key) 
     }
   }
   const bool is_primary = index == table.indexes.begin();
-  return {table.name,
+  return {format_cluster_name(table.database_id, table.name),
           fmt::format("{}({})", is_primary ? "" : index->name, fmt::join(values, ", "))};
 }
 
@@ -43,7 +44,8 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
   if (kind == CatalogRowKind::table || kind == CatalogRowKind::table_version) {
     const std::uint64_t table_id = load_big_endian(get_catalog_key_suffix(key));
     if (std::string row; rows.read_row(make_table_key(table_id), row)) {
-      return {decode_table(row).name, schema_key_text};
+      const Table table = decode_table(row);
+      return {format_cluster_name(table.database_id, table.name), schema_key_text};
     }
   }
   if (key.starts_with(get_sequence_range(0).begin.substr(0, kv::key_space_size))) {

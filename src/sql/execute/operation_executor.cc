@@ -16,6 +16,7 @@
 #include "proto/catalog.pb.h"
 #include "proto/program.pb.h"
 #include "sql/catalog/additive_change.h"
+#include "sql/catalog/databases.h"
 #include "sql/catalog/job_rows.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/recovery_keys.h"
@@ -202,16 +203,17 @@ class Executor final : public kv::OperationExecutor {
 
   std::vector<kv::MirroredTable> list_mirrored_tables(const kv::RowReader& rows) const override {
     std::vector<kv::MirroredTable> tables;
-    rows.scan_rows(get_catalog_range(CatalogRowKind::table), kv::ScanOrder::ascending,
-                   [&](std::string_view key, std::string_view row) {
-                     if (proto::Table table; parse_message(row, table) && table.is_mirrored()) {
-                       kv::KeySpaceSet key_spaces{kv::get_key_space(key)};
-                       for (const auto& index : table.indexes())
-                         key_spaces.insert(index.key_space());
-                       tables.push_back({table.name(), std::move(key_spaces)});
-                     }
-                     return true;
-                   });
+    rows.scan_rows(
+        get_catalog_range(CatalogRowKind::table), kv::ScanOrder::ascending,
+        [&](std::string_view key, std::string_view row) {
+          if (proto::Table table; parse_message(row, table) && table.is_mirrored()) {
+            kv::KeySpaceSet key_spaces{kv::get_key_space(key)};
+            for (const auto& index : table.indexes()) key_spaces.insert(index.key_space());
+            tables.push_back({format_cluster_name(DatabaseId{table.database_id()}, table.name()),
+                              std::move(key_spaces)});
+          }
+          return true;
+        });
     return tables;
   }
 

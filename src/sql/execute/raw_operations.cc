@@ -195,14 +195,20 @@ proto::Operation make_replication_operation(std::string_view writes) {
   return operation;
 }
 
-proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
+proto::Operation make_catalog_change_operation(const Catalog& catalog,
                                                const CatalogChange& change) {
+  return make_catalog_change_operation(catalog.get_version(), change, catalog.get_database_id());
+}
+
+proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
+                                               const CatalogChange& change, DatabaseId database) {
   proto::Operation operation = make_operation(Opcode::change_catalog);
   operation.set_precedence(proto::PRECEDENCE_SCHEMA_CHANGE);
   append_varint(*operation.mutable_arguments(), expected_version);
   add_write(operation,
             {kv::WriteKind::put, make_catalog_version_key(), encode_version(change.version)});
-  for (const auto& [key, row] : change.writes) {
+  for (const auto& [written_key, row] : change.writes) {
+    const std::string key = make_stored_key(database, written_key);
     add_write(operation, row ? kv::Write{kv::WriteKind::put, key, *row}
                              : kv::Write{kv::WriteKind::erase, key, {}});
   }

@@ -45,7 +45,10 @@ Catalog decode_catalog(const proto::OperationResult& result);
 // Applies `change`, or fails with stale_catalog unless the site's catalog has `expected_version`.
 // Send it to every site in one transaction.
 proto::Operation make_catalog_change_operation(std::uint64_t expected_version,
-                                               const CatalogChange& change);
+                                               const CatalogChange& change,
+                                               DatabaseId database = initial_database);
+// The same, for a `change` of `catalog`.
+proto::Operation make_catalog_change_operation(const Catalog& catalog, const CatalogChange& change);
 
 proto::Operation make_schema_lock_operation(proto::Precedence precedence);
 // It queues with the schema changes, and they can take it away.

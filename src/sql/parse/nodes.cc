@@ -31,8 +31,6 @@ std::string_view find_construct_name(const Node& node) {
       return "CREATE SEQUENCE";
     case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
       return "CREATE TRIGGER";
-    case PG_QUERY__NODE__NODE_CREATEDB_STMT:
-      return "CREATE DATABASE";
     case PG_QUERY__NODE__NODE_NAMED_ARG_EXPR:
       return "a named argument";
     case PG_QUERY__NODE__NODE_RANGE_TABLE_SAMPLE:

@@ -35,7 +35,7 @@ std::string consume_identifier(std::string_view& text) {
 std::pair<std::string, std::string> parse_qualified_name(std::string_view text) {
   std::string schema;
   std::string name = consume_identifier(text);
-  // A cluster has one database, whose name may come first.
+  // The name of the database may come first.
   for (int count = 0; count < 2 && !name.empty() && text.starts_with('.'); ++count) {
     text.remove_prefix(1);
     schema = std::exchange(name, consume_identifier(text));

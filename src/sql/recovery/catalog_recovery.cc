@@ -86,7 +86,7 @@ std::shared_ptr<const Table> find_successor(const Catalog& catalog, const Table&
   if (auto table = catalog.find_table_by_id(stale.id);
       table && table->get_primary_key().key_space == key_space)
     return table;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (table->get_primary_key().key_space == key_space &&
         (table->get_only_site(site) == 0 || table->get_only_site(site) == site))
       return table;
@@ -101,7 +101,7 @@ Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCa
   SiteOperations scans;
   for (const auto& [site, version] : catalogs.versions) {
     if (version == newest.get_version()) continue;
-    for (const auto& [name, stale] : catalogs.get_stored(site).catalog.get_tables()) {
+    for (const auto& stale : catalogs.get_stored(site).catalog.list_cluster_tables()) {
       if (stale->is_internal()) continue;
       std::shared_ptr<const Table> successor = find_successor(newest, *stale, site);
       if (successor && successor->id == stale->id && !needs_row_recovery(*stale, *successor))
@@ -127,7 +127,7 @@ void keep_dropped_rows(RecoveryStep& step, const Catalog& newest, const StaleTab
   const Table recovered = make_recovered_table(newest, *stale.definition, stale.site,
                                                step.get_context().get_environment(), change);
   change.put_table(recovered);
-  const std::string name = newest.format_qualified_name(recovered.name);
+  const std::string name = format_recovered_name(newest, recovered);
   step.add_report_entry(
       {ReportKind::saved_rows, stale.site, stale.definition->name, name,
        fmt::format(R"(site {} lost a DROP, TRUNCATE or rewrite of table "{}". Its earlier rows )"
@@ -177,10 +177,10 @@ CatalogChange compute_catalog_difference(const StoredCatalog& stored, const Stor
   change.writes.erase(make_catalog_version_key());
 
   std::set<KeySpace> key_spaces;
-  for (const auto& [name, table] : recovered.get_tables()) {
+  for (const auto& table : recovered.list_cluster_tables()) {
     for (const KeySpace key_space : list_key_spaces(*table)) key_spaces.insert(key_space);
   }
-  for (const auto& [name, table] : stored.catalog.get_tables()) {
+  for (const auto& table : stored.catalog.list_cluster_tables()) {
     for (const KeySpace key_space : list_key_spaces(*table)) {
       if (!key_spaces.contains(key_space)) change.drop_key_space(key_space);
     }
@@ -192,7 +192,7 @@ CatalogChange compute_catalog_difference(const StoredCatalog& stored, const Stor
 // not yet compared.
 void resume_entry_tables(RecoveryStep& step, const Catalog& catalog) {
   std::vector<KeyValue> rows;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (table->is_internal())
       rows.push_back({make_table_version_key(table->id), encode_version(table->version)});
   }

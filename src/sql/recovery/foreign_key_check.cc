@@ -28,7 +28,7 @@ struct ChildKey {
 
 std::optional<ChildKey> find_next_foreign_key(const Catalog& catalog, std::uint64_t min_id) {
   std::optional<ChildKey> next;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     for (const ForeignKey& key : table->foreign_keys) {
       if (key.id >= min_id && (!next || key.id < next->key->id)) next = {table, &key};
     }
@@ -56,7 +56,8 @@ class ChildPage {
       table.columns[position].is_hidden = false;
     CatalogChange renaming;
     renaming.put_table(table);
-    catalog_ = std::make_shared<const Catalog>(step.get_catalog().apply_change(renaming));
+    catalog_ = std::make_shared<const Catalog>(
+        step.get_catalog().select_database(table.database_id).apply_change(renaming));
 
     paged_columns_ = child_.get_primary_key().columns;
     source_ = fmt::format("{} child WHERE true", catalog_->format_qualified_name(child_.name));

@@ -132,7 +132,7 @@ Task<DuplicateKeys> find_duplicate_keys(RecoveryStep& step, const EntryRelations
 
 std::optional<GlobalKey> find_next_global_key(const Catalog& catalog, std::uint64_t min_id) {
   std::optional<GlobalKey> next;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     for (const Index& index : table->indexes) {
       // The job that adds any other key rolls back after a recovery.
       const bool is_published = index.state != IndexState::building || !table->pending;
@@ -147,7 +147,7 @@ std::optional<GlobalKey> find_next_global_key(const Catalog& catalog, std::uint6
 
 Task<DuplicateKeys> rebuild_entry_page(RecoveryStep& step, const GlobalKey& key,
                                        std::uint32_t key_count) {
-  const EntryRelations relations(step.get_catalog(), key);
+  const EntryRelations relations(step.get_catalog().select_database(key.table->database_id), key);
   const std::string previous_key = step.get_cursor().key();
   Task<std::string> search = find_entry_page_end(
       step, relations, format_page_condition(relations.key_columns, previous_key), key_count);

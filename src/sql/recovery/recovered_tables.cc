@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "kv/write_batch.h"
@@ -30,18 +31,30 @@ TypeId find_or_copy_enum(const Catalog& catalog, TypeId id, const std::string& c
       return type->column.type.id;
   }
   definition.name = copy_name;
-  definition.oid = reserve_type_oid(catalog.apply_change(change), copy_name, change);
+  const DatabaseId database = catalog.get_database_id();
+  CatalogChange addition;
+  definition.oid = reserve_type_oid(
+      catalog.select_database(initial_database).apply_change(change).select_database(database),
+      copy_name, addition);
   UserType copy{copy_name};
   copy.column.type = intern_enum_type(std::move(definition));
-  change.put_type(copy);
+  addition.put_type(copy);
+  for (const auto& [key, row] : addition.writes)
+    change.writes[make_stored_key(database, key)] = row;
   return copy.column.type.id;
 }
 
 }  // namespace
 
-Table make_recovered_table(const Catalog& catalog, const Table& original, SiteId site,
+Table make_recovered_table(const Catalog& cluster_catalog, const Table& original, SiteId site,
                            Environment& environment, CatalogChange& change) {
+  // The rows of a dropped database go to initial_database.
+  const bool has_database =
+      std::ranges::count(cluster_catalog.list_database_ids(), original.database_id) != 0;
+  const Catalog catalog =
+      cluster_catalog.select_database(has_database ? original.database_id : initial_database);
   Table recovered = make_source_table(catalog, original, site, "recovered", environment);
+  recovered.database_id = catalog.get_database_id();
   recovered.is_replicated = false;
   // An operator may write the table, so its key must get a value.
   for (const std::uint32_t position : original.get_primary_key().columns) {
@@ -90,8 +103,13 @@ void save_rows(RecoveryStep& step, const Table& original, SiteId site, std::vect
 
 std::string find_recovered_table_name(RecoveryStep& step, SiteId site) {
   const std::uint64_t id = get_site_changes(step, site).recovered_table_id();
-  return id == 0 ? ""
-                 : step.get_catalog().format_qualified_name(get_recovered_table(step, id).name);
+  return id == 0 ? "" : format_recovered_name(step.get_catalog(), get_recovered_table(step, id));
+}
+
+std::string format_recovered_name(const Catalog& catalog, const Table& recovered) {
+  return format_cluster_name(
+      recovered.database_id,
+      catalog.select_database(recovered.database_id).format_qualified_name(recovered.name));
 }
 
 }  // namespace interlock::sql

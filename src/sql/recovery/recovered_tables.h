@@ -10,9 +10,10 @@
 namespace interlock::sql {
 
 // Returns a table with a new id and name that has the rows which `site` stores for `original`. For
-// each enum that `catalog` lacks, it adds a type of that table's own to `change`.
-Table make_recovered_table(const Catalog& catalog, const Table& original, SiteId site,
+// each enum that `cluster_catalog` lacks, it adds a type of that table's own to `change`.
+Table make_recovered_table(const Catalog& cluster_catalog, const Table& original, SiteId site,
                            Environment& environment, CatalogChange& change);
+std::string format_recovered_name(const Catalog& catalog, const Table& recovered);
 
 // Returns what the step's cursor records for `site`, which it adds if necessary.
 proto::RecoveryCursor::SiteChanges& get_site_changes(RecoveryStep& step, SiteId site);

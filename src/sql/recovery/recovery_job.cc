@@ -60,11 +60,11 @@ Task<bool> have_different_catalogs(JobContext& context, SiteSet sites) {
 
 // A site may have lost the job of an unfinished index, and install_newest_catalog() may need one.
 Task<> start_missing_index_builds(RecoveryStep& step) {
-  for (const auto& entry : step.get_catalog().get_tables()) {
-    for (const Index& index : entry.second->indexes) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
+    for (const Index& index : table->indexes) {
       if (index.state != IndexState::building) continue;
       const std::optional<JobDefinition> build =
-          co_await find_missing_index_build(step.get_context(), *entry.second, index.key_space);
+          co_await find_missing_index_build(step.get_context(), *table, index.key_space);
       if (build) co_await create_job_if_absent(step.get_context(), *build);
     }
   }

@@ -158,7 +158,7 @@ void report_replica_changes(RecoveryStep& step, const Table& table, SiteId sourc
 Task<bool> recover_replicas(RecoveryStep& step, bool reads_sites_in_turn) {
   proto::RecoveryCursor& cursor = step.get_cursor();
   std::shared_ptr<const Table> table;
-  for (const auto& [name, candidate] : step.get_catalog().get_tables()) {
+  for (const auto& candidate : step.get_catalog().list_cluster_tables()) {
     if (candidate->is_replicated && candidate->id >= cursor.object_id() &&
         (!table || candidate->id < table->id))
       table = candidate;

@@ -230,7 +230,7 @@ Task<bool> recover_sequences(RecoveryStep& step) {
     // A restore of all sites from one backup has lost no values that any of them stores.
     if (recovering.term() != kv::unknown_recovery_term) sites.emplace_back(recovering.site());
   }
-  const auto& sequences = step.get_catalog().get_sequences().get_all();
+  const auto sequences = step.get_catalog().list_cluster_sequences();
   std::vector<SequenceRecords> page;
   for (auto entry = sequences.lower_bound(step.get_cursor().object_id());
        entry != sequences.end() && page.size() < max_step_sequence_count; ++entry)

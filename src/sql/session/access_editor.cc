@@ -13,13 +13,42 @@
 namespace interlock::sql {
 
 AccessEditor::AccessEditor(Session& session)
+    : AccessEditor(session, session.get_unrecorded_catalog()) {}
+
+AccessEditor::AccessEditor(Session& session, std::shared_ptr<const Catalog> catalog)
     : session_(session),
-      catalog_(session.get_unrecorded_catalog()),
-      privileges_(session.get_authorization().get_privileges()) {}
+      catalog_(std::move(catalog)),
+      privileges_(*catalog_, session.get_authorization().get_current_role()) {}
+
+void AccessEditor::edit_database(DatabaseId database, absl::FunctionRef<void(AccessEditor&)> edit) {
+  if (database == catalog_->get_database_id()) return edit(*this);
+  AccessEditor other(session_, select_database(catalog_, database));
+  edit(other);
+  for (auto& [key, row] : other.change_.writes)
+    change_.writes[make_absolute_key(database, key)] = std::move(row);
+}
+
+void AccessEditor::edit_all_databases(absl::FunctionRef<void(AccessEditor&)> edit) {
+  for (const DatabaseId database : catalog_->list_database_ids()) edit_database(database, edit);
+}
+
+std::optional<Database> AccessEditor::find_database(std::string_view name) const {
+  return sql::find_database(*catalog_, session_.get_engine().database_name, name);
+}
+
+Database AccessEditor::get_database(std::string_view name) const {
+  std::optional<Database> database = find_database(name);
+  if (!database) throw_undefined_database(name);
+  return std::move(*database);
+}
 
 std::vector<AccessEditor::AccessRow> AccessEditor::list_access_rows() const {
-  std::vector<AccessRow> rows = {locate_row(identify_database(session_.get_engine().database_name)),
-                                 locate_row(identify_schema(public_schema))};
+  std::vector<AccessRow> rows;
+  if (catalog_->get_database_id() == session_.get_database().id) {
+    for (const Database& database : list_databases(*catalog_, session_.get_engine().database_name))
+      rows.push_back(locate_row(identify_database(database)));
+  }
+  rows.push_back(locate_row(identify_schema(public_schema)));
   for (const OwnedObject& object : list_owned_objects(*catalog_))
     rows.push_back(locate_row(object));
   for (const std::shared_ptr<const User>& role : list_roles(*catalog_)) {
@@ -111,10 +140,7 @@ OwnedObject AccessEditor::resolve_object(PgQuery__ObjectType type, const Node& n
       throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist",
                   get_string(name));
     case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
-      if (get_string(name) == session_.get_engine().database_name)
-        return identify_database(name.string->sval);
-      throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist",
-                  get_string(name));
+      return identify_database(get_database(get_string(name)));
     default:
       throw_unsupported("an owner or a privilege of this kind of object");
   }

@@ -28,10 +28,18 @@ class AccessEditor {
 
   explicit AccessEditor(Session& session);
 
+  // Passes `edit` an editor for `database`, whose writes then become part of this one's.
+  void edit_database(DatabaseId database, absl::FunctionRef<void(AccessEditor&)> edit);
+  // The same for each database of the cluster.
+  void edit_all_databases(absl::FunctionRef<void(AccessEditor&)> edit);
+  std::optional<Database> find_database(std::string_view name) const;
+  Database get_database(std::string_view name) const;
+
   Session& get_session() const { return session_; }
-  // These three are as of the statement's start.
+  // These are as of the statement's start.
   const Catalog& get_catalog() const { return *catalog_; }
   const RolePrivileges& get_privileges() const { return privileges_; }
+  // The session's own editor also lists the rows of the databases themselves.
   std::vector<AccessRow> list_access_rows() const;
   CatalogChange& get_change() { return change_; }
   // DDL that the statement runs after the change.
@@ -62,6 +70,8 @@ class AccessEditor {
   void send_warning(std::string_view code, std::string message) const;
 
  private:
+  AccessEditor(Session& session, std::shared_ptr<const Catalog> catalog);
+
   Session& session_;
   std::shared_ptr<const Catalog> catalog_;
   RolePrivileges privileges_;

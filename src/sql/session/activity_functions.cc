@@ -37,19 +37,6 @@ Task<std::optional<proto::SessionRow>> read_session_row(Session& session, std::i
   co_return report.sessions(0);
 }
 
-void check_can_signal(Session& session, const proto::SessionRow& target, bool is_termination) {
-  const RolePrivileges privileges = session.get_authorization().get_privileges();
-  const std::string role = session.get_authorization().to_role(target.user_name());
-  if (privileges.can_signal(role)) return;
-  Error error(error_code::insufficient_privilege, is_termination
-                                                      ? "permission denied to terminate process"
-                                                      : "permission denied to cancel query");
-  error.detail = RolePrivileges(*session.get_unrecorded_catalog(), role).is_superuser()
-                     ? "The session of an administrator needs the SUPERUSER attribute."
-                     : "It needs the privileges of the session's user, or of pg_signal_backend.";
-  throw error;
-}
-
 Value report_failure(Session& session, std::string message) {
   session.send_notice(NoticeLevel::warning, Error(error_code::warning, std::move(message)));
   return Value(false);
@@ -93,10 +80,7 @@ Task<Value> signal_session(Session& session, Row arguments) {
                              fmt::format("PID {} is not a PostgreSQL backend process", process_id));
   check_can_signal(session, *target, kind == proto::SessionRequest::TERMINATE_SESSION);
 
-  proto::SessionRequest request;
-  request.set_kind(kind);
-  request.set_process_id(process_id);
-  request.set_start_time_us(target->start_time_us());
+  const proto::SessionRequest request = make_signal_request(kind, *target);
   session.get_changes().mark_irreversible();
   if (is_listed) {
     session.get_engine().environment.survey_sessions(request, [](const kv::SessionSurvey&) {});

@@ -59,9 +59,12 @@ Task<Rows> read_activity(Session& session, const VirtualTable&) {
                            to_timestamp(WallTime(Duration(unix_microseconds))));
     };
     const NodeAddress node = kv::get_process_node(process_id);
+    const DatabaseId database_id{row.database_id()};
+    const std::optional<Database> database = find_database(
+        *session.get_unrecorded_catalog(), session.get_engine().database_name, database_id);
     rows.push_back(make_row(
-        system_oid::database, session.get_engine().database_name, process_id, Value(),
-        visibility.get_user_oid(row.user_name()), row.user_name(), row.application_name(),
+        get_database_oid(database_id), database ? Value(database->name) : Value(), process_id,
+        Value(), visibility.get_user_oid(row.user_name()), row.user_name(), row.application_name(),
         make_field_if(is_visible, row.client_host()), Value(),
         make_field_if(is_visible, row.client_port()), make_time(row.start_time_us()),
         make_time(row.transaction_time_us()), make_time(row.query_time_us()),
@@ -92,10 +95,12 @@ Task<Rows> read_locks(Session& session, const VirtualTable& view) {
   for (const LockRow& lock : locks) {
     const bool is_on_schema = lock.key == "(schema)";
     const std::shared_ptr<const Table> table =
-        session.get_unrecorded_catalog()->find_table(lock.table_name);
+        find_table_by_cluster_name(*session.get_unrecorded_catalog(), lock.table_name);
     const std::uint32_t process_id = activity->find_process_id(lock.transaction_id);
     rows.push_back(make_row(
-        is_on_schema ? "relation" : "tuple", system_oid::database,
+        is_on_schema ? "relation" : "tuple",
+        get_database_oid(
+            get_cluster_name_database(*session.get_unrecorded_catalog(), lock.table_name)),
         table ? Value(get_catalog_snapshot(session).get_oid(*table)) : Value(), Value(), Value(),
         Value(), Value(), Value(), Value(), Value(),
         std::to_string(to_integer(lock.transaction_id)), make_field_if(process_id != 0, process_id),
@@ -104,6 +109,7 @@ Task<Rows> read_locks(Session& session, const VirtualTable& view) {
         lock.table_name, lock.key, to_integer(lock.transaction_id)));
   }
   co_await hide_keys(session, view, rows);
+  localize_table_names(session, view, rows);
   co_return rows;
 }
 
@@ -125,8 +131,8 @@ Task<Rows> read_statements(Session& session, const VirtualTable&) {
         std::span(row.counters().data(), row.counters_size())
             .subspan(counter::first_round_trip_cause, kv::round_trip_cause_names.size());
     rows.push_back(make_row(
-        visibility.get_user_oid(row.user_name()), system_oid::database, true,
-        make_field_if(is_visible, row.query_id()),
+        visibility.get_user_oid(row.user_name()), get_database_oid(DatabaseId{row.database_id()}),
+        true, make_field_if(is_visible, row.query_id()),
         is_visible ? std::string_view(row.query()) : hidden_query, row.counters(counter::calls),
         to_ms(row.counters(counter::time_us)), to_ms(row.min_time_us()), to_ms(row.max_time_us()),
         to_ms(mean_us), to_ms(std::sqrt(variance)), row.counters(counter::rows), row.user_name(),

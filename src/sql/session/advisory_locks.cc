@@ -32,9 +32,10 @@ constexpr Duration deadline_check_interval = 1s;
 // Holders that do not conflict with a request also lock the lock's row, each for one commit.
 constexpr Duration min_row_lock_timeout = 100ms;
 
-std::string encode_lock_key(const Row& key) {
+std::string encode_lock_key(DatabaseId database, const Row& key) {
   std::string name;
   append_row(name, key);
+  if (database != initial_database) append_varint(name, get_database_oid(database));
   return make_advisory_lock_key(name);
 }
 
@@ -52,10 +53,11 @@ Task<bool> AdvisoryLocks::acquire_lock(Session& session, Row key, Mode mode, boo
   if (session_id_ == 0) session_id_ = session.get_environment().draw_random_bits();
   const auto site = static_cast<SiteId>(
       compute_key_site(key, Value(engine.transactions.get_founding_site_count()).get_integer()));
-  Task<bool> acquisition = acquire_lease(
-      session, site,
-      {.key = encode_lock_key(key), .session_id = session_id_, .should_wait = should_wait}, mode,
-      "the advisory lock");
+  Task<bool> acquisition = acquire_lease(session, site,
+                                         {.key = encode_lock_key(session.get_database().id, key),
+                                          .session_id = session_id_,
+                                          .should_wait = should_wait},
+                                         mode, "the advisory lock");
   co_return co_await acquisition;
 }
 
@@ -143,8 +145,8 @@ void AdvisoryLocks::release_lock_at(std::size_t index) {
   releases_.back()->request_release();
 }
 
-bool AdvisoryLocks::release_lock(const Row& key, Mode mode) {
-  const std::string lock_key = encode_lock_key(key);
+bool AdvisoryLocks::release_lock(DatabaseId database, const Row& key, Mode mode) {
+  const std::string lock_key = encode_lock_key(database, key);
   for (std::size_t index = locks_.size(); index-- > 0;) {
     if (locks_[index].key != lock_key || locks_[index].mode != mode) continue;
     release_lock_at(index);
@@ -211,14 +213,15 @@ Task<Value> call_lock(AdvisoryLocks::Mode mode, bool should_wait, Session& sessi
   AdvisoryLocks& locks = session.get_transaction().get_advisory_locks();
   const bool is_granted = co_await locks.acquire_lock(session, key, mode, should_wait);
   if (is_granted)
-    session.get_changes().add_undo_action([&locks, key, mode] { locks.release_lock(key, mode); });
+    session.get_changes().add_undo_action([&locks, database = session.get_database().id, key,
+                                           mode] { locks.release_lock(database, key, mode); });
   co_return should_wait ? make_void_result() : Value(is_granted);
 }
 
 Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
   AdvisoryLocks& locks = get_locks_for_change(session);
-  const bool was_held = locks.release_lock(key, mode);
+  const bool was_held = locks.release_lock(session.get_database().id, key, mode);
   if (!was_held) {
     session.send_notice(
         NoticeLevel::warning,

@@ -139,8 +139,10 @@ CatalogChange decode_prepared_change(std::string_view writes) {
 bool changes_access(const Catalog& before, const Catalog& after, const CatalogChange& change) {
   const auto list_access_keys = [](const Catalog& source) {
     absl::flat_hash_set<std::string> keys;
-    for (OwnedObject& object : list_owned_objects(source))
-      keys.insert(std::move(object.access_key));
+    for (const DatabaseId database : source.list_database_ids()) {
+      for (const OwnedObject& object : list_owned_objects(source.select_database(database)))
+        keys.insert(make_stored_key(database, object.access_key));
+    }
     return keys;
   };
   const auto earlier_keys = list_access_keys(before);
@@ -154,6 +156,29 @@ bool changes_access(const Catalog& before, const Catalog& after, const CatalogCh
 }
 
 }  // namespace
+
+void CatalogCache::update_selection(Selection& selection, DatabaseId database) const {
+  const auto update = [database](std::shared_ptr<const Catalog>& selected,
+                                 const std::shared_ptr<const Catalog>& source) {
+    if (!source) {
+      selected.reset();
+    } else if (!selected || selected->get_version() != source->get_version() ||
+               database == initial_database) {
+      selected = select_database(source, database);
+    }
+  };
+  update(selection.catalog, catalog_);
+  update(selection.prepared_catalog, prepared_catalog_);
+}
+
+std::shared_ptr<const CatalogCache::Selection> CatalogCache::open_selection(DatabaseId database) {
+  std::shared_ptr<Selection> selection = selections_[database].lock();
+  if (!selection) {
+    selections_[database] = selection = std::make_shared<Selection>();
+    update_selection(*selection, database);
+  }
+  return selection;
+}
 
 void CatalogCache::request_load(LoadCallback on_loaded) {
   queued_callbacks_.push_back(std::move(on_loaded));
@@ -324,6 +349,9 @@ void CatalogCache::set_prepared_change(const std::optional<CatalogChange>& chang
     has_prepared_access_change_ = changes_access(*catalog_, *prepared_catalog_, *change);
     expire_lease();
   }
+  std::erase_if(selections_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [database, selection] : selections_)
+    update_selection(*selection.lock(), database);
 }
 
 Task<> load_catalog(Engine& engine, Duration timeout) {

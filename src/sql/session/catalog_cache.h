@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -37,6 +38,11 @@ class CatalogCache {
     std::uint64_t expiry_count = 0;
   };
 
+  struct Selection {
+    std::shared_ptr<const Catalog> catalog;
+    std::shared_ptr<const Catalog> prepared_catalog;
+  };
+
   explicit CatalogCache(Engine& engine) : engine_(engine) {}
 
   // The pointers change only when the contents do.
@@ -44,6 +50,9 @@ class CatalogCache {
   // Returns the result of the change that was prepared at the last load, or null. That change may
   // have been acknowledged, or may abort.
   const std::shared_ptr<const Catalog>& get_prepared_catalog() const { return prepared_catalog_; }
+  // Returns those two as they show `database`. The cache updates the result for as long as it
+  // lives.
+  std::shared_ptr<const Selection> open_selection(DatabaseId database);
   // True if that change alters a role, or the privileges on an object that both catalogs have.
   bool has_prepared_access_change() const { return has_prepared_access_change_; }
   // As in kv::TransactionService::confirm_catalog_version().
@@ -67,6 +76,7 @@ class CatalogCache {
   void expire_lease();
 
  private:
+  void update_selection(Selection& selection, DatabaseId database) const;
   Task<> serve_requests();
   // As kv::TransactionService::confirm_catalog_version().
   Task<std::optional<std::uint64_t>> confirm_version(Duration timeout);
@@ -82,6 +92,7 @@ class CatalogCache {
   Engine& engine_;
   std::shared_ptr<const Catalog> catalog_ = std::make_shared<Catalog>();
   std::shared_ptr<const Catalog> prepared_catalog_;
+  std::map<DatabaseId, std::weak_ptr<Selection>> selections_;
   bool has_prepared_access_change_ = false;
   bool may_be_outdated_ = true;
   TimePoint lease_start_time_;

@@ -41,7 +41,8 @@ void add_access(Session& session, const VirtualTable& table, std::vector<Row>& r
       std::ranges::find(table.columns, "attnum", &ResultColumn::name) - table.columns.begin();
   for (std::size_t column = 0; column < table.columns.size(); ++column) {
     const std::string& name = table.columns[column].name;
-    if (!name.ends_with("owner") && !name.ends_with("acl")) continue;
+    const bool is_owner = name.ends_with("owner") || name == "datdba";
+    if (!is_owner && !name.ends_with("acl")) continue;
     for (Row& row : rows) {
       const std::int64_t oid = row.front().get_integer();
       const CatalogObject* object = snapshot.find_object(oid);
@@ -49,9 +50,9 @@ void add_access(Session& session, const VirtualTable& table, std::vector<Row>& r
           object != nullptr ? object->find_owned_object() : std::nullopt;
       if (table.oid == system_oid::pg_namespace && oid == system_oid::public_schema)
         owned = identify_schema(public_schema);
-      if (table.name == "pg_database") owned = identify_database(snapshot.get_database_name());
+      if (table.name == "pg_database") owned = identify_database({get_database_id(oid)});
       if (!owned) continue;
-      if (name.ends_with("owner")) {
+      if (is_owner) {
         row[column] = Value(get_role_oid(catalog, get_access(catalog, *owned).owner));
       } else if (object == nullptr || object->kind != ObjectClass::index) {
         row[column] = name == "attacl" ? format_grants(session, catalog, *owned,

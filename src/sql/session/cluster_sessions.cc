@@ -113,6 +113,28 @@ Task<std::vector<LockRow>> list_cluster_locks(Session& session) {
       session, kv::site_call::list_locks);
 }
 
+void check_can_signal(Session& session, const proto::SessionRow& target, bool is_termination) {
+  const RolePrivileges privileges = session.get_authorization().get_privileges();
+  const std::string role = session.get_authorization().to_role(target.user_name());
+  if (privileges.can_signal(role)) return;
+  Error error(error_code::insufficient_privilege, is_termination
+                                                      ? "permission denied to terminate process"
+                                                      : "permission denied to cancel query");
+  error.detail = RolePrivileges(*session.get_unrecorded_catalog(), role).is_superuser()
+                     ? "The session of an administrator needs the SUPERUSER attribute."
+                     : "It needs the privileges of the session's user, or of pg_signal_backend.";
+  throw error;
+}
+
+proto::SessionRequest make_signal_request(proto::SessionRequest::Kind kind,
+                                          const proto::SessionRow& target) {
+  proto::SessionRequest request;
+  request.set_kind(kind);
+  request.set_process_id(target.process_id());
+  request.set_start_time_us(target.start_time_us());
+  return request;
+}
+
 Task<> publish_catalog(Engine& engine, bool has_changed_access) {
   // It is short because a commit may be answered after 28.5 s.
   constexpr Duration reload_timeout = 1s;

@@ -46,6 +46,11 @@ Task<proto::SessionReport> survey_sessions(Session& session, proto::SessionReque
 Task<std::shared_ptr<const ClusterActivity>> get_cluster_activity(Session& session);
 Task<std::vector<LockRow>> list_cluster_locks(Session& session);
 
+// Throws Error (42501) unless `session` may terminate `target`, or else cancel its statement.
+void check_can_signal(Session& session, const proto::SessionRow& target, bool is_termination);
+proto::SessionRequest make_signal_request(proto::SessionRequest::Kind kind,
+                                          const proto::SessionRow& target);
+
 // Call it after this thread has committed a change of the catalog, and before it answers the
 // client. Returns once no gateway thread of the cluster has a lease from before the commit: each
 // has answered, or such a lease has expired. If `has_changed_access`, it also waits for at most 1 s

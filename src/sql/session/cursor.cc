@@ -92,7 +92,7 @@ Task<> Cursor::fetch_page() {
       co_await session_.get_authorization().refresh_privileges();
     session_.get_authorization().recheck_plan(*statement->get_description().privileges,
                                               options_.role, *options_.catalog,
-                                              *session_.get_engine().catalog_cache.get_catalog());
+                                              *session_.get_transaction_catalog().get_cached());
   }
   session_.get_scheduler().resume_statement(std::move(statement));
   co_await session_.flush_results();

@@ -62,7 +62,7 @@ struct Engine {
 
   kv::TransactionService& transactions;
   EngineEnvironment& environment;
-  std::string database_name;
+  std::string database_name;       // Of initial_database.
   std::string administrator_name;  // The bootstrap administrator, who is not in the catalog.
   TimerQueue timers;
   CatalogCache catalog_cache;

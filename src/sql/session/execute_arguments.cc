@@ -37,7 +37,7 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
     std::shared_ptr<CachedStatement> query;
     session.run_planning_work([&] {
       query = session.get_engine().statement_cache.get_statement(
-          "SELECT " + deparse_expression(node), {});
+          session.get_database().id, "SELECT " + deparse_expression(node), {});
     });
     plan = session.get_plan(*query);
   };

@@ -24,6 +24,16 @@ std::size_t measure_notification(std::string_view channel, std::string_view payl
   return overhead_bytes + channel.size() + payload.size();
 }
 
+// It ends the OID that precedes a channel of any database but initial_database. No UTF-8 text has
+// it.
+constexpr char channel_separator = '\xff';
+
+std::string qualify_channel(Session& session, std::string_view channel) {
+  const DatabaseId database = session.get_database().id;
+  if (database == initial_database || channel.empty()) return std::string(channel);
+  return fmt::format("{}{}{}", get_database_oid(database), channel_separator, channel);
+}
+
 Error make_loss_error(std::string_view code, std::string_view cause) {
   Error error(code,
               fmt::format("terminating connection because notifications may be lost: {}", cause));
@@ -32,6 +42,10 @@ Error make_loss_error(std::string_view code, std::string_view cause) {
 }
 
 }  // namespace
+
+std::string_view get_client_channel(std::string_view channel) {
+  return channel.substr(channel.find(channel_separator) + 1);
+}
 
 Task<Notifications*> Notifications::open_notifications(Session& session) {
   TransactionState& transaction = session.get_transaction();
@@ -59,10 +73,10 @@ Notifications::~Notifications() {
   for (const auto& [name, channel] : channels_) hub_.unsubscribe(name, process_id_);
 }
 
-void Notifications::add_notification(std::string_view channel, std::string_view payload) {
-  if (channel.empty())
+void Notifications::add_notification(std::string_view client_channel, std::string_view payload) {
+  if (client_channel.empty())
     throw Error(error_code::invalid_parameter_value, "channel name cannot be empty");
-  if (channel.size() > max_channel_bytes)
+  if (client_channel.size() > max_channel_bytes)
     throw Error(error_code::invalid_parameter_value, "channel name too long");
   if (payload.size() > max_payload_bytes)
     throw Error(error_code::invalid_parameter_value, "payload string too long");
@@ -70,19 +84,20 @@ void Notifications::add_notification(std::string_view channel, std::string_view 
     throw Error(error_code::read_only_sql_transaction,
                 "cannot execute NOTIFY in a read-only transaction");
   }
-  if (unsent_texts_.contains(std::pair(channel, payload))) return;
+  const std::string channel = qualify_channel(session_, client_channel);
+  if (unsent_texts_.contains(std::pair(std::string_view(channel), payload))) return;
   if (unsent_bytes_ + measure_notification(channel, payload) > max_unsent_bytes) {
     throw_error(error_code::program_limit_exceeded,
                 "the notifications of a transaction exceed {} bytes", max_unsent_bytes);
   }
   unsent_bytes_ += measure_notification(channel, payload);
-  unsent_.push_back({std::string(channel), std::string(payload),
-                     session_.get_scheduler().get_last_savepoint(),
+  unsent_.push_back({channel, std::string(payload), session_.get_scheduler().get_last_savepoint(),
                      session_.get_transaction().get_statement_count()});
   unsent_texts_.emplace(unsent_.back().channel, unsent_.back().payload);
 }
 
 Task<> Notifications::listen(std::string channel) {
+  channel = qualify_channel(session_, channel);
   if (channels_.size() == max_channel_count && !channels_.contains(channel)) {
     throw_error(error_code::program_limit_exceeded, "a session can listen to at most {} channels",
                 max_channel_count);
@@ -109,8 +124,9 @@ Task<> Notifications::listen(std::string channel) {
   changes_.push_back({std::move(channel), true, session_.get_scheduler().get_last_savepoint()});
 }
 
-void Notifications::unlisten(std::string channel) {
-  changes_.push_back({std::move(channel), false, session_.get_scheduler().get_last_savepoint()});
+void Notifications::unlisten(std::string_view channel) {
+  changes_.push_back(
+      {qualify_channel(session_, channel), false, session_.get_scheduler().get_last_savepoint()});
 }
 
 SiteOperation Notifications::make_send_operation() {

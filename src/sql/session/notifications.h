@@ -22,6 +22,9 @@ namespace interlock::sql {
 
 class Session;
 
+// Returns the name that clients use for the `channel` of a notification, which has its database.
+std::string_view get_client_channel(std::string_view channel);
+
 // A session's LISTEN and NOTIFY. Both take effect when its transaction commits.
 class Notifications final : private NotificationHub::Subscriber {
  public:
@@ -33,9 +36,9 @@ class Notifications final : private NotificationHub::Subscriber {
   ~Notifications() override;
 
   // These three run within a statement, and throw Error.
-  void add_notification(std::string_view channel, std::string_view payload);
+  void add_notification(std::string_view client_channel, std::string_view payload);
   Task<> listen(std::string channel);
-  void unlisten(std::string channel);  // An empty `channel` stands for all.
+  void unlisten(std::string_view channel);  // An empty `channel` stands for all.
 
   bool has_unsent_notifications() const { return !unsent_.empty(); }
   // Returns the write that sends them, for the commit round.

@@ -9,6 +9,7 @@
 #include "sql/catalog/keys.h"
 #include "sql/parse/quoting.h"
 #include "sql/session/access_editor.h"
+#include "sql/session/database_statements.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -18,6 +19,14 @@ void set_owner(AccessEditor& editor, const AccessEditor::AccessRow& row, const s
   editor.edit_access(row, [&](Access& access) { access.replace_role(access.owner, owner); });
 }
 
+void move_public_schema(AccessEditor& editor, DatabaseId database_id, const std::string& old_owner,
+                        const std::string& owner) {
+  editor.edit_database(database_id, [&](AccessEditor& database) {
+    const AccessEditor::AccessRow row = AccessEditor::locate_row(identify_schema(public_schema));
+    if (database.read_access(row).owner == old_owner) set_owner(database, row, owner);
+  });
+}
+
 void change_owner(AccessEditor& editor, const OwnedObject& object, const PgQuery__RoleSpec& role) {
   const Catalog& catalog = editor.get_catalog();
   const std::string owner = editor.get_role(editor.name_role(role)).name;
@@ -25,7 +34,9 @@ void change_owner(AccessEditor& editor, const OwnedObject& object, const PgQuery
   editor.check_member(owner);
   if (object.kind == ObjectKind::schema) {
     editor.get_privileges().check_privilege(
-        {identify_database(editor.get_session().get_engine().database_name), privilege::create});
+        {identify_database(editor.get_session().get_database()), privilege::create});
+  } else if (object.kind == ObjectKind::database) {
+    check_can_create_databases(editor, "change owner of database");
   } else if (!editor.get_privileges().is_superuser()) {
     RolePrivileges(catalog, owner)
         .check_privilege(
@@ -34,9 +45,8 @@ void change_owner(AccessEditor& editor, const OwnedObject& object, const PgQuery
   set_owner(editor, AccessEditor::locate_row(object), owner);
 
   const std::string& old_owner = get_access(catalog, object).owner;
-  if (object.kind == ObjectKind::database &&
-      get_access(catalog, identify_schema(public_schema)).owner == old_owner) {
-    set_owner(editor, AccessEditor::locate_row(identify_schema(public_schema)), owner);
+  if (object.kind == ObjectKind::database) {
+    move_public_schema(editor, editor.get_database(object.name).id, old_owner, owner);
   } else if (object.kind == ObjectKind::sequence && owner != old_owner) {
     refuse_if(catalog.get_sequences().find_by_name(object.name)->owner_table_id != 0,
               "changing the owner of a column's sequence apart from its table's");
@@ -97,6 +107,14 @@ void plan_reassign_owned(AccessEditor& editor, const Node& node) {
   for (const AccessEditor::AccessRow& row : editor.list_access_rows()) {
     if (!row.is_default && std::ranges::count(roles, editor.read_access(row).owner) != 0)
       set_owner(editor, row, owner);
+  }
+  // The schema public follows its database.
+  for (const Database& database :
+       list_databases(editor.get_catalog(), editor.get_session().get_engine().database_name)) {
+    const std::string& old_owner =
+        get_access(editor.get_catalog(), identify_database(database)).owner;
+    if (std::ranges::count(roles, old_owner) != 0)
+      move_public_schema(editor, database.id, old_owner, owner);
   }
 }
 

@@ -82,7 +82,9 @@ Task<std::vector<Row>> read_placement(Session& session, const VirtualTable&) {
   proto::SessionReport current;
   for (proto::TableRoundTrips& row : *report.mutable_tables()) {
     const std::shared_ptr<const Table> table = catalog->find_table_by_id(row.table_id());
-    if (!table || table->is_mirrored != row.is_mirrored()) continue;
+    if (!table || table->database_id != catalog->get_database_id() ||
+        table->is_mirrored != row.is_mirrored())
+      continue;
     describe_placement(*catalog, *table, row);
     *current.add_tables() = std::move(row);
   }
@@ -101,7 +103,9 @@ void append_table_round_trips(Engine& engine, proto::SessionReport& report) {
   const std::vector<kv::KeySpaceRoundTrips> entries = engine.transactions.list_round_trips();
   const std::shared_ptr<const Catalog> catalog = engine.catalog_cache.get_catalog();
   if (entries.empty() || !catalog) return;
-  const auto tables = index_tables_by_key_space(*catalog);
+  absl::btree_map<std::uint64_t, const Table*> tables;
+  for (const DatabaseId database : catalog->list_database_ids())
+    tables.merge(index_tables_by_key_space(catalog->select_database(database)));
   absl::btree_map<std::uint64_t, proto::TableRoundTrips*> rows;
   for (const kv::KeySpaceRoundTrips& entry : entries) {
     absl::btree_set<std::uint64_t> counted_table_ids;
@@ -111,7 +115,9 @@ void append_table_round_trips(Engine& engine, proto::SessionReport& report) {
       proto::TableRoundTrips*& row = rows[found->second->id];
       if (row == nullptr) {
         row = report.add_tables();
-        describe_placement(*catalog, *found->second, *row);
+        const DatabaseId database = found->second->database_id;
+        describe_placement(catalog->select_database(database), *found->second, *row);
+        row->set_table_name(format_cluster_name(database, row->table_name()));
       }
       add_cause_counts(entry.counts, *row);
     }

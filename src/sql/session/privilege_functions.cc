@@ -41,7 +41,11 @@ std::string resolve_role(Session& session, const Value& argument) {
 }
 
 std::optional<OwnedObject> find_object_by_oid(Session& session, ObjectKind kind, std::int64_t oid) {
-  if (kind == ObjectKind::database) return identify_database(session.get_engine().database_name);
+  if (kind == ObjectKind::database) {
+    const auto database = find_database(*session.get_catalog(), session.get_engine().database_name,
+                                        get_database_id(oid));
+    return database ? std::optional(identify_database(*database)) : std::nullopt;
+  }
   if (const CatalogObject* object = get_catalog_snapshot(session).find_object(oid))
     return object->find_owned_object();
   if (kind == ObjectKind::schema) return identify_schema(public_schema);
@@ -59,8 +63,9 @@ std::optional<OwnedObject> resolve_object(Session& session, ObjectKind kind,
     throw_error(error_code::invalid_schema_name, "schema \"{}\" does not exist", name);
   }
   if (kind == ObjectKind::database) {
-    if (name == session.get_engine().database_name) return identify_database(name);
-    throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist", name);
+    const auto database = find_database(catalog, session.get_engine().database_name, name);
+    if (!database) throw_undefined_database(name);
+    return identify_database(*database);
   }
   if (kind == ObjectKind::function) {
     if (const auto routine = find_routine_by_text(

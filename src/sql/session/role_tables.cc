@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "sql/parse/quoting.h"
@@ -52,10 +53,11 @@ Value format_access(Session& session, const Access& access, std::optional<std::u
   return column && items.empty() ? Value() : make_array(std::move(items));
 }
 
-Value format_settings(const User& role) {
+Value format_settings(const User& role, std::optional<DatabaseId> database = {}) {
   Row items;
-  for (const RoleSetting& setting : role.settings)
-    items.emplace_back(setting.name + "=" + setting.value);
+  for (const RoleSetting& setting : role.settings) {
+    if (setting.database_id == database) items.emplace_back(setting.name + "=" + setting.value);
+  }
   return items.empty() ? Value() : make_array(std::move(items));
 }
 
@@ -101,7 +103,12 @@ void list_memberships(Session& session, const User& role, Rows& rows) {
 }
 
 void list_settings(Session&, const User& role, Rows& rows) {
-  if (!role.settings.empty()) rows.push_back(make_row(0, get_oid(role), format_settings(role)));
+  std::set<std::optional<DatabaseId>> databases;
+  for (const RoleSetting& setting : role.settings) databases.insert(setting.database_id);
+  for (const std::optional<DatabaseId> database : databases) {
+    rows.push_back(make_row(database ? get_database_oid(*database) : 0, get_oid(role),
+                            format_settings(role, database)));
+  }
 }
 
 void list_default_privileges(Session& session, const User& role, Rows& rows) {
@@ -153,7 +160,7 @@ Task<Rows> read_table_privileges(Session& session, const VirtualTable&) {
         rows.push_back(make_row(
             authorization.to_role_name(grant.grantor),
             is_public ? "PUBLIC" : authorization.to_role_name(grant.grantee),
-            session.get_engine().database_name,
+            session.get_database().name,
             std::string(get_visible_catalog(session)->split_name(object.name).schema),
             std::string(get_visible_catalog(session)->split_name(object.name).name), name.keyword,
             is_grantable ? "YES" : "NO", name.privilege == privilege::select ? "YES" : "NO"));

@@ -9,6 +9,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/session/access_statement.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/database_statements.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {
@@ -119,6 +120,7 @@ std::shared_ptr<const Statement> prepare_schema_change(
 std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed,
                                                     Session& session) {
   std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, session);
+  if (!plan) plan = prepare_database_statement(parsed, session);
   if (plan) return plan;
   plan = prepare_schema_statement(parsed, make_schema_environment(session));
   if (!plan) throw_unsupported(describe_node(*parsed.node));

@@ -14,7 +14,8 @@ namespace interlock::sql {
 
 // Returns false only if no routine of `catalog` can set a search path.
 bool SearchPathCache::has_routine_path(const Catalog& catalog) {
-  if (std::exchange(scanned_version_, catalog.get_version()) != catalog.get_version()) {
+  const std::pair identity(catalog.get_version(), catalog.get_database_id());
+  if (std::exchange(scanned_identity_, identity) != identity) {
     has_routine_path_ = std::ranges::any_of(catalog.get_routines(), [](const auto& entry) {
       return to_lower_case(entry.second->definition).find("search_path") != std::string::npos;
     });
@@ -45,7 +46,8 @@ std::shared_ptr<const Catalog> SearchPathCache::apply_search_path(
     return catalog;
 
   std::erase_if(copies_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const Catalog>& cached = copies_[{catalog->get_version(), path, role_schemas}];
+  std::weak_ptr<const Catalog>& cached =
+      copies_[{catalog->get_version(), catalog->get_database_id(), path, role_schemas}];
   if (auto copy = cached.lock()) return copy;
   const auto copy = std::make_shared<Catalog>(*catalog);
   copy->set_search_path(std::move(path));

@@ -23,10 +23,12 @@ class SearchPathCache {
  private:
   bool has_routine_path(const Catalog& catalog);
 
-  std::uint64_t scanned_version_ = 0;  // Of the catalog that has_routine_path_ describes.
+  // Of the catalog that has_routine_path_ describes.
+  std::pair<std::uint64_t, DatabaseId> scanned_identity_;
   bool has_routine_path_ = false;
-  // By the catalog's version, the path and the roles' schemas.
-  std::map<std::tuple<std::uint64_t, SearchPath, RoleSchemas>, std::weak_ptr<const Catalog>>
+  // By the catalog's version and database, the path and the roles' schemas.
+  std::map<std::tuple<std::uint64_t, DatabaseId, SearchPath, RoleSchemas>,
+           std::weak_ptr<const Catalog>>
       copies_;
 };
 

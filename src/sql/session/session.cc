@@ -14,6 +14,7 @@
 #include "sql/plan/work_limit.h"
 #include "sql/session/access_statement.h"
 #include "sql/session/catalog_tables.h"
+#include "sql/session/database_statements.h"
 #include "sql/session/notifications.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
@@ -36,14 +37,16 @@ struct SlowPlanning {};
 }  // namespace
 
 Session::Session(Engine& engine, SessionClient& client, std::string user_name,
-                 std::uint64_t user_id, std::uint32_t process_id, Settings settings)
+                 std::uint64_t user_id, Database database, std::uint32_t process_id,
+                 Settings settings)
     : engine_(engine),
       client_(client),
+      database_(std::move(database)),
       authorization_(*this, std::move(user_name), user_id),
       activity_(*this),
       process_id_(process_id),
       settings_(std::move(settings)),
-      catalog_(*this),
+      catalog_(*this, database_.id),
       transaction_(settings_, scheduler_, catalog_),
       scheduler_(*this) {
   engine_.environment.fill_secure_random(
@@ -412,6 +415,8 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   co_await prepare_cursors(is_rename ? CursorEvent::rename : CursorEvent::schema_change,
                            renames_relation ? rename->relation->relname : "");
   co_await catalog_.confirm_decided();
+  if (parsed.node->node_case == PG_QUERY__NODE__NODE_DROPDB_STMT)
+    co_await wait_until_database_unused(*this, *parsed.node->dropdb_stmt);
   record_sole_truncation(*parsed.node);
   std::shared_ptr<const Statement> plan = prepare_schema_change(
       parsed, *this, repeat_count_ == 0 && scheduler_.can_restart(), std::move(routine_plan));

@@ -81,7 +81,7 @@ struct StatementMemo {
 class Session {
  public:
   Session(Engine& engine, SessionClient& client, std::string user_name, std::uint64_t user_id,
-          std::uint32_t process_id, Settings settings);
+          Database database, std::uint32_t process_id, Settings settings);
 
   // Call it when a batch of the client's messages arrives.
   void begin_batch();
@@ -194,6 +194,7 @@ class Session {
   // Makes the commit of the open transaction notify every gateway; see publish_catalog().
   void record_access_change() { access_transaction_number_ = transaction_.get_number(); }
 
+  const Database& get_database() const { return database_; }
   Engine& get_engine() { return engine_; }
   SessionClient& get_client() { return client_; }
   Scheduler& get_scheduler() { return scheduler_; }
@@ -257,6 +258,7 @@ class Session {
 
   Engine& engine_;
   SessionClient& client_;
+  const Database database_;
   Authorization authorization_;
   SessionActivity activity_;
   std::uint32_t process_id_;

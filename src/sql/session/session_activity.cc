@@ -63,7 +63,8 @@ void SessionActivity::add_query_text(std::string_view text) {
 SessionActivity::Call SessionActivity::begin_call(CachedStatement& statement) {
   StatementTotalsCache& cache = statement.get_totals_cache();
   session_.get_engine().statement_statistics.update_cache(
-      cache, statement.get_parsed().text, session_.get_authorization().get_user_name());
+      cache, statement.get_parsed().text, session_.get_authorization().get_user_name(),
+      session_.get_database().id);
   query_id_ = cache.query_id;
   if (session_.get_transaction().get_statement_count() == 0) transaction_time_ = event_time_;
   detect_end_of_retries(statement);
@@ -160,6 +161,7 @@ void SessionActivity::describe_session(proto::SessionRow& row) const {
   const WallTime now = session_.get_engine().environment.get_wall_time();
   row.set_process_id(session_.get_process_id());
   row.set_user_name(session_.get_authorization().get_user_name());
+  row.set_database_id(static_cast<std::uint32_t>(session_.get_database().id));
   row.set_application_name(session_.get_settings().get_value("application_name"));
   row.set_state(is_active_ ? proto::SessionRow::ACTIVE : get_idle_state(session_));
   row.set_query(redact_passwords(query_));

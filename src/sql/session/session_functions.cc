@@ -33,7 +33,7 @@ Task<Value> get_session_user(Session& session, Row) {
 }
 
 Task<Value> get_database_name(Session& session, Row) {
-  co_return Value(session.get_engine().database_name);
+  co_return Value(session.get_database().name);
 }
 
 Task<Value> get_process_id(Session& session, Row) { co_return Value(session.get_process_id()); }

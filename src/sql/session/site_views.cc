@@ -41,6 +41,7 @@ Task<std::vector<Row>> read_site_view(Session& session, const VirtualTable& view
     }
   }
   co_await hide_keys(session, view, rows);
+  localize_table_names(session, view, rows);
   if (view.name == "interlock_jobs") co_await hide_other_users_jobs(session, view, rows);
   co_return rows;
 }
@@ -60,12 +61,29 @@ Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& r
       privileges.has_privileges_of(predefined_role::read_all_data))
     co_return;
   for (Row& row : rows) {
-    const auto table =
-        table_index < row.size() && !row[table_index].is_null()
-            ? session.get_unrecorded_catalog()->find_table(row[table_index].get_string())
-            : nullptr;
+    const auto table = table_index < row.size() && !row[table_index].is_null()
+                           ? find_table_by_cluster_name(*session.get_unrecorded_catalog(),
+                                                        row[table_index].get_string())
+                           : nullptr;
     if (!table || (privileges.get_privileges(identify_object(*table)) & privilege::select) == 0)
       row[key_index] = Value();
+  }
+}
+
+void localize_table_names(Session& session, const VirtualTable& view, std::vector<Row>& rows) {
+  const std::size_t index =
+      std::ranges::find(view.columns, "table_name", &ResultColumn::name) - view.columns.begin();
+  if (session.get_database().id == initial_database || index == view.columns.size()) return;
+  const Catalog initial = session.get_unrecorded_catalog()->select_database(initial_database);
+  const std::string own_prefix = format_cluster_name(session.get_database().id, "");
+  for (Row& row : rows) {
+    if (row[index].is_null()) continue;
+    const std::string name = row[index].get_string();
+    if (name.starts_with(own_prefix)) {
+      row[index] = Value(name.substr(own_prefix.size()));
+    } else if (initial.find_table(name)) {
+      row[index] = Value(fmt::format("{}/{}", get_database_oid(initial_database), name));
+    }
   }
 }
 

@@ -18,6 +18,8 @@ Task<std::vector<proto::TextTable>> call_all_sites(Session& session, proto::Site
 // Keys are data. So this sets the column `key` or `rows` of `view` to NULL in each of `rows` whose
 // table_name the session may not read, unless it may read all statistics.
 Task<> hide_keys(Session& session, const VirtualTable& view, std::vector<Row>& rows);
+// Makes the column table_name of `rows`, if `view` has one, qualify only other databases' tables.
+void localize_table_names(Session& session, const VirtualTable& view, std::vector<Row>& rows);
 
 // Returns a table for each of kv::get_system_views().
 std::vector<VirtualTableDefinition> define_site_views();

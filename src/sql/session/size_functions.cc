@@ -49,7 +49,7 @@ Task<std::shared_ptr<const ClusterSizes>> get_cluster_sizes(Session& session) {
   std::vector<KeySpace> key_spaces;
   proto::SiteCall call;
   call.set_name(std::string(kv::site_call::estimate_sizes));
-  for (const auto& [name, table] : result->catalog->get_tables()) {
+  for (const auto& table : result->catalog->list_cluster_tables()) {
     for (const Index& index : table->indexes) {
       kv::KeyRange range = get_index_range(key_spaces.emplace_back(index.key_space));
       call.add_arguments(std::move(range.begin));
@@ -100,16 +100,21 @@ Task<Value> get_relation_size(Session& session, Row arguments) {
 
 Task<Value> get_database_size(Session& session, Row arguments) {
   if (arguments[0].is_null()) co_return Value();
-  if (arguments[0].get_kind() == ValueKind::string &&
-      arguments[0].get_string() != session.get_engine().database_name) {
-    throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist",
-                arguments[0].get_string());
-  }
   const std::shared_ptr<const ClusterSizes> sizes = co_await get_cluster_sizes(session);
   session.get_transaction_catalog().record_whole_catalog();
+  const std::string& initial_name = session.get_engine().database_name;
+  const bool is_name = arguments[0].get_kind() == ValueKind::string;
+  if (!is_name && arguments[0].get_kind() != ValueKind::integer) co_return Value();
+  const std::optional<Database> database =
+      is_name ? find_database(*sizes->catalog, initial_name, arguments[0].get_string())
+              : find_database(*sizes->catalog, initial_name,
+                              get_database_id(arguments[0].get_integer()));
+  if (!database && is_name) throw_undefined_database(arguments[0].get_string());
+  if (!database) co_return Value();
   std::int64_t byte_count = 0;
-  for (const auto& [name, table] : sizes->catalog->get_tables())
-    byte_count += sizes->sum_bytes(table->indexes);
+  for (const auto& table : sizes->catalog->list_cluster_tables()) {
+    if (table->database_id == database->id) byte_count += sizes->sum_bytes(table->indexes);
+  }
   co_return Value(byte_count);
 }
 

@@ -235,8 +235,9 @@ const std::shared_ptr<CachedStatement>& CachedStatement::get_cursor_query() {
 }
 
 std::shared_ptr<CachedStatement> StatementCache::get_statement(
-    std::string_view text, std::span<const Type> declared_types) {
+    DatabaseId database, std::string_view text, std::span<const Type> declared_types) {
   key_.clear();
+  append_varint(key_, static_cast<std::uint32_t>(database));
   for (const Type type : declared_types) {
     append_varint(key_, std::uint64_t{type.get_oid()} + 1);
     append_varint(key_, static_cast<std::uint32_t>(type.modifier) + 1);

@@ -118,11 +118,11 @@ class CachedStatement {
   std::weak_ptr<MemoryReservation> shared_memory_;
 };
 
-// Statements by text and declared parameter types. Not thread-safe.
+// Statements by database, text and declared parameter types. Not thread-safe.
 class StatementCache {
  public:
   // Throws Error unless `text` is valid UTF-8 and parses as at most one statement.
-  std::shared_ptr<CachedStatement> get_statement(std::string_view text,
+  std::shared_ptr<CachedStatement> get_statement(DatabaseId database, std::string_view text,
                                                  std::span<const Type> declared_types);
   // A short text over large views has a large plan, so plans fill a generation too. This may drop
   // any statement that the caller does not own.

@@ -20,11 +20,11 @@ void StatementTotals::record_call(Duration duration) {
 }
 
 void StatementStatistics::update_cache(StatementTotalsCache& cache, std::string_view text,
-                                       const std::string& user_name) {
+                                       const std::string& user_name, DatabaseId database) {
   if (cache.totals && cache.totals->is_listed && cache.totals->user_name == user_name) return;
   if (cache.query_id == 0) cache.query_id = compute_query_id(text);
   if (entries_.size() == max_entry_count) evict_entries();
-  std::shared_ptr<StatementTotals>& totals = entries_[{cache.query_id, user_name}];
+  std::shared_ptr<StatementTotals>& totals = entries_[{cache.query_id, user_name, database}];
   if (!totals)
     totals = std::make_shared<StatementTotals>(
         StatementTotals{.user_name = user_name, .query = replace_constants(text)});
@@ -48,7 +48,8 @@ void StatementStatistics::append_rows(proto::SessionReport& report) const {
   for (const auto& [key, totals] : entries_) {
     if (totals->counters[statement_counter::calls] == 0) continue;
     proto::StatementRow& row = *report.add_statements();
-    row.set_query_id(key.first);
+    row.set_query_id(std::get<0>(key));
+    row.set_database_id(static_cast<std::uint32_t>(std::get<DatabaseId>(key)));
     row.set_user_name(totals->user_name);
     row.set_query(totals->query);
     row.mutable_counters()->Assign(totals->counters.begin(), totals->counters.end());
@@ -66,11 +67,12 @@ void StatementStatistics::reset() {
 void merge_statement_rows(proto::SessionReport& report) {
   google::protobuf::RepeatedPtrField<proto::StatementRow> rows;
   rows.Swap(report.mutable_statements());
-  absl::flat_hash_map<std::pair<std::uint64_t, std::string>, proto::StatementRow*> sums;
+  absl::flat_hash_map<std::tuple<std::uint64_t, std::string, std::uint32_t>, proto::StatementRow*>
+      sums;
   for (proto::StatementRow& row : rows) {
     // A node of another release may have fewer or more counters.
     row.mutable_counters()->Resize(statement_counter::count, 0);
-    proto::StatementRow*& sum = sums[{row.query_id(), row.user_name()}];
+    proto::StatementRow*& sum = sums[{row.query_id(), row.user_name(), row.database_id()}];
     if (sum == nullptr) {
       sum = report.add_statements();
       *sum = std::move(row);

@@ -8,9 +8,11 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "base/time.h"
+#include "sql/catalog/database_id.h"
 
 namespace interlock::proto {
 class SessionReport;
@@ -60,19 +62,21 @@ class StatementStatistics {
  public:
   static constexpr std::size_t max_entry_count = 2000;
 
-  // Makes `cache.totals` those of `text` and `user_name`.
+  // Makes `cache.totals` those of `text` and `user_name`. A cache belongs to one `database`.
   void update_cache(StatementTotalsCache& cache, std::string_view text,
-                    const std::string& user_name);
+                    const std::string& user_name, DatabaseId database);
   void append_rows(proto::SessionReport& report) const;
   void reset();
 
  private:
   void evict_entries();
 
-  absl::btree_map<std::pair<std::uint64_t, std::string>, std::shared_ptr<StatementTotals>> entries_;
+  absl::btree_map<std::tuple<std::uint64_t, std::string, DatabaseId>,
+                  std::shared_ptr<StatementTotals>>
+      entries_;
 };
 
-// Adds up the rows of `report` that have the same statement and user.
+// Adds up the rows of `report` that have the same statement, user and database.
 void merge_statement_rows(proto::SessionReport& report);
 
 }  // namespace interlock::sql

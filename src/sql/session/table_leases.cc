@@ -63,7 +63,7 @@ Task<> wait_for_table_leases(Session& session, std::vector<std::shared_ptr<const
   Engine& engine = session.get_engine();
   // The transaction has created or changed these, so it has excluded leases already.
   std::erase_if(tables, [&](const std::shared_ptr<const Table>& table) {
-    const auto committed = engine.catalog_cache.get_catalog()->find_table(table->name);
+    const auto committed = session.get_transaction_catalog().get_cached()->find_table(table->name);
     return !committed || committed->version != table->version;
   });
   if (tables.empty()) co_return;

@@ -70,8 +70,11 @@ bool may_depend_on_catalog(const Error& error) {
          error.code != error_code::stale_catalog;
 }
 
-TransactionCatalog::TransactionCatalog(Session& session)
-    : session_(session), cache_(session.get_engine().catalog_cache) {}
+TransactionCatalog::TransactionCatalog(Session& session, DatabaseId database)
+    : session_(session),
+      cache_(session.get_engine().catalog_cache),
+      database_(database),
+      selection_(cache_.open_selection(database)) {}
 
 bool TransactionCatalog::is_long_read() const { return session_.get_transaction().is_long_read(); }
 
@@ -122,13 +125,13 @@ Task<TransactionCatalog::Pointer> TransactionCatalog::read_in_attempt(RoundRunne
   Task<Catalog> read =
       read_catalog_rows(site, runner, make_get_operation(make_catalog_version_key()));
   const Catalog version_only = co_await read;
-  for (const Pointer* known : {&cache_.get_catalog(), &get_committed(),
-                               static_cast<const Pointer*>(&first_read_catalog_)}) {
+  for (const Pointer* known :
+       {&get_cached(), &get_committed(), static_cast<const Pointer*>(&first_read_catalog_)}) {
     if (*known && (*known)->get_version() == version_only.get_version()) co_return *known;
   }
   read = read_catalog_rows(site, runner, make_catalog_read_operation());
   Catalog whole = co_await read;
-  co_return std::make_shared<Catalog>(std::move(whole));
+  co_return select_database(std::make_shared<Catalog>(std::move(whole)), database_);
 }
 
 Task<> TransactionCatalog::read_listed(RoundRunner& runner) {
@@ -192,7 +195,7 @@ bool TransactionCatalog::is_ready(CatalogUse use) {
     return false;
   }
   is_preparing_ = use == CatalogUse::preparation;
-  if (committed_ != cache_.get_catalog()) committed_ = cache_.get_catalog();
+  if (committed_ != get_cached()) committed_ = get_cached();
   return true;
 }
 
@@ -254,7 +257,7 @@ Task<> TransactionCatalog::prepare_effect(std::string_view name, bool checks_pri
   } else {
     co_await validate_reads();
   }
-  const Pointer& prepared = cache_.get_prepared_catalog();
+  const Pointer& prepared = selection_->prepared_catalog;
   if (!prepared) co_return;
   const auto [schema, relation] = parse_qualified_name(name);
   const NameRead read{NameKind::relation, std::string(schema), std::string(relation)};
@@ -448,7 +451,7 @@ void TransactionCatalog::discard_undelivered_reads() {
 
 bool TransactionCatalog::are_reads_current() const {
   const Pointer& pinned = get_pinned();
-  const Pointer& catalog = pinned ? pinned : cache_.get_catalog();
+  const Pointer& catalog = pinned ? pinned : get_cached();
   return delivered_reads_.holds_in(session_.get_engine(), catalog) &&
          delivered_site_reads_.holds_in(get_site_map(*catalog));
 }
@@ -529,9 +532,9 @@ Task<> TransactionCatalog::validate_reads() {
   for (bool has_waited = false; !changed_ && first_read_catalog_; has_waited = true) {
     if (has_advanced() && !get_pinned() && session_.get_scheduler().has_fixed_snapshot())
       co_await pin_snapshot_catalog();
-    committed_ = cache_.get_catalog();
+    committed_ = get_cached();
     const Pointer& pinned = get_pinned();
-    const Pointer& prepared = cache_.get_prepared_catalog();
+    const Pointer& prepared = selection_->prepared_catalog;
     if (compare_reads(pinned ? pinned : committed_, *committed_) != NameChange::none)
       throw_outdated_read();
     const NameChange change =
@@ -548,7 +551,7 @@ Task<> TransactionCatalog::validate_reads() {
     Task<> load = wait_in_session(session_, load_catalog(session_.get_engine()));
     co_await load;
   }
-  committed_ = cache_.get_catalog();
+  committed_ = get_cached();
   is_confirmed_ = was_confirmed;
   if (is_confirmed_) mark_reads_confirmed();
 }

@@ -40,10 +40,12 @@ class TransactionCatalog {
  public:
   using Pointer = std::shared_ptr<const Catalog>;
 
-  explicit TransactionCatalog(Session& session);
+  TransactionCatalog(Session& session, DatabaseId database);
 
-  // These catalogs lack the session's search path.
+  // These catalogs show the session's database, but lack its search path.
 
+  // The gateway's, which the transaction may not have validated its reads with.
+  const Pointer& get_cached() const { return selection_->catalog; }
   // Returns get_changed(), or else the latest that the transaction has validated its reads with.
   // Privileges always come from this one.
   const Pointer& get_current() const { return changed_ ? changed_ : get_committed(); }
@@ -55,7 +57,9 @@ class TransactionCatalog {
   // Returns null unless the transaction has begun to change the schema. Its own copy is current for
   // as long as it holds the schema lock, so its later reads need no validation.
   const Pointer& get_changed() const { return changed_; }
-  void set_changed(Pointer catalog) { changed_ = std::move(catalog); }
+  void set_changed(Pointer catalog) {
+    changed_ = catalog ? select_database(std::move(catalog), database_) : nullptr;
+  }
   // A schema change is about to lock the catalog.
   void begin_change();
   // Returns null until read_listed() has read the catalog like a table's rows, for pg_catalog.
@@ -165,7 +169,7 @@ class TransactionCatalog {
     bool is_confirmed = false;
   };
 
-  const Pointer& get_committed() const { return committed_ ? committed_ : cache_.get_catalog(); }
+  const Pointer& get_committed() const { return committed_ ? committed_ : get_cached(); }
   SiteMap get_site_map(const Catalog& catalog) const;
   const CatalogReads::Scope& get_scope(const Pointer& catalog);
   bool is_long_read() const;
@@ -182,6 +186,8 @@ class TransactionCatalog {
 
   Session& session_;
   CatalogCache& cache_;
+  const DatabaseId database_;
+  const std::shared_ptr<const CatalogCache::Selection> selection_;
 
   Pointer committed_;  // While it is null, the transaction follows the cache.
   Pointer changed_;

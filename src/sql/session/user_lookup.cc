@@ -21,7 +21,7 @@ Task<Result<proto::RoundResult>> run_read(Engine& engine, const std::string& nam
   round.commit = true;
   round.lock_timeout_us = catalog_decision_timeout.count();
   kv::Part& part = round.get_part(engine.transactions.get_home_site());
-  for (const std::string& key : {make_user_key(name), identify_database("").access_key}) {
+  for (const std::string& key : {make_user_key(name), make_database_access_key(initial_database)}) {
     part.operations.emplace_back(takes_locks ? make_get_operation(key)
                                              : make_unlocked_scan_operation({key, key + '\0'}));
   }

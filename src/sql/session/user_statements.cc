@@ -161,15 +161,22 @@ void apply_memberships(AccessEditor& editor, NodeList options, const std::string
   }
 }
 
-void check_no_dependents(const AccessEditor& editor, const std::string& role) {
+void check_no_dependents(AccessEditor& editor, const std::string& role) {
   constexpr std::size_t max_listed_count = 100;
   std::vector<std::string> dependents;
-  for (const AccessEditor::AccessRow& row : editor.list_access_rows()) {
-    const Access access = editor.read_access(row);
-    if (!access.has_role(role) || dependents.size() == max_listed_count) continue;
-    dependents.push_back((access.owner == role ? "owner of " : "privileges for ") +
-                         row.description);
-  }
+  editor.edit_all_databases([&](AccessEditor& database) {
+    const auto other =
+        &database == &editor
+            ? std::nullopt
+            : find_database(editor.get_catalog(), editor.get_session().get_engine().database_name,
+                            database.get_catalog().get_database_id());
+    for (const AccessEditor::AccessRow& row : database.list_access_rows()) {
+      const Access access = database.read_access(row);
+      if (!access.has_role(role) || dependents.size() == max_listed_count) continue;
+      dependents.push_back((access.owner == role ? "owner of " : "privileges for ") +
+                           row.description + (other ? " in database " + other->name : ""));
+    }
+  });
   if (dependents.empty()) return;
   Error error(error_code::dependent_objects_still_exist,
               fmt::format("role \"{}\" cannot be dropped because some objects depend on it", role));
@@ -195,6 +202,21 @@ void move_members(AccessEditor& editor, const std::string& role,
       member.memberships.erase(membership);
     }
     editor.get_change().put_user(member);
+  }
+}
+
+void rename_grants(AccessEditor& editor, const std::string& role, const std::string& new_role) {
+  for (const AccessEditor::AccessRow& row : editor.list_access_rows()) {
+    editor.edit_access(row, [&](Access& access) { access.replace_role(role, new_role); });
+  }
+  // The keys of its default privileges contain its name.
+  for (DefaultAccessScope& scope : list_default_access_scopes(editor.get_catalog(), role)) {
+    auto& writes = editor.get_change().writes;
+    const auto write = writes.find(scope.make_key());
+    if (write == writes.end()) continue;
+    std::optional<std::string> row = std::exchange(write->second, std::nullopt);
+    scope.owner = new_role;
+    writes[scope.make_key()] = std::move(row);
   }
 }
 
@@ -240,9 +262,14 @@ void plan_role_setting(AccessEditor& editor, const Node& node) {
   refuse_if(statement.role == nullptr, "ALTER ROLE ALL");
   refuse_if(assignment.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI,
             "ALTER ROLE with SET TRANSACTION");
-  if (is_set(statement.database) && statement.database != session.get_engine().database_name) {
-    throw_error(error_code::invalid_catalog_name, "database \"{}\" does not exist",
-                statement.database);
+  std::optional<DatabaseId> database_id;
+  if (is_set(statement.database)) {
+    database_id = editor.get_database(statement.database).id;
+    if (session.get_engine().transactions.get_cluster_version() < ClusterVersion::v5) {
+      refuse_if(database_id != initial_database,
+                "a setting for this database before cluster version 5");
+      database_id.reset();
+    }
   }
   const std::string role = editor.name_role(*statement.role);
   if (!is_current_role(editor, role)) check_can_manage(editor, editor.get_role(role), "alter");
@@ -259,9 +286,10 @@ void plan_role_setting(AccessEditor& editor, const Node& node) {
   const bool resets_all = assignment.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL;
   if (!resets_all) settings.set_value(name, value, false);
   std::erase_if(user.settings, [&](const RoleSetting& setting) {
-    return resets_all ? settings.is_permitted(setting.name) : setting.name == name;
+    return setting.database_id == database_id &&
+           (resets_all ? settings.is_permitted(setting.name) : setting.name == name);
   });
-  if (value) user.settings.push_back({name, settings.get_value(name)});
+  if (value) user.settings.push_back({name, settings.get_value(name), database_id});
   // A role with too many settings could not log in.
   for (const RoleSetting& setting : user.settings)
     settings.set_default_value(setting.name, setting.value);
@@ -280,18 +308,8 @@ void plan_rename_role(AccessEditor& editor, const Node& node) {
   editor.get_change().drop_user(role);
   editor.get_change().put_user(user);
   move_members(editor, role, new_role);
-  for (const AccessEditor::AccessRow& row : editor.list_access_rows()) {
-    editor.edit_access(row, [&](Access& access) { access.replace_role(role, new_role); });
-  }
-  // The keys of its default privileges contain its name.
-  for (DefaultAccessScope& scope : list_default_access_scopes(editor.get_catalog(), role)) {
-    auto& writes = editor.get_change().writes;
-    const auto write = writes.find(scope.make_key());
-    if (write == writes.end()) continue;
-    std::optional<std::string> row = std::exchange(write->second, std::nullopt);
-    scope.owner = new_role;
-    writes[scope.make_key()] = std::move(row);
-  }
+  editor.edit_all_databases(
+      [&](AccessEditor& database) { rename_grants(database, role, new_role); });
 }
 
 void plan_drop_role(AccessEditor& editor, const Node& node) {

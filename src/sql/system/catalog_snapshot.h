@@ -21,7 +21,6 @@ struct BindContext;
 
 // The OIDs that PostgreSQL's clients assume.
 namespace system_oid {
-inline constexpr std::uint32_t database = 5;
 inline constexpr std::uint32_t administrator = 10;
 inline constexpr std::uint32_t catalog_schema = 11;
 inline constexpr std::uint32_t public_schema = 2200;
@@ -55,7 +54,7 @@ class CatalogSnapshot {
 
   const Catalog& get_catalog() const { return *catalog_; }
   const std::shared_ptr<const Catalog>& get_shared_catalog() const { return catalog_; }
-  const std::string& get_database_name() const { return database_name_; }
+  const std::string& get_initial_database_name() const { return database_name_; }
   BindContext make_bind_context(BindBudget& budget) const;
   // In the order of their OIDs, and so of their creation.
   const std::vector<CatalogObject>& get_objects() const { return objects_; }

@@ -42,18 +42,21 @@ void list_comments(const CatalogSnapshot& snapshot, SystemRows& rows) {
   }
 }
 
-void list_databases(const CatalogSnapshot& snapshot, SystemRows& rows) {
+void list_database_rows(const CatalogSnapshot& snapshot, SystemRows& rows) {
   constexpr int utf8_encoding = 6;
-  rows.add_row({{"oid", system_oid::database},
-                {"datname", snapshot.get_database_name()},
-                {"datdba", system_oid::administrator},
-                {"encoding", utf8_encoding},
-                {"datlocprovider", 'c'},
-                {"datallowconn", true},
-                {"datconnlimit", -1},
-                {"dattablespace", 1663},
-                {"datcollate", "C"},
-                {"datctype", "C.UTF-8"}});
+  for (const Database& database :
+       list_databases(snapshot.get_catalog(), snapshot.get_initial_database_name())) {
+    rows.add_row({{"oid", get_database_oid(database.id)},
+                  {"datname", database.name},
+                  {"datdba", system_oid::administrator},
+                  {"encoding", utf8_encoding},
+                  {"datlocprovider", 'c'},
+                  {"datallowconn", true},
+                  {"datconnlimit", -1},
+                  {"dattablespace", 1663},
+                  {"datcollate", "C"},
+                  {"datctype", "C.UTF-8"}});
+  }
 }
 
 void list_tablespaces(const CatalogSnapshot&, SystemRows& rows) {
@@ -153,7 +156,7 @@ constexpr auto row_listers =
         {"pg_class", list_classes},
         {"pg_collation", list_collations},
         {"pg_constraint", list_constraints},
-        {"pg_database", list_databases},
+        {"pg_database", list_database_rows},
         {"pg_depend", list_dependencies},
         {"pg_description", list_comments},
         {"pg_enum", list_enum_labels},

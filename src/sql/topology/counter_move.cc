@@ -94,7 +94,7 @@ Task<bool> move_counters(SiteStep& step) {
   const SiteSet sites = list_step_sites(step.get_topology(), step.get_topology());
   std::vector<Sequence> sequences;
   SiteOperations reads;
-  for (const auto& [id, stored] : step.get_catalog().get_sequences().get_all()) {
+  for (const auto& [id, stored] : step.get_catalog().list_cluster_sequences()) {
     Sequence sequence = resolve_site_count(*stored, step.get_sites().get_founding_site_count());
     if (choose_counter_sites(step, sequence) == sequence.get_counter_site_set()) continue;
     for (const SiteId site : sites) reads.push_back({site, make_locking_counter_read(sequence)});

@@ -80,7 +80,7 @@ Task<> discard_site_rows(SiteStep& step, SiteId site) {
   for (const SiteId other : list_step_sites(step.get_topology(), step.get_topology()))
     step.add_operation(other, make_put_operation({next_epoch}));
   bool has_foreign_key = false;
-  for (const auto& [name, original] : step.get_catalog().get_tables()) {
+  for (const auto& original : step.get_catalog().list_cluster_tables()) {
     Table table = *original;
     has_foreign_key = has_foreign_key || !table.foreign_keys.empty();
     if (table.fixed_site == site) table.fixed_site = successor;

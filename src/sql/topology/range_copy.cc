@@ -9,6 +9,7 @@
 
 #include "kv/write_batch.h"
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/databases.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/advisory_lock.h"
@@ -111,13 +112,18 @@ Task<bool> copy_replicated_rows(SiteStep& step, SiteId site) {
   const kv::KeyRange history = get_catalog_history_range();
   RangeCopy copy{history.begin, history, source, site, nullptr, "the catalog's history"};
   if (co_await copy_range_page(step, copy)) co_return true;
-  for (const auto& [name, table] : step.get_catalog().get_tables()) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
     // Each site backfills from its own rows, so only a finished index is complete at the source.
     if (!table->is_replicated || table->is_internal()) continue;
     for (const Index& index : table->indexes) {
       if (index.state == IndexState::building) continue;
       const kv::KeyRange range = get_index_range(index.key_space);
-      copy = {range.begin, range, source, site, table.get(), fmt::format("table \"{}\"", name)};
+      copy = {range.begin,
+              range,
+              source,
+              site,
+              table.get(),
+              fmt::format("table \"{}\"", format_cluster_name(table->database_id, table->name))};
       if (co_await copy_range_page(step, copy)) co_return true;
     }
   }
@@ -126,7 +132,7 @@ Task<bool> copy_replicated_rows(SiteStep& step, SiteId site) {
 
 Task<bool> copy_key_entries(SiteStep& step, SiteId site) {
   const SiteId successor = step.get_topology().get_site(site).successor;
-  for (const auto& [name, table] : step.get_catalog().get_tables()) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
     for (const Index& index : table->indexes) {
       if (!index.is_global()) continue;
       const std::shared_ptr<const Table> entries = get_entry_table(step.get_catalog(), index);
@@ -150,7 +156,7 @@ Task<bool> copy_key_entries(SiteStep& step, SiteId site) {
 }
 
 Task<bool> move_fixed_table(SiteStep& step, SiteId site) {
-  for (const auto& [name, table] : step.get_catalog().get_tables()) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (table->fixed_site != site || table->is_internal() || has_unfinished_change(*table))
       continue;
     Table moved = *table;
@@ -170,7 +176,8 @@ Task<bool> move_fixed_table(SiteStep& step, SiteId site) {
       }
       step.add_operation(site, make_replication_operation(erasures));
     }
-    co_await step.commit(fmt::format("the move of table \"{}\"", name));
+    co_await step.commit(fmt::format("the move of table \"{}\"",
+                                     format_cluster_name(table->database_id, table->name)));
     co_return true;
   }
   co_return false;

@@ -62,7 +62,7 @@ RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
     : source_(source), target_(target) {
   CatalogChange change;
   std::multimap<std::uint64_t, std::uint64_t> parent_ids;
-  for (const auto& [name, original] : catalog.get_tables()) {
+  for (const auto& original : catalog.list_cluster_tables()) {
     if (original->is_internal()) continue;
     Table table = reveal_hidden_columns(*original);
     table.triggers.clear();
@@ -81,6 +81,8 @@ RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
     change.put_table(table);
   }
   catalog_ = std::make_shared<const Catalog>(catalog.apply_change(change));
+  for (const DatabaseId database : catalog.list_database_ids())
+    database_catalogs_[database] = select_database(catalog_, database);
 
   std::set<std::uint64_t> listed_ids;
   const std::function<void(std::uint64_t)> list_table = [&](std::uint64_t id) {
@@ -89,7 +91,7 @@ RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
       list_table(parent->second);
     tables_.push_back(catalog_->find_table_by_id(id));
   };
-  for (const auto& [name, table] : catalog_->get_tables()) {
+  for (const auto& table : catalog_->list_cluster_tables()) {
     if (has_site_column(*table)) list_table(table->id);
   }
 }
@@ -99,12 +101,13 @@ Task<std::vector<std::string>> RowMover::select_keys(JobTransaction& transaction
                                                      const Table& table,
                                                      std::vector<std::uint32_t> columns,
                                                      std::string tail) {
+  const std::shared_ptr<const Catalog>& catalog = database_catalogs_.at(table.database_id);
   Task<StatementResult> query = transaction.run_query(
       fmt::format("SELECT {} FROM {} WHERE {} = {} AND {}",
                   format_columns(table, columns, "pg_catalog.quote_literal({}::pg_catalog.text)"),
-                  catalog_->format_qualified_name(table.name),
+                  catalog->format_qualified_name(table.name),
                   format_columns(table, {get_site_position(table)}), source_, tail),
-      catalog_);
+      catalog);
   const StatementResult result = co_await query;
   std::vector<std::string> keys;
   for (std::string_view bytes = result.rows.get_bytes(); !bytes.empty();) {
@@ -160,11 +163,12 @@ Task<RowMover::KeysByTable> RowMover::find_bound_rows(JobTransaction& transactio
 
 Task<> RowMover::update_rows(JobTransaction& transaction, const Table& table,
                              std::string condition) {
+  const std::shared_ptr<const Catalog>& catalog = database_catalogs_.at(table.database_id);
   Task<StatementResult> update = transaction.run_query(
       fmt::format("UPDATE {0} SET {1} = {2} WHERE {1} = {3} AND {4}",
-                  catalog_->format_qualified_name(table.name),
+                  catalog->format_qualified_name(table.name),
                   format_columns(table, {get_site_position(table)}), target_, source_, condition),
-      catalog_);
+      catalog);
   co_await update;
 }
 

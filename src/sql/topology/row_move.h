@@ -46,6 +46,7 @@ class RowMover {
   const SiteId source_;
   const SiteId target_;
   std::shared_ptr<const Catalog> catalog_;  // Without triggers and binding keys.
+  std::map<DatabaseId, std::shared_ptr<const Catalog>> database_catalogs_;  // Its selections.
   std::vector<std::shared_ptr<const Table>> tables_;
   std::multimap<std::uint64_t, Link> links_;  // By table id.
 };

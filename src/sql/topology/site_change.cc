@@ -9,6 +9,7 @@
 
 #include "kv/site_calls.h"
 #include "kv/topology_change.h"
+#include "sql/catalog/databases.h"
 #include "sql/catalog/job_rows.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/advisory_lock.h"
@@ -30,13 +31,13 @@ Task<std::vector<std::string>> list_nonempty_tables(JobTransaction& transaction,
                                                     const Catalog& catalog, SiteId site) {
   std::vector<std::string> names;
   SiteOperations reads;
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (table->fixed_site != 0 || table->is_internal()) continue;
     proto::Operation scan = make_scan_operation(get_key_range(table->get_primary_key().key_space));
     scan.clear_locks();
     scan.set_page_bytes(1);
     reads.push_back({site, std::move(scan)});
-    names.push_back(name);
+    names.push_back(format_cluster_name(table->database_id, table->name));
   }
   if (reads.empty()) co_return names;
   const OperationResults results =
@@ -50,13 +51,13 @@ Task<std::vector<std::string>> list_nonempty_tables(JobTransaction& transaction,
 
 Task<> check_site_empty(JobTransaction& transaction, const Catalog& catalog, SiteId site) {
   std::vector<std::string> names = co_await list_nonempty_tables(transaction, catalog, site);
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (table->fixed_site != site || table->is_replicated || table->is_internal()) continue;
     proto::Operation scan = make_scan_operation(get_key_range(table->get_primary_key().key_space));
     scan.clear_locks();
     scan.set_page_bytes(1);
     const proto::OperationResult page = co_await transaction.run_operation(site, std::move(scan));
-    if (!page.data().empty()) names.push_back(name);
+    if (!page.data().empty()) names.push_back(format_cluster_name(table->database_id, table->name));
   }
   if (names.empty()) co_return;
   Error error(
@@ -110,9 +111,11 @@ Task<> register_log_readers(LeaderJobContext& context, SiteId site) {
 
 Task<> activate_site(SiteStep& step, SiteId site) {
   if (co_await copy_replicated_rows(step, site)) co_return;
-  for (const auto& [name, table] : step.get_catalog().get_tables()) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (table->is_replicated && has_unfinished_change(*table))
-      co_return co_await step.wait_for(fmt::format("the schema change of table \"{}\"", name));
+      co_return co_await step.wait_for(
+          fmt::format("the schema change of table \"{}\"",
+                      format_cluster_name(table->database_id, table->name)));
   }
   co_await register_log_readers(step.get_context(), site);
   const kv::Topology next = kv::advance_change(step.get_topology());
@@ -140,9 +143,10 @@ Task<> move_advisory_locks(SiteStep& step, SiteId site) {
 
 // Returns the schema change or the repair that depends on `site`, or nothing.
 Task<std::string> find_drain_wait(SiteStep& step, SiteId site) {
-  for (const auto& [name, table] : step.get_catalog().get_tables()) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (has_unfinished_change(*table))
-      co_return fmt::format("the schema change of table \"{}\"", name);
+      co_return fmt::format("the schema change of table \"{}\"",
+                            format_cluster_name(table->database_id, table->name));
     const auto invalid = std::ranges::find(table->indexes, IndexState::invalid, &Index::state);
     if (invalid != table->indexes.end())
       co_return fmt::format("a REINDEX of the invalid key \"{}\"", invalid->name);
@@ -224,9 +228,11 @@ Task<> SiteChange::advance_change(SiteStep& step) {
 
 Task<> SiteChange::drain_site(SiteStep& step, SiteId site) {
   // A rewrite may give the site further rows.
-  for (const auto& [name, table] : step.get_catalog().get_tables()) {
+  for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (table->pending)
-      co_return co_await step.wait_for(fmt::format("the schema change of table \"{}\"", name));
+      co_return co_await step.wait_for(
+          fmt::format("the schema change of table \"{}\"",
+                      format_cluster_name(table->database_id, table->name)));
   }
   const bool may_move_rows =
       step.get_topology().get_site(site).removal_mode == kv::RemovalMode::move_rows;
@@ -290,7 +296,7 @@ Task<> check_site_removal(std::function<std::unique_ptr<JobTransaction>()> begin
     const std::unique_ptr<JobTransaction> transaction = begin_transaction();
     co_return co_await check_site_empty(*transaction, catalog, site);
   }
-  for (const auto& [name, table] : catalog.get_tables()) {
+  for (const auto& table : catalog.list_cluster_tables()) {
     if (table->fixed_site != site || table->is_replicated || table->is_internal()) continue;
     const std::unique_ptr<JobTransaction> transaction = begin_transaction();
     co_await check_fixed_table_size(*transaction, *table);

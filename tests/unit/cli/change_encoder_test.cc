@@ -14,7 +14,7 @@ TEST(ChangeEncoder, RefusesOnlyTableChangesThatCouldNotBeRolledBack) {
   CommittedTransaction transaction{{}, {SiteChanges{1}}};
   std::string& writes = transaction.sites[0].writes;
   kv::append_write(writes, {kv::WriteKind::erase, sql::make_table_key(7), ""});
-  ChangeEncoder encoder([](std::string_view) {});
+  ChangeEncoder encoder([](std::string_view) {}, sql::initial_database);
   encoder.require_history_through(0);
   EXPECT_NO_THROW(encoder.start_line(transaction));
 

@@ -13,9 +13,7 @@ DATABASE = os.environ["PGDATABASE"]
 settings.configure(
     SECRET_KEY="test", USE_TZ=True, SITE_ID=1,
     SILENCED_SYSTEM_CHECKS=["admin.E403", "admin.E406", "admin.E408", "admin.E409", "admin.E410"],
-    # A cluster has one database, so the tests use that.
-    DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": DATABASE,
-                           "TEST": {"NAME": DATABASE}}},
+    DATABASES={"default": {"ENGINE": "django.db.backends.postgresql", "NAME": DATABASE}},
     INSTALLED_APPS=[f"django.contrib.{name}" for name in (
         "admin", "auth", "contenttypes", "sessions", "sites", "flatpages", "redirects")])
 django.setup()
@@ -46,6 +44,6 @@ with connection.cursor() as cursor:
 print(User.objects.get_or_create(username="first"), list(User.objects.iterator()))
 print(User.objects.all().delete())
 sys.stdout.flush()
-call_command("test", "__main__", keepdb=True, verbosity=0)
+call_command("test", "__main__", verbosity=0)  # It creates, migrates and drops a database.
 call_command("migrate", "auth", "zero")
 print("done")

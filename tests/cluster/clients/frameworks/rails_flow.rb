@@ -1,6 +1,8 @@
 require "active_record"
 
-ActiveRecord::Base.establish_connection(adapter: "postgresql")
+CONFIGURATION = { adapter: "postgresql", database: "bookings_test", encoding: "unicode" }
+ActiveRecord::Tasks::DatabaseTasks.create(CONFIGURATION)
+ActiveRecord::Tasks::DatabaseTasks.purge(CONFIGURATION)
 ActiveRecord::Migration.verbose = false
 
 class CreateBookings < ActiveRecord::Migration[6.1]
@@ -51,4 +53,5 @@ Customer.delete_all
 p Booking.count
 migrate(:down)
 p ActiveRecord::Base.connection.tables.sort
+ActiveRecord::Tasks::DatabaseTasks.drop(CONFIGURATION)
 puts "done"
