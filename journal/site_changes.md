@@ -21,6 +21,17 @@ Under load its activation of a site timed out for 74 s, and a step in doubt stop
 with 12,191 committed transactions and 58,194 bookings. The slowest answer took 2.5 s. Its clients stay at the founding sites; those of the simulation also use the added ones.
 The anomaly that 344e2b7 saw once, and whose details it lost, did not appear. Its barrier is gone, so it cannot be explained from this code.
 
+A cycle is short, so faults at random times rarely hit a given step. `check_history local --step-fault FAULT --sites 2 --rtt-ms 40:60 --booking-clients 6 --rows-per-site 5000 --clients-per-node 2 --processes 2`
+injects one for 3 s after each of 6 steps, into each of 4 victims. On a busy machine a fault can arrive a step late. Each run found no anomaly:
+
+| Fault | Committed transactions | Bookings | Slowest answer |
+|---|---|---|---|
+| `kill` | 21,620 | 48,265 | 2.3 s |
+| `pause` | 19,480 | 43,413 | 2.3 s |
+| `partition` | 19,549 | 43,448 | 2.2 s |
+
+The nodes of a retired site and of a lost one, started with their old disks and cluster file, exited within 2.7 s. A client that kept connecting to them got no answer (4 runs, 100 ms apart).
+
 Random seeds caught neither of two planted defects in 150 runs, so their patches are not kept. Omitting the last check for an empty site changes nothing, because each batch waits for the locks of late writers.
 Aborting every transaction of a lost site rarely matters, because the participants ask each other long before the removal. `LostSiteTest` drops those inquiries, and fails with that defect. Reading that path showed a race: a decision that a third site
 forwards could arrive after the listing of the commits. Such decisions are now dropped.
