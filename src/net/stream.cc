@@ -294,6 +294,7 @@ class Stream::State : public std::enable_shared_from_this<State> {
     if (can_encrypt() && unwritten_.get_size() < max_encrypted_bytes_per_turn) {
       const std::string_view chunk =
           unencrypted_.get_head().substr(0, max_encrypted_bytes_per_turn);
+      unwritten_.get_tail();  // Takes a spare buffer, to which `tls_` appends.
       tls_->encrypt(chunk);
       unencrypted_.consume_bytes(chunk.size());
     }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/copy_bytes.h"
 #include "net/openssl.h"
 
 namespace interlock::net {
@@ -241,7 +242,7 @@ void TlsRecordLayer::write_record(char content_type, std::string_view content) {
   char* next = std::ranges::copy(record_prefix, &output_[start]).out;
   *next++ = static_cast<char>(size >> 8);
   *next++ = static_cast<char>(size);
-  *std::ranges::copy(content, next).out = content_type;
+  *copy_bytes(content, next) = content_type;
   try {
     write_key_.seal_record(std::span(output_).subspan(start));
   } catch (...) {

@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/copy_bytes.h"
+
 namespace interlock::sql {
 
 // Stores byte strings until it is destroyed, with few allocations.
@@ -25,7 +27,7 @@ class Arena {
       byte_count_ += free_size_;
     }
     const std::string_view copy(free_, size);
-    free_ = std::ranges::copy(second, std::ranges::copy(first, free_).out).out;
+    free_ = interlock::copy_bytes(second, interlock::copy_bytes(first, free_));
     free_size_ -= size;
     return copy;
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/copy_bytes.h"
 #include "storage/io/mapped_memory.h"
 
 namespace interlock::storage {
@@ -106,7 +107,7 @@ void WriteBuffer::cache_row(const HashedKey& key, std::optional<std::string_view
 std::uint32_t WriteBuffer::copy_to_cache(std::string_view bytes) {
   CHECK(bytes.size() <= get_free_bytes());
   cache_offset_ -= bytes.size();
-  std::ranges::copy(bytes, arena_.get() + cache_offset_);
+  copy_bytes(bytes, arena_.get() + cache_offset_);
   return cache_offset_;
 }
 

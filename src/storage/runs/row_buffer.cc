@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/copy_bytes.h"
 #include "kv/key_space_set.h"
 #include "kv/query_meter.h"
 #include "storage/io/mapped_memory.h"
@@ -89,7 +90,7 @@ bool RowBuffer::append_write(const kv::Write& write, std::uint64_t hash) {
       write.kind == kv::WriteKind::put ? static_cast<std::uint32_t>(write.value.size()) : none};
   char* record = records_.get() + offset;
   std::memcpy(record, &header, sizeof(header));
-  std::ranges::copy(write.value, std::ranges::copy(write.key, record + sizeof(header)).out);
+  copy_bytes(write.value, copy_bytes(write.key, record + sizeof(header)));
   slot.store((hash & ~slot_offset_mask) | (offset + 1), std::memory_order_release);
   size_.store(end_offset, std::memory_order_release);
   return true;
