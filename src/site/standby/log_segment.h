@@ -23,10 +23,11 @@ inline void set_point(proto::LogPoint& point, raft::LogPosition position) {
 // for other sites.
 std::string_view strip_witnessed_entries(std::string_view payload);
 
-// Returns `entry` as an element of LogSegment.entries.
+// Returns `entry` as an element of LogSegment.entries. Every node of every other site receives,
+// logs and keeps those bytes, so they are compressed once, here.
 std::string encode_segment_entry(const raft::LogEntry& entry);
 // Throws Error if the entries of `segment` are malformed.
 void visit_segment_entries(const proto::LogSegment& segment,
-                           absl::FunctionRef<void(raft::LogPosition, std::string_view)> visit);
+                           absl::FunctionRef<void(raft::LogPosition, std::string)> visit);
 
 }  // namespace interlock::site

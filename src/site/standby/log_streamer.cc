@@ -65,7 +65,10 @@ void LogStreamer::advance_window() {
     const raft::LogEntry* entry = cursor_.fetch_entry(get_window_end() + 1);
     if (entry == nullptr) break;
     std::string encoded = encode_segment_entry(*entry);
-    const std::uint64_t end_offset = get_end_offset(get_window_end()) + encoded.size();
+    // The limits apply to uncompressed bytes, which a standby must receive and apply.
+    const std::uint64_t end_offset =
+        get_end_offset(get_window_end()) +
+        std::max(encoded.size(), strip_witnessed_entries(*entry->payload).size());
     window_.push_back({entry->term, end_offset, std::move(encoded)});
   }
 

@@ -379,16 +379,16 @@ bool TakeoverCandidate::take_over_log(Term term) {
     return true;
   }
   const raft::LogPosition best = find_best_position();
-  absl::btree_map<LogIndex, std::pair<Term, std::string_view>> entries;
+  absl::btree_map<LogIndex, std::pair<Term, std::string>> entries;
   std::optional<LogIndex> kept_index;
   const auto record_match = [&](raft::LogPosition position) {
     if (has_entry(position)) kept_index = std::max(kept_index.value_or(0), position.index);
   };
   const auto add_segment = [&](const proto::LogSegment& segment) {
     record_match(to_position(segment.previous()));
-    visit_segment_entries(segment, [&](raft::LogPosition position, std::string_view payload) {
+    visit_segment_entries(segment, [&](raft::LogPosition position, std::string payload) {
       record_match(position);
-      entries[position.index] = {position.term, payload};
+      entries[position.index] = {position.term, std::move(payload)};
     });
   };
   std::ranges::for_each(fetched_segments_, add_segment);
@@ -403,8 +403,8 @@ bool TakeoverCandidate::take_over_log(Term term) {
   for (LogIndex index = *kept_index + 1; index <= best.index; ++index) {
     const auto entry = entries.find(index);
     if (entry == entries.end()) return false;
-    missing_entries.push_back(
-        {entry->second.first, std::make_shared<const std::string>(entry->second.second)});
+    missing_entries.push_back({entry->second.first, std::make_shared<const std::string>(
+                                                        std::move(entry->second.second))});
   }
   raft_log_.take_over(term, *kept_index, std::move(missing_entries));
   return true;
