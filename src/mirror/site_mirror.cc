@@ -1,5 +1,6 @@
 #include "mirror/site_mirror.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -163,14 +164,21 @@ void SiteMirror::receive_batch(proto::ChangeBatch& batch) {
 void SiteMirror::apply_changes(const proto::ChangeBatch& batch) {
   if (batch.lacks_versions()) versions_->discard_history(batch.max_timestamp());
   EntryTimestamps timestamps;
+  absl::InlinedVector<RecordView, 128> records;
+  absl::InlinedVector<TransactionId, 64> decided_ids;
   visit_records(batch.entry(), timestamps, [&](const RecordView& record) {
+    records.push_back(record);
+    if (record.kind == RecordView::Kind::decision) decided_ids.push_back(record.id);
+  });
+  versions_->prefetch_prepares(decided_ids);
+  for (const RecordView& record : records) {
     if (batch.lacks_versions() && record.kind == RecordView::Kind::commit) {
       copier_->record_writes(record.writes, batch.position().index());
       versions_->apply_unversioned_writes(std::string(record.writes));
     } else {
       apply_record(record, batch);
     }
-  });
+  }
   const TimePoint now = environment_.get_time();
   if (timestamps.closed_timestamp > versions_->get_closed_timestamp()) {
     // The source may overstate the age, but it closed the previous timestamp earlier.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace interlock::mvcc {
 namespace {
@@ -27,6 +28,17 @@ void VersionStore::add_prepare(TransactionId id, LogicalTime vote, kv::SealedWri
   entry_prepares_.add_shared(writes, 0);
   ++prepare_batches_[entry_count_ + 1].undecided_count;
   undecided_votes_.insert(undecided_votes_.end(), vote);
+}
+
+void VersionStore::prefetch_prepares(std::span<const TransactionId> ids) const {
+  prefetch_by_depth(ids, 3, [this](TransactionId id, int depth) {
+    if (depth == 0) return prepares_.prefetch(id);
+    const auto found = prepares_.find(id);
+    if (found == prepares_.end()) return;
+    if (depth == 1) return prefetch_object(*found->second);
+    prefetch_bytes(found->second->sealed.writes);
+    prefetch_bytes(found->second->sealed.locks);
+  });
 }
 
 std::shared_ptr<const WriteSet> VersionStore::take_prepare(TransactionId id) {

@@ -88,6 +88,8 @@ class VersionStore {
     return (!epochs_.empty() && timestamp >= get_oldest_timestamp()) || holds_.contains(timestamp);
   }
   const PrepareMap& get_prepares() const { return prepares_; }
+  // Loads the prepares of `ids` into the processor's cache, before their decisions are applied.
+  void prefetch_prepares(std::span<const TransactionId> ids) const;
 
   // The caller knows that point.timestamp is closed, and that every transaction with a vote up to
   // point.observed_clock is applied. Returns null if the versions that it needs are gone.

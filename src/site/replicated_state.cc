@@ -1,5 +1,7 @@
 #include "site/replicated_state.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -75,6 +77,12 @@ LogicalTime ReplicatedState::resolve_timestamp(LogicalTime timestamp) {
 
 void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
   cluster_version_ = std::max(cluster_version_, ClusterVersion{entry.format_version()});
+  absl::InlinedVector<TransactionId, 64> decided_ids;
+  for (const proto::Record& record : entry.records()) {
+    if (record.has_decision())
+      decided_ids.push_back(TransactionId{record.decision().transaction_id()});
+  }
+  versions_.prefetch_prepares(decided_ids);
   auto segment = entry.mutable_witnessed_entries()->begin();
   for (proto::Record& record : *entry.mutable_records()) {
     apply_record(record);
