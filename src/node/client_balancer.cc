@@ -31,6 +31,11 @@ void ClientBalancer::advance_time(TimePoint now, bool accepts_clients,
   if (rebalance_ && now >= rebalance_->interval.end_time + rebalance_delay) release_excess(now);
 }
 
+TimePoint ClientBalancer::get_next_deadline() const {
+  return accept_start_time_ && connection_count_ >= min_balanced_count ? next_report_time_
+                                                                       : TimePoint::max();
+}
+
 void ClientBalancer::receive_load(TimePoint now, NodeId source, const proto::ClientLoad& load) {
   PeerLoad& peer = peers_[source];
   const TimePoint return_time = now - Duration(load.accepting_us());

@@ -34,8 +34,9 @@ class ClientBalancer {
 
   explicit ClientBalancer(Callbacks callbacks) : callbacks_(std::move(callbacks)) {}
 
-  // Call it in each turn, and at least once a second.
+  // Call it in each turn, at least once a second, and at get_next_deadline().
   void advance_time(TimePoint now, bool accepts_clients, std::size_t connection_count);
+  TimePoint get_next_deadline() const;
   void receive_load(TimePoint now, NodeId source, const proto::ClientLoad& load);
 
  private:

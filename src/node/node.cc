@@ -35,7 +35,9 @@ namespace {
 // Includes the time to report the outcome of a transaction that is canceled at its timeout.
 constexpr Duration client_drain_timeout = pgwire::transaction_shutdown_timeout + 1s;
 constexpr Duration client_drain_poll_interval = 10ms;
-constexpr Duration isolation_poll_interval = 50ms;
+// For changes that the replica thread does not report: those of the connection counts.
+constexpr Duration leaving_poll_interval = 50ms;
+constexpr Duration load_poll_interval = 500ms;
 
 // Completes the defaults that depend on the cores. Sites that share a host divide them. The nodes
 // of one site do not, because one of them does most of its work.
@@ -75,6 +77,7 @@ class Node {
     stop_signals_.emplace(loop_, std::vector{SIGTERM, SIGINT}, [this] { start_draining(); });
     reload_signal_.emplace(loop_, std::vector{SIGHUP}, [this] { reload_certificates(); });
     install_thread_monitor();
+    replica_.set_status_handler([this] { loop_.post([] {}); });
     replica_.start();
     sql_server_.start();
     loop_.run([this] { return finish_turn(); });
@@ -137,9 +140,9 @@ class Node {
     const ReplicaReport report = replica_.get_report();
     if (phase_ == Phase::running) follow_topology(report);
     sql_server_.set_isolated(report.status.is_isolated);
-    const TimePoint deadline =
-        std::min({sql_server_.finish_turn(now), monitor_.finish_turn(now),
-                  maintenance_.finish_turn(now), now + isolation_poll_interval});
+    const TimePoint deadline = std::min(
+        {sql_server_.finish_turn(now), monitor_.finish_turn(now), maintenance_.finish_turn(now),
+         now + (sql_server_.is_leaving() ? leaving_poll_interval : load_poll_interval)});
     if (phase_ != Phase::draining_clients) return deadline;
     if (now >= drain_deadline_ || sql_server_.get_counters().open_connections == 0) {
       phase_ = Phase::stopping_replica;

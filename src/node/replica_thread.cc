@@ -73,6 +73,10 @@ site::ReplicaOptions make_replica_options(const NodeOptions& options, const Sett
   return result;
 }
 
+auto get_serving_flags(const site::ReplicaStatus& status) {
+  return std::tuple(status.is_serving, status.is_isolated, status.is_replaced, status.is_standby);
+}
+
 storage::PostFunction make_post_function(net::EventLoop& loop) {
   return [&loop](std::function<void()> callback) { loop.post(std::move(callback)); };
 }
@@ -86,7 +90,8 @@ ReplicaThread::ReplicaThread(const NodeOptions& options, const Settings& setting
       is_link_cut_(options.is_link_cut),
       topology_(std::make_shared<const kv::Topology>(options.config.topology)),
       directory_(options.data_directory, make_identity(options), options.is_recovery_forced),
-      log_store_(directory_.open_log(options.is_recovery_forced, make_post_function(loop_))),
+      log_store_(directory_.open_log(options.is_recovery_forced,
+                                     std::bind_front(&ReplicaThread::post_log_callback, this))),
       row_store_(storage::open_row_store(directory_.get_rows_path(), settings.row_store,
                                          make_post_function(loop_))),
       query_resources_(settings.query_memory_bytes, options.data_directory),
@@ -256,6 +261,14 @@ void ReplicaThread::send_gateway_reply(proto::GatewayReply reply) {
     channel.push_message(std::move(*queued));
 }
 
+// A leader's own write usually ends before its follower's, so this saves a wake-up for each entry.
+// The loop looks for callbacks after finish_turn() has cleared the flag, and before it waits. So it
+// finds `callback`, or this thread finds the flag cleared.
+void ReplicaThread::post_log_callback(std::function<void()> callback) {
+  loop_.post_with(net::Urgency::next_turn, std::move(callback));
+  if (!can_defer_log_callbacks_) loop_.post([] {});
+}
+
 WorkerPool& ReplicaThread::get_pool(txn::WorkKind kind) {
   if (kind == txn::WorkKind::prefetch) return prefetch_workers_;
   if (kind == txn::WorkKind::snapshot) return snapshot_workers_;
@@ -282,6 +295,7 @@ void ReplicaThread::set_topology(std::shared_ptr<const kv::Topology> topology) {
   if (wan_thread_) wan_thread_->get_thread().set_peers(peers);
   const std::lock_guard lock(report_mutex_);
   topology_ = std::move(topology);
+  loop_.defer(status_handler_);
 }
 
 void ReplicaThread::log_event(std::string_view message) { spdlog::info("{}", message); }
@@ -312,10 +326,14 @@ TimePoint ReplicaThread::finish_turn() {
   directory_.get_copy_mark().refresh(now);
   const TimePoint network_deadline = network_.run_timers(now);
   loop_.set_tick_interval(replica_->get_tick_interval());
+  can_defer_log_callbacks_ = replica_->can_defer_log_callbacks();
   if (wan_thread_) wan_thread_->finish_turn(replica_->get_tick_interval());
   {
     const std::lock_guard lock(report_mutex_);
-    report_ = {replica_->get_status(), network_.get_counters()};
+    site::ReplicaStatus status = replica_->get_status();
+    if (get_serving_flags(status) != get_serving_flags(report_.status))
+      loop_.defer(status_handler_);
+    report_ = {std::move(status), network_.get_counters()};
     is_leader_.store(report_.status.is_serving && report_.status.raft.role == raft::Role::leader,
                      std::memory_order_relaxed);
     if (report_.status.raft.is_recovering) {

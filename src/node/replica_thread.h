@@ -47,6 +47,9 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   net::Urgency get_urgency(const proto::GatewayRequest& request) const;
   // `handler` runs on the replica thread. Only before start().
   void set_session_handler(SessionHandler handler) { session_handler_ = std::move(handler); }
+  // `handler` runs on the replica thread after get_report() has a new topology, or a status that
+  // changes whether the node may serve clients. Only before start().
+  void set_status_handler(std::function<void()> handler) { status_handler_ = std::move(handler); }
   // Thread-safe.
   void post_message(NodeAddress destination, site::StreamKind stream_kind,
                     proto::PeerMessage message);
@@ -100,6 +103,8 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   void receive_message(WanThread::Envelope envelope);
   // Thread-safe.
   void post_stream_message(NodeAddress destination, proto::StreamMessage message);
+  // Thread-safe.
+  void post_log_callback(std::function<void()> callback);
   WorkerPool& get_pool(txn::WorkKind kind);
   TimePoint finish_turn();
 
@@ -109,7 +114,9 @@ class ReplicaThread final : private site::ReplicaEnvironment {
   // Written under report_mutex_. The replica thread, its only writer, reads it without.
   std::shared_ptr<const kv::Topology> topology_;
   SessionHandler session_handler_;
+  std::function<void()> status_handler_ = [] {};
   net::EventLoop loop_;
+  std::atomic<bool> can_defer_log_callbacks_ = false;  // As of the last turn.
   storage::DataDirectory directory_;
   const std::unique_ptr<raft::LogStore> log_store_;
   const std::unique_ptr<kv::RowStore> row_store_;

@@ -110,7 +110,7 @@ TimePoint SqlServer::finish_turn(TimePoint now) {
     balancer_.advance_time(now, listener_ && !is_leaving_ && !is_isolated_,
                            connection_limiter_.get_counters().open_count);
   }
-  return session_directory_.run_timers(now);
+  return std::min(session_directory_.run_timers(now), balancer_.get_next_deadline());
 }
 
 std::vector<NodeId> SqlServer::list_peers() const {

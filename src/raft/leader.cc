@@ -131,6 +131,13 @@ bool Leader::can_start_confirmation() const {
   return requested_sequence_ > required_sequence_ && get_confirmed_sequence() == required_sequence_;
 }
 
+bool Leader::awaits_follower() const {
+  return node_.now < timed_flush_.deadline && node_.commit_index < timed_flush_.last_index &&
+         get_quorum_value(node_.log.get_flushed_index(), &Replicator::get_counted_index) <=
+             node_.log.get_durable_index() &&
+         node_.log.is_hard_state_durable();
+}
+
 TimePoint Leader::get_next_deadline() const {
   TimePoint deadline = TimePoint::max();
   if (has_entries_to_flush() || requested_sequence_ > required_sequence_) {

@@ -34,6 +34,7 @@ class Leader {
   // Returns the index after which some follower needs entries.
   LogIndex get_retained_index() const;
   std::optional<LogIndex> get_standby_index() const;  // As in ReplicatedLog.
+  bool awaits_follower() const;                       // As in ReplicatedLog.
   TimePoint get_next_deadline() const;
 
   LogIndex append_entry(std::string payload);

@@ -130,6 +130,11 @@ class Driver final : public ReplicatedLog {
     return leader != nullptr ? leader->get_standby_index() : std::nullopt;
   }
 
+  bool awaits_follower() const override {
+    const Leader* leader = consensus_.get_leader();
+    return leader != nullptr && leader->awaits_follower();
+  }
+
   bool record_stop() override { return consensus_.request_stop(); }
 
   const Log& get_log() const override { return node_.log; }

@@ -99,6 +99,10 @@ class ReplicatedLog {
   // A follower with readers gets every entry, and every advance of the commit index, at once.
   virtual void set_has_readers(bool has_readers) = 0;
 
+  // True if this node leads, and the completion of its log write can commit and apply nothing
+  // until a follower responds. get_next_deadline() is then within Options::acknowledgement_timeout.
+  virtual bool awaits_follower() const = 0;
+
   virtual Status get_status() const = 0;
   // For reading applied entries with a LogCursor.
   virtual const Log& get_log() const = 0;

@@ -201,6 +201,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     return leader_ ? leader_->get_tick_interval() : follower_tick_interval;
   }
 
+  bool can_defer_log_callbacks() const override { return raft_log_->awaits_follower(); }
+
   void set_has_clients(bool has_clients) override { has_clients_ = has_clients; }
 
   void stop_gracefully(std::function<void()> on_stopped) override {
@@ -294,9 +296,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
     if (now < next_collection_time_) return;
     next_collection_time_ = now + garbage_collection_interval;
+    std::vector<std::shared_ptr<const void>> garbage = versions.take_garbage();
+    if (garbage.empty()) return;
     environment_.run_in_background(
-        txn::WorkKind::serialization,
-        [garbage = versions.take_garbage()]() mutable { garbage.clear(); }, [] {});
+        txn::WorkKind::serialization, [garbage = std::move(garbage)]() mutable { garbage.clear(); },
+        nullptr);
   }
 
   std::function<std::string()> capture_state() override { return state_.capture_state(); }

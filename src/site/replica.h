@@ -133,6 +133,8 @@ class Replica {
 
   // The messages of other sites may wait for the next multiple of this interval.
   virtual Duration get_tick_interval() const = 0;
+  // While this is true, the callbacks of the log store may wait for the next other event.
+  virtual bool can_defer_log_callbacks() const = 0;
 
   // While ReplicaStatus::is_replaced, this lets the site remove the node without further delay.
   virtual void set_has_clients(bool has_clients) = 0;
