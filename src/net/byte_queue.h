@@ -9,8 +9,8 @@
 namespace interlock::net {
 
 // A first-in, first-out queue of bytes in two buffers: one is consumed while the other grows, so no
-// byte moves. The queues of a thread share their empty buffers, so that most writes go to memory that
-// is in the processor's cache, and an idle queue holds none.
+// byte moves. The queues of a thread share their empty buffers, so that most writes go to memory
+// that is in the processor's cache, and an idle queue holds none.
 class ByteQueue {
  public:
   std::size_t get_size() const { return head_.size() - head_offset_ + tail_.size(); }
