@@ -67,7 +67,7 @@ A later run of the same check, at a load average of 110, had ratios of 1.7 for r
 | "Run one slice of COPY data in each turn of a gateway thread" | 6.0 | 6.0 |
 | "Pause between slices of COPY data beside other clients" | 5.1 | 4.3 |
 
-The pause may help, but not enough, and the noise is as large as its gain. The cause is not known.
+The pause may help, but not enough, and the noise is as large as its gain. [A later version](background_work.md) found the cause.
 
 ## A slow site
 
@@ -79,6 +79,8 @@ Real processes, 4 sites, 400 bookings/s offered, one run each on a busy machine:
 | Site 4 | Cut off | 500 ms | 900 ms | 1,100 ms | 3,000 ms | Leader runs 10% of the time |
 |---|---|---|---|---|---|---|
 | Commits/s | 96 | 401 | 396 | 102 | 100 | 405 |
+
+Seeds 64 and 80 of the simulation missed 90% of the cut-off rate by under 1%, with 4.9 s added. Each rate was a separate sample of about 830 bookings, so their ratio had a standard error of 5%. Every run of a seed now gets the same arrivals and rows.
 
 With a closed loop and a small pool, no policy reaches 90% of the cut-off rate at 300 ms except refusing that site, which would be worse for everybody else.
 

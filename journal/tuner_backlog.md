@@ -49,6 +49,10 @@ Its gain was not measured alone.
 
 In 72 s at five times the capacity, four seeds, every window of 6 s has 99 to 105% of the capacity, and 1 to 4 trials complete. That run preceded the second change.
 
+Admission also hid the congestion. Its limit holds the timeouts at 0.5 to 3 in 100 commits, below the 3 that start a search, so 2 of 3 mirrored long spikes had no trial.
+For a while the script had more contention and demanded no trial of mirrored runs. It is as it was again, and that threshold does not apply under a limit: 18 of 18 seeds complete a trial and keep their goodput.
+**Those trials are noisier than the tuner estimates.** A longer level "gained" from -12% to +5% where 1% of the attempts timed out, and 4 of the 18 accepted it. The cause is probably the limit's own drift.
+
 ## Fresh shapes
 
 Shapes 5001 to 5030, against the best of the default table, the short table and flat 100 ms. No constant was chosen from them, but C had been run once on shape 5004.

@@ -41,6 +41,8 @@ constexpr double min_falling_timeouts_per_commit = 1;
 constexpr Duration fault_recovery_duration = 30s;
 constexpr double urgent_timeouts_per_commit = 0.5;
 
+// Longer than the pause that a schema change causes, so that its job still sees the load.
+constexpr Duration commit_rate_window = 3s;
 constexpr Duration min_steady_duration = 4s;
 constexpr Duration max_baseline_duration = 10s;
 // The table runs at least this long after a candidate has lost.
@@ -175,6 +177,13 @@ Duration Tuner::get_retry_backoff() const {
   if (options_.mode == TunerMode::off) return unit;
   return from_milliseconds(to_milliseconds(unit) *
                            std::min(1 + timeouts_per_commit_, max_backoff_factor));
+}
+
+double Tuner::estimate_commit_rate(TimePoint now) const {
+  double commit_rate = 0;
+  for (const auto& [site, totals] : history_.sum_windows(now - commit_rate_window, now))
+    commit_rate += totals.commits / totals.seconds;
+  return commit_rate;
 }
 
 std::optional<Error> Tuner::pin_timeouts(std::span<const double> timeouts_ms) {
@@ -373,7 +382,9 @@ bool Tuner::is_useful(const Change& change, const Baseline& baseline, const Peer
   }
   const TimeoutsMs& table = shares_table && !is_balancing(change) ? peers.table : table_;
   const LoadTotals& load = shares_table ? peers.load : baseline.loads.at(site_);
-  if (table == default_timeouts_ms && !is_balancing(change) &&
+  // An admission limit lowers the timeouts by itself, so few of them say nothing about the table.
+  const bool is_limited = is_cooperating() && is_overloaded(baseline);
+  if (table == default_timeouts_ms && !is_balancing(change) && !is_limited &&
       load.get_timeouts_per_commit() < congested_timeouts_per_commit) {
     return false;
   }
@@ -388,7 +399,7 @@ bool Tuner::is_useful(const Change& change, const Baseline& baseline, const Peer
   if (!space.are_distinct(table, candidate)) return false;
   if (is_review(change) || !is_cooperating()) return true;
   // More aborts cannot help while the processors limit the rate.
-  if (is_overloaded(baseline) && (!is_search_step(change) || change.distance() < 0)) return false;
+  if (is_limited && (!is_search_step(change) || change.distance() < 0)) return false;
   if (!is_search_step(change)) return true;
   return can_resolve_step(baseline) &&
          waits.estimate_affected_share(table, candidate).value_or(1) >= min_affected_wait_share;

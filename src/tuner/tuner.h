@@ -84,6 +84,9 @@ class Tuner {
   // coordinator draws the delay uniformly from zero to twice this value.
   Duration get_retry_backoff() const;
 
+  // Returns the commits a second of all sites, from their last reports.
+  double estimate_commit_rate(TimePoint now) const;
+
   // Operator commands. pin_timeouts() fixes the table at `timeouts_ms` (the last value repeats; if
   // empty, the current table) until resume_tuning(). reset_timeouts() restores the starting table.
   [[nodiscard]] std::optional<Error> pin_timeouts(std::span<const double> timeouts_ms);

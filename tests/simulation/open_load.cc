@@ -1,12 +1,14 @@
 #include "simulation/open_load.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "simulation/transaction_client.h"
 
 namespace interlock::simulation {
 namespace {
 
+constexpr int pool_wagon_count = 2000;  // At each site.
 constexpr int wagons_per_booking = 3;
 constexpr Duration arrival_timeout = 2s;
 
@@ -14,6 +16,10 @@ struct IdleWait : std::suspend_always {
   void await_suspend(std::coroutine_handle<> handle) const { idle_clients.push_back(handle); }
   std::vector<std::coroutine_handle<>>& idle_clients;
 };
+
+Duration draw_interval(Random& random, Duration mean) {
+  return from_milliseconds(-to_milliseconds(mean) * std::log(1 - random.draw_uniform()));
+}
 
 }  // namespace
 
@@ -25,21 +31,26 @@ void BookingPool::create_table(ScriptedCluster& cluster, bool is_mirrored) {
   cluster.run_setup(
       fmt::format("INSERT INTO wagons SELECT site, id, 0 FROM generate_series(1, {}) site, "
                   "generate_series(1, {}) id",
-                  cluster.get_site_count(), max_wagon_count));
+                  cluster.get_site_count(), pool_wagon_count));
 }
 
 BookingPool::BookingPool(ScriptedCluster& cluster, Options options)
     : context_(cluster.get_context()), options_(std::move(options)) {
+  if (options_.workload_seed) {
+    arrival_random_.emplace(*options_.workload_seed);
+    booking_random_.emplace(arrival_random_->draw_bits());
+  }
   for (int index = 0; index < options_.connection_count; ++index)
     cluster.start_task(run_client(cluster.add_client(options_.home_site)));
   cluster.start_task(generate_arrivals());
 }
 
 Task<> BookingPool::generate_arrivals() {
+  Random& random = arrival_random_ ? *arrival_random_ : context_.random;
   while (true) {
     const bool has_arrival = rate_ > 0;
-    co_await context_.sleep_for(
-        has_arrival ? context_.draw_exponential(from_milliseconds(1000 / rate_)) : 10ms);
+    co_await context_.sleep_for(has_arrival ? draw_interval(random, from_milliseconds(1000 / rate_))
+                                            : 10ms);
     if (has_arrival) arrival_times_.push_back(context_.get_time());
     if (arrival_times_.empty() || idle_clients_.empty()) continue;
     const std::coroutine_handle<> client = idle_clients_.back();
@@ -50,14 +61,14 @@ Task<> BookingPool::generate_arrivals() {
 
 // Each update reads the column that it assigns, and so takes an exclusive lock.
 std::vector<Statement> BookingPool::draw_booking() {
-  Random& random = context_.random;
+  Random& random = booking_random_ ? *booking_random_ : context_.random;
   std::vector<Statement> statements = {{"BEGIN"}};
   for (int index = 0; index < wagons_per_booking; ++index) {
     const SiteId site = options_.row_sites[random.draw_below(options_.row_sites.size())];
     statements.push_back(
         {"UPDATE wagons SET trip_count = trip_count + 1, note = 'booked' WHERE site = $1 AND id = "
          "$2 AND note IS DISTINCT FROM 'scrapped'",
-         {std::to_string(site), std::to_string(1 + random.draw_below(options_.wagon_count))}});
+         {std::to_string(site), std::to_string(1 + random.draw_below(pool_wagon_count))}});
   }
   statements.push_back({"COMMIT"});
   return statements;

@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,6 @@ namespace interlock::simulation {
 // Bookings that arrive at a rate, and share a pool of connections at one site.
 class BookingPool {
  public:
-  static constexpr int max_wagon_count = 2000;
-
   struct Options {
     SiteId home_site = 1;
     int connection_count = 0;
@@ -22,7 +21,8 @@ class BookingPool {
     bool sends_batches = true;      // Otherwise one statement at a time.
     int max_attempt_count = 1'000'000;
     std::string setup_statement = "SELECT 1";  // For each connection.
-    int wagon_count = max_wagon_count;         // At each site, that the bookings use.
+    // If set, the arrival times and the series of bookings depend on nothing else.
+    std::optional<std::uint64_t> workload_seed;
   };
 
   static void create_table(ScriptedCluster& cluster, bool is_mirrored);
@@ -56,6 +56,8 @@ class BookingPool {
 
   Context& context_;
   const Options options_;
+  std::optional<Random> arrival_random_;  // Both are set with Options::workload_seed.
+  std::optional<Random> booking_random_;
   double rate_ = 0;
   std::deque<TimePoint> arrival_times_;
   std::vector<std::coroutine_handle<>> idle_clients_;

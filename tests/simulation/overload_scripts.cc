@@ -77,17 +77,11 @@ void require_at_most(std::string_view name, double value, double max_value) {
 }
 
 // The best goodput of a site with pools that are too small to be overloaded.
-double measure_capacity(std::uint64_t seed, bool is_mirrored,
-                        int wagon_count = BookingPool::max_wagon_count) {
+double measure_capacity(std::uint64_t seed, bool is_mirrored) {
   double capacity = 0;
   for (const int connection_count : {60, 100, 160}) {
     OverloadRun run(seed, 2, is_mirrored);
-    for (const SiteId site : {1, 2})
-      run.add_pool({.home_site = site,
-                    .connection_count = connection_count,
-                    .row_sites = {1, 2},
-                    .sends_batches = !is_mirrored,
-                    .wagon_count = wagon_count});
+    for (const SiteId site : {1, 2}) run.add_pool({site, connection_count, {1, 2}, !is_mirrored});
     run.limit_processors();
     run.set_rates(3000);
     run.run_for(1s);
@@ -120,15 +114,9 @@ void run_spike(std::uint64_t seed) {
 // serve.
 template <bool is_mirrored>
 void run_long_spike(std::uint64_t seed) {
-  constexpr int wagon_count = 1000;  // With more, too few waits time out for the tuner to start.
-  const double capacity = measure_capacity(seed, is_mirrored, wagon_count);
+  const double capacity = measure_capacity(seed, is_mirrored);
   OverloadRun run(seed, 2, is_mirrored);
-  for (const SiteId site : {1, 2})
-    run.add_pool({.home_site = site,
-                  .connection_count = 1000,
-                  .row_sites = {1, 2},
-                  .sends_batches = !is_mirrored,
-                  .wagon_count = wagon_count});
+  for (const SiteId site : {1, 2}) run.add_pool({site, 1000, {1, 2}, !is_mirrored});
   run.limit_processors();
   run.set_rates(5 * capacity);
   run.run_for(4s);
@@ -142,8 +130,6 @@ void run_long_spike(std::uint64_t seed) {
     require_at_most("the largest latency in ms", to_milliseconds(pool.compute_latency(end_time, 1)),
                     10'000);
   }
-  // Mirrored bookings lock only at COMMIT, so in some seeds they give the tuner no reason to start.
-  if (is_mirrored) return;
   const Response trials = run.cluster.run_query(
       run.cluster.add_client(1), "SELECT 1 FROM interlock_trials WHERE score_gain IS NOT NULL");
   require_at_least("the count of completed trials",
@@ -206,14 +192,16 @@ void run_refusals(std::uint64_t seed) {
                   to_milliseconds(pool.compute_latency(start_time, 0.99)), 2000 + 1.5 * turn_ms);
 }
 
-// Returns the goodput of sites 1 and 2 while `fault` affects the links of site 3.
+// Returns the goodput of sites 1 and 2 while `fault` affects the links of site 3. Every `fault`
+// gets the same bookings, because the counts of two independent samples differ by about 5%.
 double measure_beside_fault(std::uint64_t seed, const LinkFault& fault) {
   OverloadRun run(seed, 3);
   for (const SiteId site : {1, 2})
     run.add_pool({.home_site = site,
                   .connection_count = 100,
                   .row_sites = {1, 2, 3},
-                  .max_attempt_count = 3});
+                  .max_attempt_count = 3,
+                  .workload_seed = 2 * seed + site});
   run.set_rates(100);
   run.run_for(2s);
   run.cluster.add_node_fault(run.cluster.get_cluster().get_site_nodes(3), run.cluster.list_nodes(2),
