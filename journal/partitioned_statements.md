@@ -15,4 +15,7 @@ A plan that is bound again for a routine's search path must get the range too, o
 
 The session repeats a statement whose catalog reads turn out to be outdated, and clients repeat one after 40001. Both would change rows twice. So the statement validates no reads once its job may exist, and reports 40003.
 
-**Not done.** `INSERT ... SELECT` stays transactional in this mode: its target usually needs a sequence.
+`INSERT ... SELECT` divides the first table of its query. The bound plan must reach that scan through filters, projections and the left inputs of joins, for which the union over the ranges is the whole result.
+Its ranges have 1,000 rows, because a larger insert locks the range that encloses its keys.
+
+**Not done.** A target whose default needs a sequence gets 0A000, because a leader has no client of sequences.

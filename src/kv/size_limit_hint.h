@@ -8,7 +8,8 @@ namespace interlock::kv {
 inline constexpr std::string_view size_limit_hint =
     "Split the work into several transactions. Sent alone and outside a transaction block, most "
     "forms of ALTER TABLE have no such limit. Neither have CREATE TABLE AS, COPY or INSERT ... "
-    "SELECT into an empty table, and UPDATE and DELETE after SET interlock.dml_mode = "
+    "SELECT into an empty table, and UPDATE, DELETE and INSERT ... SELECT after SET "
+    "interlock.dml_mode = "
     "'partitioned'.";
 
 }  // namespace interlock::kv

@@ -52,7 +52,8 @@ OnlineChangeClients::OnlineChangeClients(Context& context, const Scenario& scena
 std::vector<std::string> OnlineChangeClients::get_setup_statements() const {
   std::vector<std::string> statements = {
       "CREATE TABLE shipment_totals (site integer, id integer, total bigint, "
-      "PRIMARY KEY (site, id)) WITH (site_column = 'site')"};
+      "PRIMARY KEY (site, id)) WITH (site_column = 'site')",
+      "CREATE TABLE shipment_charges (site integer, id integer, total bigint)"};
   for (const std::string_view name : {"shipments", "shipment_ledger"}) {
     statements.push_back(fmt::format(
         "CREATE TABLE {} (site integer, id integer, hub integer NOT NULL, code integer, "
@@ -175,7 +176,7 @@ Task<Response> OnlineChangeClients::alter_table(SqlClient& client, std::string a
   co_return response;
 }
 
-// Statement i adds 1 to the hexadecimal digit i of each total.
+// Statement i adds 1 to the hexadecimal digit i of each total, in its row or by a charge.
 Task<> OnlineChangeClients::run_partitioned_writes(SqlClient& client, TimePoint end_time) {
   constexpr std::size_t max_write_count = 15;
   while (partitioned_row_counts_.size() < max_write_count) {
@@ -185,9 +186,13 @@ Task<> OnlineChangeClients::run_partitioned_writes(SqlClient& client, TimePoint 
         "SELECT set_config('interlock.dml_mode', 'partitioned', false), "
         "set_config('interlock.job_step_rows', '1', false)");
     if (!settings.is_success()) continue;
+    const std::uint64_t amount = std::uint64_t{1} << 4 * partitioned_row_counts_.size();
+    const bool is_insert = partitioned_row_counts_.size() % 2 == 1;
     const std::string statement =
-        fmt::format("UPDATE shipment_totals SET total = total + {}",
-                    std::uint64_t{1} << 4 * partitioned_row_counts_.size());
+        is_insert
+            ? fmt::format("INSERT INTO shipment_charges SELECT site, id, {} FROM shipment_totals",
+                          amount)
+            : fmt::format("UPDATE shipment_totals SET total = total + {}", amount);
     const Response response = co_await client.execute_query(statement);
     check_shipment_error(response, statement);
     std::optional<std::uint64_t>& row_count = partitioned_row_counts_.emplace_back();
@@ -195,7 +200,8 @@ Task<> OnlineChangeClients::run_partitioned_writes(SqlClient& client, TimePoint 
     if (!response.is_success()) continue;
     ++context_.statistics["partitioned writes"];
     row_count = shipment_count * scenario_.get_site_count().get_value();
-    if (response.results.at(0).command_tag != fmt::format("UPDATE {}", *row_count))
+    if (response.results.at(0).command_tag !=
+        fmt::format("{} {}", is_insert ? "INSERT 0" : "UPDATE", *row_count))
       throw Violation("chunk not applied once: the tag is {}", response.results[0].command_tag);
   }
 }
@@ -299,8 +305,8 @@ Task<> OnlineChangeClients::check_final_rows() {
   for (std::size_t index = 0; index < partitioned_row_counts_.size(); ++index) {
     const std::optional<std::uint64_t> row_count = partitioned_row_counts_[index];
     const std::string query = fmt::format(
-        "SELECT max(digit), sum(digit) FROM (SELECT total >> {} & 15 FROM shipment_totals) t "
-        "(digit) "
+        "SELECT max(digit), sum(digit) FROM (SELECT sum(total)::bigint >> {} & 15 FROM (TABLE "
+        "shipment_totals UNION ALL TABLE shipment_charges) u GROUP BY site, id) t (digit) "
         "HAVING max(digit) > 1 OR sum(digit) <> {}",
         4 * index, row_count ? std::to_string(*row_count) : "NULL");
     while (!co_await expect_no_row(client, query, "chunk not applied once"))

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/serialization.h"
@@ -10,6 +11,7 @@
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/partitioned_write_job.h"
 #include "sql/ddl/table_change.h"
+#include "sql/execute/program.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/jobs/job_driver.h"
@@ -57,6 +59,9 @@ class PartitionedWrite final : public Statement {
                              .user_name = session.get_user_name(),
                              .progress = make_progress(session, parameters),
                              .step_row_count = session.get_job_step_row_count()};
+    // A larger insert locks the range that encloses its keys, which excludes other writers.
+    if (parsed_.node->node_case == PG_QUERY__NODE__NODE_INSERT_STMT)
+      definition.step_row_count = std::min(definition.step_row_count, max_point_insert_count);
     definition.recovery_epoch = co_await read_recovery_epoch(context, definition.site);
     JobDriver observer(context, definition.id);
     // So a site that starts to drain finds the job, and waits for it.
@@ -103,30 +108,67 @@ class PartitionedWrite final : public Statement {
   const std::shared_ptr<const Table> table_;
 };
 
+// Returns the first table of the query of `insert`, or null. Each result row has a row of it.
+const PgQuery__RangeVar* find_source_relation(const PgQuery__InsertStmt& insert) {
+  if (insert.select_stmt == nullptr || insert.select_stmt->select_stmt->n_from_clause == 0)
+    return nullptr;
+  const Node* item = insert.select_stmt->select_stmt->from_clause[0];
+  while (item->node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+    const PgQuery__JoinExpr& join = *item->join_expr;
+    item = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ? join.rarg : join.larg;
+  }
+  return item->node_case == PG_QUERY__NODE__NODE_RANGE_VAR ? item->range_var : nullptr;
+}
+
+struct WriteSyntax {
+  const PgQuery__RangeVar* target = nullptr;
+  const PgQuery__RangeVar* divided = nullptr;  // Null if the statement is not partitioned.
+  bool has_with_clause = false;
+  std::uint32_t trigger_events = 0;
+};
+
+WriteSyntax describe_write_syntax(const Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT) {
+    const PgQuery__UpdateStmt& update = *node.update_stmt;
+    return {update.relation, update.relation, update.with_clause != nullptr, Trigger::on_update};
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT) {
+    const PgQuery__DeleteStmt& removal = *node.delete_stmt;
+    return {removal.relation, removal.relation, removal.with_clause != nullptr, Trigger::on_delete};
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_INSERT_STMT) return {};
+  const PgQuery__InsertStmt& insert = *node.insert_stmt;
+  const PgQuery__RangeVar* source = find_source_relation(insert);
+  if (source == nullptr) return {};
+  const bool updates =
+      insert.on_conflict_clause != nullptr && insert.on_conflict_clause->n_target_list != 0;
+  return {insert.relation, source,
+          insert.with_clause != nullptr || insert.select_stmt->select_stmt->with_clause != nullptr,
+          Trigger::on_insert | (updates ? Trigger::on_update : 0)};
+}
+
 }  // namespace
 
-bool can_partition(const Node& node) {
-  return node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
-         node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT;
-}
+bool can_partition(const Node& node) { return describe_write_syntax(node).divided != nullptr; }
 
 std::shared_ptr<const Statement> prepare_partitioned_write(ParsedStatement parsed,
                                                            const StatementDescription& description,
                                                            PrepareEnvironment environment) {
-  const Node& node = *parsed.node;
-  const bool is_update = node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT;
-  refuse_if(description.returns_rows || (is_update ? node.update_stmt->with_clause
-                                                   : node.delete_stmt->with_clause) != nullptr,
+  const WriteSyntax syntax = describe_write_syntax(*parsed.node);
+  refuse_if(description.returns_rows || syntax.has_with_clause,
             "WITH or RETURNING in a partitioned statement");
   BindBudget budget;
-  std::shared_ptr<const Table> table =
-      BindContext{*environment.catalog, *environment.system_objects, budget}.get_table(
-          is_update ? *node.update_stmt->relation : *node.delete_stmt->relation);
-  const std::uint32_t event = is_update ? Trigger::on_update : Trigger::on_delete;
-  for (const Trigger& trigger : table->triggers) {
-    refuse_if((trigger.type & (event | Trigger::for_each_row)) == event && !trigger.is_disabled,
+  BindContext context{*environment.catalog, *environment.system_objects, budget};
+  const std::shared_ptr<const Table> target = context.get_table(*syntax.target);
+  for (const Trigger& trigger : target->triggers) {
+    refuse_if((trigger.type & syntax.trigger_events) != 0 &&
+                  (trigger.type & Trigger::for_each_row) == 0 && !trigger.is_disabled,
               "a statement trigger, which would fire for each range, in a partitioned statement");
   }
+  refuse_if(environment.catalog->find_table(environment.catalog->resolve_name(
+                NameKind::relation, get_qualified_name(*syntax.divided))) == nullptr,
+            "a view as the first table of a partitioned INSERT");
+  std::shared_ptr<const Table> table = context.get_table(*syntax.divided);
   // This reports the errors that each chunk would have.
   environment.target_range = {table->id, make_constant(Value(true), TypeId::boolean)};
   prepare_chunk_statement(parsed, environment, description.parameter_types);

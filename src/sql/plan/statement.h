@@ -102,7 +102,7 @@ class Statement {
   StatementDescription description_;
 };
 
-// The rows of its table to which a partitioned UPDATE or DELETE is applied.
+// The rows of its table to which a partitioned statement is applied.
 struct TargetRange {
   std::uint64_t table_id = 0;
   Expression condition;  // Over the positions of the table's columns.

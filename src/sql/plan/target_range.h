@@ -5,8 +5,9 @@
 
 namespace interlock::sql {
 
-// Makes `root`, a bound UPDATE or DELETE without WITH, change only the rows of `range`. Throws
-// Error if it has another table, or may move a row out of the range.
+// Makes `root`, a bound UPDATE or DELETE without WITH, change only the rows of `range`. An INSERT
+// reads only those from the first table of its query. Throws Error if it has another table, or if
+// the runs for all ranges could have another effect than one run.
 void restrict_target(LogicalNode& root, const TargetRange& range);
 
 }  // namespace interlock::sql

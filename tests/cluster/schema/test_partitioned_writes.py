@@ -1,4 +1,4 @@
-"""With interlock.dml_mode = 'partitioned', UPDATE and DELETE run as jobs."""
+"""With interlock.dml_mode = 'partitioned', UPDATE, DELETE and INSERT ... SELECT run as jobs."""
 import psycopg
 import pytest
 
@@ -53,6 +53,44 @@ DELETE FROM seats
 RESET ROLE; SET default_transaction_read_only = on
 DELETE FROM seats
 -- expected: ERROR 25006
+""")
+
+
+def test_insert_copies_each_source_row_once(start_cluster):
+    _, connection = create_seats(start_cluster, 40)
+    assert_script_results(connection, f"""
+CREATE TABLE fares (site integer, id integer, price integer, PRIMARY KEY (site, id)) {BY_SITE}
+CREATE TABLE notes (id integer, note text)
+CREATE TABLE classes (id integer PRIMARY KEY, name text) WITH (replicated = true)
+INSERT INTO classes SELECT n, 'c' || n FROM generate_series(1, 9) n
+INSERT INTO fares VALUES (1, 1, 50)
+INSERT INTO fares SELECT 3 - site, id, 1 FROM seats ORDER BY id
+  ON CONFLICT (site, id) DO UPDATE SET price = fares.price + 1
+SELECT count(*), sum(price), (SELECT count(*) FROM interlock_jobs) FROM fares
+-- expected: 80 | 130 | 1
+CREATE FUNCTION skip_odd() RETURNS trigger LANGUAGE plpgsql
+  AS $$BEGIN IF NEW.id % 2 = 1 THEN RETURN NULL; END IF; RETURN NEW; END$$
+CREATE TRIGGER skipped BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION skip_odd()
+INSERT INTO notes SELECT s.id, name FROM classes c RIGHT JOIN seats s ON c.id = s.id
+INSERT INTO notes SELECT a.id, 'pair' FROM classes a, classes b, generate_series(1, 2)
+INSERT INTO fares SELECT 1, 100 + id, 0 FROM notes WHERE note = 'c2' ON CONFLICT DO NOTHING
+SELECT count(*), count(note), (SELECT count(*) FROM fares),
+  (SELECT count(*) FROM interlock_jobs) FROM notes
+-- expected: 112 | 80 | 81 | 4
+CREATE VIEW cheap_seats AS TABLE seats; CREATE TABLE tickets (id serial, seat integer)
+""" + "".join(f"{statement}\n-- expected: ERROR 0A000\n" for statement in [
+        "INSERT INTO notes SELECT count(*) FROM seats",
+        "INSERT INTO notes SELECT DISTINCT id FROM seats",
+        "INSERT INTO notes SELECT id FROM seats LIMIT 2",
+        "INSERT INTO notes SELECT row_number() OVER () FROM seats",
+        "INSERT INTO notes SELECT s.id FROM seats s FULL JOIN classes c ON c.id = s.id",
+        "INSERT INTO notes WITH seats AS (SELECT 2 id) SELECT id FROM seats",
+        "INSERT INTO notes SELECT id FROM cheap_seats",
+        "INSERT INTO notes SELECT oid::integer FROM pg_class",
+        "INSERT INTO notes TABLE notes",
+        "INSERT INTO tickets (seat) SELECT id FROM seats"]) + """
+SELECT count(*), (SELECT count(*) FROM tickets) FROM notes
+-- expected: 112 | 0
 """)
 
 
