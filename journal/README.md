@@ -28,6 +28,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [The tuner beside priority](tuner_with_priority.md)
 - [The tuner beside a backlog, and under overload](tuner_backlog.md)
 - [Admission control, and a slow site](admission_control.md)
+- [Background work beside bookings](background_work.md)
 - [Silent sites and failovers](silent_sites.md)
 - [Bounded work and explicit state](bounded_work.md)
 - [One meter for memory and work](query_meter.md)

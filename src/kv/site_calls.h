@@ -29,6 +29,8 @@ namespace site_call {
 inline constexpr std::string_view get_transaction_status = "get_transaction_status";
 // Arguments: the two bounds of a key range. Returns one value: RowStore::estimate_row_count().
 inline constexpr std::string_view estimate_row_count = "estimate_row_count";
+// Returns one value: the recent commits a second of all sites that the called one hears.
+inline constexpr std::string_view estimate_commit_rate = "estimate_commit_rate";
 // Arguments: the two bounds of each of many key ranges. Returns a row for each: the site, and the
 // estimated counts of rows and bytes.
 inline constexpr std::string_view estimate_sizes = "estimate_sizes";

@@ -10,6 +10,7 @@
 #include "pgwire/command_processor.h"
 #include "pgwire/copy_format.h"
 #include "pgwire/message_writer.h"
+#include "sql/jobs/pacing.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/schema_guard.h"
 #include "sql/session/session_load.h"
@@ -24,6 +25,47 @@ constexpr std::size_t max_chunk_value_count = 200'000;
 // A COPY with this many chunks, or with the rows of this many steps of a job, is a staged load.
 constexpr std::size_t min_staged_chunk_count = 4;
 constexpr std::size_t min_staged_step_count = 40;
+
+// Applies the thread's CopyPacer to one statement, while the cluster is busy.
+class CopyPace {
+ public:
+  explicit CopyPace(sql::Session& session) : session_(session), engine_(session.get_engine()) {
+    engine_.commit_rate_cache.get_commit_rate(chunk_start_time_);  // The answer precedes the data.
+  }
+
+  // Returns null if the statement may parse `byte_count` bytes at once.
+  Task<> wait_for_turn(std::size_t byte_count) {
+    const TimePoint now = engine_.environment.get_time();
+    byte_count_ += byte_count;
+    is_paced_ = byte_count > 0 && byte_count_ > max_unpaced_bytes &&
+                engine_.commit_rate_cache.get_commit_rate(now) >= sql::busy_commit_rate;
+    if (!is_paced_ || !engine_.copy_pacer.must_wait(chunk_start_time_, now)) return {};
+    sql::Scheduler& scheduler = session_.get_scheduler();
+    const TimePoint deadline = scheduler.get_deadline() - min_remaining_time;
+    if (now >= deadline) return {};
+    return scheduler.wait_for_task(engine_.copy_pacer.wait_for_turn(chunk_start_time_, deadline));
+  }
+
+  void begin_work() {
+    if (is_paced_) work_start_time_ = engine_.environment.get_time();
+  }
+  void end_work() {
+    if (is_paced_) engine_.copy_pacer.record_work(work_start_time_, engine_.environment.get_time());
+  }
+  void begin_chunk() { chunk_start_time_ = engine_.environment.get_time(); }
+
+ private:
+  static constexpr std::size_t max_unpaced_bytes = std::size_t{32} << 10;
+  // No wait ends closer to the transaction's deadline, so that pacing cannot fail a COPY of 64 MiB.
+  static constexpr Duration min_remaining_time = 18s;
+
+  sql::Session& session_;
+  sql::Engine& engine_;
+  TimePoint chunk_start_time_ = engine_.environment.get_time();
+  TimePoint work_start_time_;
+  std::size_t byte_count_ = 0;
+  bool is_paced_ = false;
+};
 
 void write_copy_response(std::string& output, Backend type, const CopyOptions& options,
                          std::size_t column_count) {
@@ -149,6 +191,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
   MemoryReservation buffer_memory(stream_.get_memory_budget());
   std::size_t chunk_bytes = 0;
   copied_row_count_ = 0;
+  CopyPace pace(session_);
   for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
     if (unread.empty()) {
       const absl::Cleanup end_read = [this] { stream_.abandon_read(); };
@@ -157,6 +200,8 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       unread = stream_.get_batch();
     }
     stream_.check_message(unread.front());
+    if (Task<> turn = pace.wait_for_turn(unread.front().body.size())) co_await turn;
+    pace.begin_work();
     has_more_data = pass_message_to_reader(unread.front(), reader);
     chunk_bytes += unread.front().body.size();
     const auto is_single_chunk = [&] { return has_row_dependencies && load == nullptr; };
@@ -173,12 +218,15 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
           continue;
         }
         may_stage = false;
+        pace.end_work();
         Task<sql::SessionLoad*> start = sql::SessionLoad::start_load(session_, parsed, catalog);
         load = co_await start;
+        pace.begin_work();
       } else if (chunk_bytes < max_chunk_bytes && values.size() < max_chunk_value_count) {
         continue;
       }
       if (is_single_chunk()) continue;
+      pace.end_work();
       const std::size_t value_count = std::min(values.size(), max_chunk_value_count);
       Task<> write = load != nullptr ? load->stage_rows(std::exchange(values, {}))
                                      : write_copied_rows(plan, std::exchange(values, {}));
@@ -186,7 +234,10 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       values.reserve(value_count + row_value_count);
       memory.resize(0);
       chunk_bytes = 0;
+      pace.begin_chunk();
+      pace.begin_work();
     }
+    pace.end_work();
   }
   if (load != nullptr) co_await load->stage_rows(std::exchange(values, {}));
   // The last chunk, even if empty, stays pending so that it can share a round with the commit.

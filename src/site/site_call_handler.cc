@@ -84,6 +84,8 @@ std::optional<proto::TextTable> read_view(const SiteCallHandler& handler,
     return handler.mirror_controller.get_mirror_rows(handler.context.now);
   if (name == "interlock_speculation") return handler.coordinator.get_speculation_rows();
   if (name == "interlock_timeouts") return handler.tuner.get_timeout_rows();
+  if (name == kv::site_call::estimate_commit_rate)
+    return make_value_table(handler.tuner.estimate_commit_rate(handler.context.now));
   if (name == "interlock_trials") return handler.tuner.get_trial_rows(handler.context.now);
   return std::nullopt;
 }

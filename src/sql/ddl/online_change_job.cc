@@ -107,7 +107,9 @@ class OnlineChangeJob final : public Job {
     for (const SiteSpan& span : spans) encode_span(span, *job_.add_spans());
   }
 
-  Task<SpanList> run_chunk(PassRunner& runner, SiteSpan chunk) {
+  Task<SpanList> run_chunk(JobSteps& steps, PassRunner& runner, SiteSpan chunk,
+                           std::uint64_t earlier_row_count) {
+    co_await steps.delay_chunk(earlier_row_count);
     std::vector<KeySpan> remainders = co_await runner.run_chunk(chunk);
     job_.set_visited_chunk_count(job_.visited_chunk_count() + 1);
     SpanList parts;
@@ -134,7 +136,8 @@ class OnlineChangeJob final : public Job {
     for (const auto& [site, spans] : spans_by_site) {
       for (std::size_t index = 0; index < spans.size(); ++index) {
         Task<SpanList> task;
-        if (spans[index].is_chunk && index < chunk_count) task = run_chunk(runner, spans[index]);
+        if (spans[index].is_chunk && index < chunk_count)
+          task = run_chunk(steps, runner, spans[index], index * row_count);
         if (!spans[index].is_chunk && index < 2 * chunk_count)
           task = split_span(context_, spans[index], row_count, chunk_count);
         if (task) task.start();

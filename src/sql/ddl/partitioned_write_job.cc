@@ -122,10 +122,11 @@ class PartitionedWriteJob final : public Job {
   }
 
   // Returns the number of rows that this or an earlier attempt has changed.
-  Task<std::uint64_t> write_chunk(JobId job_id, PlannedChunk chunk) {
+  Task<std::uint64_t> write_chunk(JobSteps& steps, PlannedChunk chunk, std::size_t site_index) {
+    co_await steps.delay_chunk(site_index * steps.get_step_row_count());
     Environment environment = make_job_environment(context_, job_.statement());
     const std::unique_ptr<JobTransaction> transaction = context_.begin_transaction_in(environment);
-    const std::string key = make_token_key(job_id, chunk);
+    const std::string key = make_token_key(steps.get_job_id(), chunk);
     Task<proto::OperationResult> read =
         transaction->run_operation(context_.get_home_site(), make_get_operation(key));
     const std::uint64_t token = decode_token(co_await read);
@@ -150,8 +151,8 @@ class PartitionedWriteJob final : public Job {
     std::vector<std::pair<PlannedChunk, Task<std::uint64_t>>> writes;
     std::map<SiteId, std::size_t> chunk_counts;
     for (const PlannedChunk& chunk : job_.chunks()) {
-      ++chunk_counts[chunk.span().site()];
-      writes.emplace_back(chunk, write_chunk(job_id, chunk)).second.start();
+      const std::size_t site_index = chunk_counts[chunk.span().site()]++;
+      writes.emplace_back(chunk, write_chunk(steps, chunk, site_index)).second.start();
     }
     std::vector<std::pair<SiteSpan, Task<SpanList>>> splits;  // A span without a task waits.
     for (const proto::IndexJob::Span& encoded : job_.spans()) {

@@ -5,8 +5,8 @@
 
 #include "sql/jobs/job.h"
 
-// The job that runs an UPDATE or DELETE in one transaction for each chunk of its table. Its
-// progress is a proto::PartitionedWriteJob. Only leaders drive it.
+// The job that runs an UPDATE, DELETE or INSERT ... SELECT in one transaction for each chunk of its
+// table. Its progress is a proto::PartitionedWriteJob. Only leaders drive it.
 //
 // The chunks of a step run concurrently, and are not idempotent. So the step that plans a chunk
 // creates a *token* row for it at the job's site. The chunk's transaction requires an unused token,

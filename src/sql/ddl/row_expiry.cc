@@ -19,7 +19,7 @@
 #include "sql/expression/builtin_function.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
-#include "sql/jobs/job_driver.h"
+#include "sql/jobs/pacing.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/row_encoding.h"
 
@@ -185,7 +185,7 @@ class ExpiryPass {
   // On a busy site, it then sleeps for as long as the batch has taken since `start_time`.
   Task<> delete_batch(std::span<const Row> keys, std::int64_t start_time) {
     if (!keys.empty()) co_await delete_rows(keys);
-    if (context_.estimate_commit_rate() >= JobDriver::busy_commit_rate) {
+    if (context_.estimate_commit_rate() >= busy_commit_rate) {
       co_await context_.sleep_for(
           std::clamp<Duration>(Duration(context_.read_clock() - start_time), 0s, 1s));
     }

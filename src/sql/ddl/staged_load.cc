@@ -13,6 +13,7 @@
 #include "sql/ddl/staging_table.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_store.h"
+#include "sql/jobs/pacing.h"
 #include "sql/types/row_encoding.h"
 
 namespace interlock::sql {
@@ -414,12 +415,18 @@ Task<> StagedLoad::retry_attempts(std::function<Task<>()> attempt) {
 
 Task<> StagedLoad::start_chunk(std::size_t row_count, std::function<Task<>()> attempt) {
   std::function<bool()> has_room = [this] {
-    const bool is_busy = context_->estimate_commit_rate() >= JobDriver::busy_commit_rate;
+    const bool is_busy = context_->estimate_commit_rate() >= busy_commit_rate;
     return running_chunk_count_ < max_running_chunk_count &&
            running_row_count_ < std::size_t{definition_.step_row_count} *
                                     (is_busy ? max_busy_step_count : max_running_step_count);
   };
   co_await wait_until(std::move(has_room));
+  if (context_->estimate_commit_rate() >= busy_commit_rate) {
+    const Duration interval = static_cast<std::int64_t>(row_count) * busy_time_per_row;
+    const Duration delay = interval - Duration(context_->read_clock() - last_chunk_time_);
+    if (delay > 0s) co_await context_->sleep_for(std::min(delay, interval));
+  }
+  last_chunk_time_ = context_->read_clock();
   tasks_.remove_if([](const Task<>& task) { return task.is_done(); });
   tasks_.emplace_back(run_chunk(row_count, std::move(attempt))).start();
 }

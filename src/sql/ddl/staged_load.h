@@ -109,7 +109,8 @@ class StagedLoad final : private Job {
   std::uint64_t chunk_count_ = 0;
   std::uint64_t row_count_ = 0;
   std::uint64_t byte_count_ = 0;
-  std::uint64_t success_count_ = 0;  // Of retry_attempts().
+  std::uint64_t success_count_ = 0;   // Of retry_attempts().
+  std::int64_t last_chunk_time_ = 0;  // Of its start.
   std::size_t running_chunk_count_ = 0;
   std::size_t running_row_count_ = 0;
   std::optional<Future<bool>::Resolver> wake_statement_;

@@ -94,6 +94,10 @@ class JobSteps {
   // driver of release 0.3.1 can have completed it, which neither reads nor writes the job's state.
   virtual Task<> commit_success() = 0;
 
+  // A step with concurrent chunks awaits this before each, so that they reach their site one by one
+  // while clients need it. `earlier_row_count` counts the rows of the site's earlier chunks.
+  virtual Task<> delay_chunk(std::uint64_t earlier_row_count) = 0;
+
   // The last step stores it in the job's record.
   virtual void set_changed_row_count(std::uint64_t row_count) = 0;
   // Counts as progress, for a statement that gives up after a series of failures.

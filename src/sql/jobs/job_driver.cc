@@ -11,6 +11,7 @@
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
 #include "sql/jobs/job_store.h"
+#include "sql/jobs/pacing.h"
 
 namespace interlock::sql {
 namespace {
@@ -53,6 +54,7 @@ proto::Operation JobDriver::make_creation_operation(const JobDefinition& definit
 
 Task<JobDriver::Outcome> JobDriver::drive_job() {
   Duration delay{};
+  if (job_ != nullptr) context_.estimate_commit_rate();  // The answer precedes the first chunk.
   // A creation that has not committed fails the first step.
   for (bool is_owner = job_ != nullptr && !rows_.is_empty();; is_owner = false) {
     try {
@@ -184,10 +186,22 @@ void JobDriver::report_progress() {
 }
 
 // A job that must finish, or that rolls back, may be what clients are waiting for.
+bool JobDriver::should_yield() {
+  return can_roll_back() && context_.estimate_commit_rate() >= busy_commit_rate;
+}
+
+Task<> JobDriver::delay_chunk(std::uint64_t earlier_row_count) {
+  const Duration delay = static_cast<std::int64_t>(earlier_row_count) * busy_time_per_row;
+  if (delay == 0s || !should_yield()) co_return;
+  chunk_delay_ = std::max(chunk_delay_, delay);
+  co_await context_.sleep_for(delay);
+}
+
+// The job waits for at least half of the time, the delays of its chunks included.
 Task<> JobDriver::yield_to_clients() {
-  const Duration step_duration(context_.read_clock() - step_start_time_);
-  if (can_roll_back() && context_.estimate_commit_rate() >= busy_commit_rate && step_duration > 0s)
-    co_await context_.sleep_for(std::min(step_duration, max_step_pause));
+  const Duration pause =
+      Duration(context_.read_clock() - step_start_time_) - 2 * std::exchange(chunk_delay_, {});
+  if (should_yield() && pause > 0s) co_await context_.sleep_for(std::min(pause, max_step_pause));
   step_start_time_ = context_.read_clock();
 }
 

@@ -18,8 +18,6 @@ class JobDriver final : private JobSteps {
   // A statement's driver starts a rollback after this many failures without progress, and gives
   // that up after as many. With the backoff, it outlasts a failover and lasts about 6 s.
   static constexpr std::uint32_t max_statement_failure_count = 20;
-  // From this many commits a second in the cluster, a job pauses for as long as each step took.
-  static constexpr double busy_commit_rate = 500;
 
   enum class Role {
     // Any error but a transient one starts a rollback, a cancel of the statement included. While
@@ -67,6 +65,7 @@ class JobDriver final : private JobSteps {
   Task<> commit_last_step(SiteOperations operations) override;
   Task<> commit_last_step(JobTransaction& transaction) override;
   Task<> commit_success() override;
+  Task<> delay_chunk(std::uint64_t earlier_row_count) override;
   void set_changed_row_count(std::uint64_t row_count) override { changed_row_count_ = row_count; }
   void reset_failure_count() override { failure_count_ = 0; }
 
@@ -80,6 +79,7 @@ class JobDriver final : private JobSteps {
   bool is_rolling_back() const;
   Outcome get_outcome() const;
   void report_progress();
+  bool should_yield();
   Task<> yield_to_clients();
 
   JobRows make_owned_rows(double fraction_completed) const;
@@ -103,6 +103,7 @@ class JobDriver final : private JobSteps {
   std::uint64_t changed_row_count_ = 0;
   std::int64_t last_report_time_;
   std::int64_t step_start_time_ = 0;
+  Duration chunk_delay_{};  // The longest of this step.
 };
 
 }  // namespace interlock::sql

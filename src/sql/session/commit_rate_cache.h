@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstdint>
-#include <map>
 #include <memory>
 
 #include "base/time.h"
@@ -9,27 +7,25 @@
 
 namespace interlock::sql {
 
-// A gateway thread's estimate of the cluster's load, to which jobs yield. Nothing waits for it: the
-// sites are asked in the background, and only while a job runs. Not thread-safe.
+// A gateway thread's estimate of the cluster's load, to which bulk work yields. Nothing waits for
+// it: the home site is asked in the background, and only while such work runs. Not thread-safe.
 class CommitRateCache {
  public:
   static constexpr Duration refresh_interval = 1s;
 
   explicit CommitRateCache(kv::TransactionService& transactions) : transactions_(transactions) {}
 
-  // Returns the commits a second of all sites. A site counts once it has answered twice in a row.
+  // Returns the commits a second of all sites, or 0 without a recent answer.
   double get_commit_rate(TimePoint now);
 
  private:
   struct Sample {
     TimePoint time = TimePoint::min();
-    std::uint64_t commit_count = 0;
     double commit_rate = 0;
   };
-  using Samples = std::map<SiteId, Sample>;
 
   kv::TransactionService& transactions_;
-  const std::shared_ptr<Samples> samples_ = std::make_shared<Samples>();
+  const std::shared_ptr<Sample> sample_ = std::make_shared<Sample>();
   TimePoint refresh_time_ = TimePoint::min();
 };
 

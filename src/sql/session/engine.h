@@ -16,6 +16,7 @@
 #include "sql/plan/statement_context.h"
 #include "sql/session/catalog_cache.h"
 #include "sql/session/commit_rate_cache.h"
+#include "sql/session/copy_pacer.h"
 #include "sql/session/row_count_cache.h"
 #include "sql/session/schema_starvation_tracker.h"
 #include "sql/session/search_path.h"
@@ -68,6 +69,7 @@ struct Engine {
   CatalogCache catalog_cache;
   RowCountCache row_count_cache;
   CommitRateCache commit_rate_cache;
+  CopyPacer copy_pacer{timers};
   SequenceClient sequence_client;
   StatementCache statement_cache;
   SearchPathCache search_path_cache;

@@ -93,6 +93,8 @@ void FakeTransactions::call_site(proto::SiteCall call,
                                  std::function<void(Result<proto::TextTable>)> on_result) {
   proto::TextTable table;
   if (call.name() == kv::site_call::read_prepared_writes) table.add_rows()->add_values();
+  if (call.name() == kv::site_call::estimate_commit_rate)
+    table.add_rows()->add_values(std::to_string(commit_rate));
   events_.emplace_back([on_result, table] { on_result(table); });
 }
 

@@ -37,6 +37,7 @@ class FakeTransactions final : public kv::TransactionService {
   std::vector<kv::Round> rounds;  // Of sessions, so without the reads of the catalog.
   int confirmation_count = 0;
   int open_transaction_count = 0;
+  int commit_rate = 0;  // Of the cluster, per second.
   ClusterVersion cluster_version = latest_cluster_version;
   std::optional<Error> commit_error;  // Fails the next round that has commit=true.
 

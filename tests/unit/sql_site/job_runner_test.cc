@@ -13,6 +13,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_driver.h"
 #include "sql/jobs/job_store.h"
+#include "sql/jobs/pacing.h"
 #include "sql/session/timer_queue.h"
 #include "support/map_view.h"
 
@@ -34,6 +35,7 @@ class JobRunnerTest : public testing::Test, public LeaderJobContext {
 
     Task<> run(JobSteps& steps) override {
       for (int count = std::stoi(steps.get_progress()); count < job_step_count; ++count) {
+        co_await steps.delay_chunk(test_.earlier_row_count_);
         co_await test_.sleep_for(step_duration);
         if (test_.before_step_) test_.before_step_(steps.get_job_id());
         JobCheckpoint checkpoint{std::to_string(count + 1)};
@@ -117,6 +119,7 @@ class JobRunnerTest : public testing::Test, public LeaderJobContext {
   TimerQueue timers_;
   support::MapView view_;
   double commit_rate_ = 0;
+  std::uint64_t earlier_row_count_ = 0;
   std::function<void(JobId)> before_step_;
   std::vector<JobId> stepped_ids_;
 };
@@ -126,9 +129,21 @@ TEST_F(JobRunnerTest, JobRunsHalfOfTheTimeInABusyCluster) {
   create_job(define_job(first_job_id));
   run_for(runner, 4 * step_duration + 50ms);
   EXPECT_EQ(stepped_ids_.size(), 4);
-  commit_rate_ = JobDriver::busy_commit_rate;
+  commit_rate_ = busy_commit_rate;
   run_for(runner, 4 * step_duration);
   EXPECT_EQ(stepped_ids_.size(), 6);
+}
+
+TEST_F(JobRunnerTest, DelayOfAChunkReplacesThePauseInABusyCluster) {
+  JobRunner runner(*this, {make_job_type()});
+  earlier_row_count_ = 30'000;
+  create_job(define_job(first_job_id));
+  run_for(runner, 2 * step_duration + 50ms);
+  EXPECT_EQ(stepped_ids_.size(), 2);
+  commit_rate_ = busy_commit_rate;
+  // The running step ends with a whole pause. Each later one waits 90 ms before, and 10 ms after.
+  run_for(runner, 6 * step_duration);
+  EXPECT_EQ(stepped_ids_.size(), 5);
 }
 
 TEST_F(JobRunnerTest, NewRecoveryEpochRollsBackOnlyTheJobsThatNameOne) {
