@@ -15,7 +15,7 @@ build: configure
 	cmake --build build --parallel $(JOBS) --target interlock
 
 demo: build
-	build/interlock demo $(if $(PORT),--base-port $(PORT))
+	build/interlock demo $(if $(PORT),--base-port $(PORT)) $(if $(DESTROY_REGION),--destroy-region $(DESTROY_REGION))
 
 programs: packages-test configure
 	cmake --build build --parallel $(JOBS)

@@ -14,6 +14,9 @@ void add_demo_command(CLI::App& application) {
       ->check(CLI::Range(1, 1000));
   command->add_option("--seconds", options->duration_seconds,
                       "How long to book. Default: 600 on a terminal, otherwise 30");
+  command->add_option("--destroy-region", options->destroyed_region,
+                      "Kill this region's nodes and delete their disks while it books. The default "
+                      "of --survival is then standby");
   command->callback([options] { run_demo(*options); });
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <thread>
 
 #include "base/error.h"
 #include "cli/demo/booking_schema.h"
@@ -29,6 +30,7 @@ constexpr Table wagons{"wagons", 10, "'W' || n, 0"};
 
 constexpr std::int64_t load_chunk_rows = 20'000;
 constexpr std::int64_t wagon_pool_size = 3'000;
+constexpr Duration reconnection_delay = 200ms;
 constexpr double skew_exponent = 4;
 // The inserted booking is always a home row, so this makes 40% of all rows remote.
 constexpr double remote_probability = 0.4 * 8 / 7;
@@ -129,19 +131,40 @@ std::int64_t BookingGenerator::draw_skewed_id(std::int64_t row_count) {
 
 BookingClient::BookingClient(const std::string& connection_string, const BookingScale& scale,
                              SiteId home_site, std::uint64_t seed)
-    : connection_(connection_string), generator_(scale, home_site, seed) {
-  for (const auto& [name, sql] : get_booking_statements()) connection_.prepare(name, sql);
+    : connection_string_(connection_string), generator_(scale, home_site, seed) {
+  open_connection();
+}
+
+void BookingClient::open_connection() {
+  connection_.emplace(connection_string_);
+  for (const auto& [name, sql] : get_booking_statements()) connection_->prepare(name, sql);
 }
 
 bool BookingClient::try_booking(const std::vector<PreparedCall>& booking) {
+  bool has_sent_commit = false;
+  bool is_stored = false;
   try {
-    for (const PreparedCall& call : booking) connection_.execute_prepared(call);
-    return true;
+    if (!connection_) open_connection();
+    try {
+      for (const PreparedCall& call : booking) {
+        has_sent_commit = &call == &booking.back();
+        connection_->execute_prepared(call);
+      }
+      is_stored = true;
+    } catch (const Error& error) {
+      is_stored = has_unknown_outcome_ && error.code == error_code::unique_violation;
+      if (!is_stored && !error.is_retryable()) throw;
+      has_sent_commit = false;
+      connection_->roll_back();
+    }
   } catch (const Error& error) {
-    if (!error.is_retryable()) throw;
-    connection_.roll_back();
-    return false;
+    if (!is_transient_error(error) && error.code != error_code::statement_completion_unknown) throw;
+    has_unknown_outcome_ = has_unknown_outcome_ || has_sent_commit;
+    connection_.reset();
+    std::this_thread::sleep_for(reconnection_delay);
   }
+  if (is_stored) has_unknown_outcome_ = false;
+  return is_stored;
 }
 
 }  // namespace interlock::cli

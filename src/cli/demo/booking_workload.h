@@ -64,12 +64,19 @@ class BookingClient {
                 std::uint64_t seed);
 
   std::vector<PreparedCall> draw_booking() { return generator_.draw_booking(); }
-  // Returns false after a retryable abort, and throws after any other failure.
+  // Returns true once `booking` is stored, and false after an abort or the loss of the connection.
+  // Throws after any other failure.
   bool try_booking(const std::vector<PreparedCall>& booking);
+  // True if a failed attempt may have committed. Only another attempt of that booking can tell.
+  bool has_unknown_outcome() const { return has_unknown_outcome_; }
 
  private:
-  SqlConnection connection_;
+  void open_connection();
+
+  const std::string connection_string_;
+  std::optional<SqlConnection> connection_;
   BookingGenerator generator_;
+  bool has_unknown_outcome_ = false;
 };
 
 }  // namespace interlock::cli

@@ -8,9 +8,11 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <future>
 #include <mutex>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "cli/common/parallel.h"
 #include "cli/demo/booking_workload.h"
@@ -29,6 +31,8 @@ constexpr std::int64_t rows_per_site_and_core = 15'000;
 constexpr std::int64_t max_rows_per_site = 400'000;
 constexpr unsigned interactive_duration_seconds = 600;
 constexpr unsigned batch_duration_seconds = 30;
+constexpr Duration max_destruction_delay = 15s;
+constexpr Duration booking_timeout = 60s;
 
 std::atomic<bool> is_stopping = false;
 
@@ -118,7 +122,11 @@ void run_client(BookingClient& client, LiveFigures& figures) {
     const auto start_time = Clock::now();
     while (!client.try_booking(booking)) {
       figures.record_abort();
-      if (is_stopping) return;
+      if (is_stopping && !client.has_unknown_outcome()) return;
+      if (Clock::now() > start_time + booking_timeout) {
+        throw std::runtime_error(
+            fmt::format("a booking has not committed within timeout_s={}", booking_timeout / 1s));
+      }
     }
     figures.record_commit(Clock::now() - start_time);
   }
@@ -138,6 +146,25 @@ std::vector<std::optional<BookingClient>> connect_clients(
   return clients;
 }
 
+bool are_sites_protected(const LocalCluster& cluster) {
+  return std::cmp_equal(std::ranges::count(cluster.get_status(), true, &NodeHealth::is_protected),
+                        cluster.get_config().topology.get_sites().size());
+}
+
+// Waits for `delay`, and then until every site is protected.
+void destroy_region(const LocalCluster& cluster, kv::RegionId region, Duration delay) {
+  const auto time = Clock::now() + delay;
+  while (!is_stopping && (Clock::now() < time || !are_sites_protected(cluster)))
+    std::this_thread::sleep_for(100ms);
+  if (is_stopping) return;
+  const std::vector<NodeAddress> nodes = cluster.select_region(region);
+  cluster.kill_nodes(nodes);
+  for (const NodeAddress node : nodes)
+    std::filesystem::remove_all(cluster.get_data_directory(node));
+  fmt::print("Region {} is destroyed: its {} nodes are killed, and their disks deleted.\n", region,
+             nodes.size());
+}
+
 // Returns the number of acknowledged bookings.
 std::int64_t run_clients(std::vector<std::optional<BookingClient>> clients,
                          unsigned duration_seconds) {
@@ -149,6 +176,18 @@ std::int64_t run_clients(std::vector<std::optional<BookingClient>> clients,
     run_client(*clients[index - 1], figures);
   });
   return figures.get_commit_count();
+}
+
+// The demo may end during a takeover.
+BookingTotals read_final_totals(const std::string& connection_string) {
+  for (const auto deadline = Clock::now() + booking_timeout;; std::this_thread::sleep_for(200ms)) {
+    try {
+      SqlConnection connection(connection_string);
+      return read_booking_totals(connection);
+    } catch (const Error& error) {
+      if (!is_transient_error(error) || Clock::now() > deadline) throw;
+    }
+  }
 }
 
 void check_totals(const BookingTotals& totals, std::int64_t acknowledged_count) {
@@ -175,8 +214,14 @@ void run_demo(const DemoOptions& options) {
   const unsigned duration_seconds = options.duration_seconds.value_or(
       isatty(STDOUT_FILENO) != 0 ? interactive_duration_seconds : batch_duration_seconds);
 
-  const TemporaryCluster temporary_cluster(options.cluster);
+  LocalClusterOptions cluster_options = options.cluster;
+  if (options.destroyed_region && !cluster_options.survival)
+    cluster_options.survival = kv::Survival::standby;
+  if (options.destroyed_region && cluster_options.survival == kv::Survival::none)
+    throw std::runtime_error("--destroy-region needs --survival standby or voters");
+  const TemporaryCluster temporary_cluster(cluster_options);
   const LocalCluster& cluster = temporary_cluster.get_cluster();
+  if (options.destroyed_region) cluster.select_region(*options.destroyed_region);  // It may throw.
   fmt::print("Starting a cluster in {}\n", cluster.get_directory().get_path().string());
   cluster.start();
   print_connection_help(cluster);
@@ -195,9 +240,15 @@ void run_demo(const DemoOptions& options) {
       "A booking changes 6 to 10 rows of mirrored tables, one statement at a time.\n"
       "40% of them are at other sites. Latency includes retries.\n\n",
       clients_per_site, duration_seconds);
-  const std::int64_t acknowledged_count =
-      run_clients(connect_clients(connection_strings, scale, clients_per_site), duration_seconds);
-  check_totals(read_booking_totals(connection), acknowledged_count);
+  auto clients = connect_clients(connection_strings, scale, clients_per_site);
+  std::future<void> destruction = std::async(std::launch::async, [&] {
+    if (!options.destroyed_region) return;
+    destroy_region(cluster, *options.destroyed_region,
+                   std::min<Duration>(duration_seconds * 1s / 3, max_destruction_delay));
+  });
+  const std::int64_t acknowledged_count = run_clients(std::move(clients), duration_seconds);
+  destruction.get();
+  check_totals(read_final_totals(connection_strings.front()), acknowledged_count);
   fmt::print("Removing the cluster. `interlock local up --data-dir DIR` starts one that stays.\n");
 }
 

@@ -12,6 +12,7 @@ struct DemoOptions {
   LocalClusterOptions cluster;
   std::optional<unsigned> clients_per_site;
   std::optional<unsigned> duration_seconds;
+  std::optional<std::uint32_t> destroyed_region;
 };
 
 // Starts a temporary local cluster, loads it, and books while it prints figures each second. When

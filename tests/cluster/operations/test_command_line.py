@@ -207,6 +207,25 @@ def test_demo_checks_its_data_and_cleans_up_after_an_interrupt(tmp_path):
         socket.create_server(("127.0.0.1", port)).close()
 
 
+def test_demo_keeps_every_booking_when_it_destroys_a_region(tmp_path):
+    with reserve_ports(compute_port_count(3, 1, "standby")) as port:
+        command = [EXECUTABLE, "demo", "--sites=3", "--nodes-per-site=1", f"--base-port={port}",
+                   "--clients=5", "--seconds=300", "--destroy-region=1"]
+        environment = os.environ | {"TMPDIR": str(tmp_path)}
+        refusal = subprocess.run([*command, "--survival=none"], capture_output=True, text=True,
+                                 env=environment)
+        assert refusal.returncode != 0 and "needs --survival" in refusal.stderr
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as demo:
+            try:
+                next(line for line in demo.stdout if "Region 1 is destroyed" in line)
+                assert len(list(tmp_path.glob("*/site?-node?/"))) == 4
+            finally:
+                demo.send_signal(signal.SIGINT)
+            assert "acknowledged bookings are stored" in demo.stdout.read()
+        assert demo.returncode == 0
+        assert list(tmp_path.iterdir()) == []
+
+
 def list_path_options(*command):
     """Yields each command, with each of its options whose help text names a file or a directory."""
     text = run_interlock(*command, "--help").stdout
