@@ -10,8 +10,6 @@
 namespace interlock::kv {
 namespace {
 
-constexpr std::size_t min_standby_site_count = 3;
-
 // For example "node 1 in region 1 and nodes 2, 3 in region 4".
 std::string describe_layout(const Topology::Site& site, NodeSet nodes) {
   std::vector<std::string> groups;
@@ -72,7 +70,14 @@ RegionId find_critical_region(const Topology::Site& site, NodeSet voters) {
   return 0;
 }
 
-void check_home_regions(const Topology& topology) {
+void check_standby_sites(const Topology& topology) {
+  // Every other site is a witness, and a promise must itself be witnessed.
+  if (topology.get_sites().size() < min_standby_site_count) {
+    throw_error(
+        error_code::feature_not_supported,
+        "survival \"standby\" needs at least {} sites, but the cluster has {}: use \"voters\"",
+        min_standby_site_count, topology.get_sites().size());
+  }
   RegionSet regions;
   for (const SiteId site : topology.get_sites()) {
     const RegionId region = get_home_region(topology.get_site(site));
@@ -87,19 +92,7 @@ void check_home_regions(const Topology& topology) {
 
 void validate_regions(const Topology& topology, SiteId id) {
   if (topology.survival == Survival::standby) {
-    // Every other site is a witness, and a promise must itself be witnessed.
-    if (topology.get_sites().size() < min_standby_site_count) {
-      throw_error(
-          error_code::feature_not_supported,
-          "survival \"standby\" needs at least {} sites, but the cluster has {}: use \"voters\"",
-          min_standby_site_count, topology.get_sites().size());
-    }
-    if (topology.get_site(id).state != SiteState::active) {
-      throw Error(error_code::feature_not_supported,
-                  "sites cannot be added or removed under survival \"standby\": set survival to "
-                  "\"none\" first");
-    }
-    if (topology.epoch == 0) check_home_regions(topology);
+    if (topology.epoch == 0) check_standby_sites(topology);
     return;
   }
   const Topology::Site& site = topology.get_site(id);

@@ -24,8 +24,10 @@ void set_home_region(Topology::Site& site, RegionId region);
 // Returns a region outside which `voters` have no majority, or 0.
 RegionId find_critical_region(const Topology::Site& site, NodeSet voters);
 
-// Throws Error if two sites have one home region, as survival standby needs every other site.
-void check_home_regions(const Topology& topology);
+inline constexpr std::size_t min_standby_site_count = 3;
+
+// Throws Error if there are too few sites for survival standby, or two have one home region.
+void check_standby_sites(const Topology& topology);
 
 // Throws Error unless the target voters of `site` survive the loss of any region or, without
 // survival, are all in one. Any other layout would pay for the WAN and gain nothing.

@@ -61,6 +61,15 @@ void retire_site(Topology& topology, SiteId id) {
   remove_all_nodes(site);
 }
 
+// Every running site is a witness of all others, and that set has no joint configuration.
+void check_sites_may_change(const Topology& topology) {
+  if (topology.survival != Survival::standby) return;
+  throw Error(error_code::feature_not_supported,
+              "sites cannot be added or removed under survival \"standby\": remove the standby "
+              "nodes, set survival to \"none\", change the sites, and then turn \"standby\" on "
+              "again. `interlock local set-survival` removes and adds those nodes itself");
+}
+
 void restore_active_state(Topology::Site& site) {
   site.state = SiteState::active;
   site.successor = 0;
@@ -70,6 +79,7 @@ void restore_active_state(Topology::Site& site) {
 }  // namespace
 
 Topology add_site(Topology topology, std::span<const NewNode> nodes) {
+  check_sites_may_change(topology);
   start_change(topology);
   if (topology.sites.size() == max_site_count) {
     throw_error(error_code::program_limit_exceeded,
@@ -89,6 +99,7 @@ Topology add_site(Topology topology, std::span<const NewNode> nodes) {
 
 Topology remove_site(Topology topology, SiteId site, std::optional<SiteId> target) {
   topology.get_site(site);
+  check_sites_may_change(topology);
   start_change(topology);
   check_active(topology, site);
   if (target == site)
@@ -170,7 +181,7 @@ Topology change_survival(Topology topology, Survival survival) {
                 "survival cannot change from \"{}\" to \"{}\": set it to \"none\" first",
                 get_survival_name(topology.survival), get_survival_name(survival));
   }
-  if (survival != topology.survival && survival == Survival::standby) check_home_regions(topology);
+  if (survival != topology.survival && survival == Survival::standby) check_standby_sites(topology);
   for (const SiteId site : topology.get_sites()) {
     const Topology::Site& changed = topology.get_site(site);
     if (topology.survival != Survival::standby || survival == Survival::standby ||

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "kv/survival.h"
 #include "site/leader.h"
 
 namespace interlock::site {
@@ -118,6 +119,8 @@ std::string Leader::find_standby_problem() const {
   if (!streamer_) return "it does not send its log to the other sites yet";
   if (std::string problem = streamer_->find_problem(); !problem.empty()) return problem;
   const kv::Topology& topology = *resources_.topology.get_known();
+  if (topology.get_sites().size() < kv::min_standby_site_count)
+    return fmt::format("the cluster has fewer than {} sites", kv::min_standby_site_count);
   const NodeAddress address = resources_.options.address;
   for (const NodeId voter : resources_.raft_log.get_status().voters) {
     if (topology.are_in_different_regions(address, {address.site, voter})) return "it is moving";

@@ -145,11 +145,8 @@ void set_local_survival(const LocalCluster& cluster, kv::Survival survival,
   };
   // Voters need their layout before the mode is set, and standby nodes need the mode.
   const kv::Survival previous = client.get_config().topology.survival;
-  if (survival == kv::Survival::standby) {
-    kv::Topology planned = client.get_config().topology;
-    planned.survival = survival;
-    kv::validate_regions(planned, planned.get_sites().get_min());
-  }
+  if (survival == kv::Survival::standby && previous != survival)
+    kv::check_standby_sites(client.get_config().topology);
   if (previous == kv::Survival::standby && survival != previous) relocate_sites(kv::Survival::none);
   if (previous != kv::Survival::none && survival != previous)
     client.start_change(request_survival(kv::Survival::none));
