@@ -13,7 +13,7 @@ Most of them patched one weakness: a coordinator logged an outcome that a succes
 |---|---|---|---|
 | Visibility | Readers wait until a commit is witnessed | **A coordinator logs an outcome only once a successor would reach the same one** | One rule at one place replaces a rule for each kind of reader. A write within one site then holds its locks for a round trip |
 | Epoch | A new field in Raft's messages, hard state and positions | The term divided by 16,384 | Every comparison of terms already orders epochs, in transaction ids and the lineage too. No format changed |
-| Witnesses | A set that changes | Every other site, and at least 3 sites in their own regions | A changing set needs a joint configuration. So sites cannot be added or removed in this mode |
+| Witnesses | A set that changes | Every other site, and at least 3 sites in their own regions | A changing set needs a joint configuration. So sites are added or removed with this mode turned off |
 | Old disks | Detected by incarnations | A leader whose process never followed a primary is unverified, and campaigns like a standby | A rollback and a restart cannot be told apart, so both take the takeover's path, which each restart then tests |
 | Failback | A takeover by command | Raft membership changes | It existed, and keeps a leader all the time |
 | The stream | One for mirrors and witnesses | Two. Feeds and archives get only witnessed entries, and a mirror applies only those | The [mirrors' relay](mirror_relay.md) was built at the same time. A mirrored write crosses each link twice |
@@ -39,6 +39,19 @@ The rules went into the simulation of the real code, and not into the model. `te
 [An independent tester's](standby_fault_check.md) seven finds were in what the simulation did not ask: whether `is_protected` is honest, and what slow links do to a takeover. Two needed new rules.
 A second leader on old disks vetoed other sites' takeovers, and its answer could have stood in for its site's. And every witness sent its whole tail with each promise, so a long one never arrived within a campaign.
 Later the simulation lost a candidate between its promise and the answer, which fenced a healthy primary for good. A witness now withdraws a promise that it has not answered.
+
+## Restarts and loads
+
+| Problem | Cause | Change | Rejected |
+|---|---|---|---|
+| A standby that restarted before its first checkpoint never took over | Without a leader it applies nothing, so it did not know that its site sends its log | A checkpoint at each new stream or epoch, which protection waits for | Learning the commit index from the witnesses fails when the standby lags behind their tails |
+| A cluster that restarted with one region on old or empty disks stayed down | Each site waited for that witness, whose takeover waited for them | A site resumes without one witness whose nodes all show that they have lost their last term | Resuming after a timeout would also cover a region that never returns. But a site on disks that are a moment old would then lose what only a slow region has witnessed |
+| A restart of 20 s copied half of the mirrors again | The source kept 64 MiB below a mirror's *applied* position. The mirror restarts from its checkpoint, up to 32 MiB of the source's own entries earlier, which is 256 MiB of a log with 7 other sites' entries. Followers forgot a silent mirror after 10 s, and a restarted source forgot all | Mirrors report their checkpoints. All nodes keep the log for 15 minutes, and a new leader keeps it until every mirror has subscribed. The leader does the same for a silent member | A limit of 8 GiB: beyond 2 GiB, reading the log costs more than copying a source's 760 MB of rows |
+| A load outran the standby | Each standby received the entries of all 8 sites, through a window of 8 MiB a round trip, and nothing slowed a writer | A standby gets only its own site's entries, an eighth of the bytes. Writes above 16 KiB wait while it or a witness lacks 8 MiB | Backpressure alone, which each receipt would have had to carry, limits all sites' loads together to one window |
+
+A standby's log then lacks the other sites' tails, as a log that was completed from witnesses always did. Its receipts name the last entry that it lacks, and a site whose standby is behind that is not protected.
+
+**Not solved: one large transaction on a slow link.** Later entries can be witnessed only after it. Avoiding that needs its bytes sent before they are logged, or logged in pieces, which every reader of the log would have to join.
 
 ## Measurements
 

@@ -21,8 +21,7 @@ inline constexpr std::size_t default_unversioned_bytes_per_second = std::size_t{
 struct MirrorOptions {
   SiteId own_site;
   mvcc::VersionStoreOptions versions;  // For each source.
-  // A checkpoint starts after this much of the source's log. It must be well below what the source
-  // retains, or a restart rebuilds the mirror.
+  // A checkpoint starts after this much of the source's log. The source keeps its log from there.
   std::size_t checkpoint_log_bytes = std::size_t{32} << 20;
   std::size_t max_copy_bytes = std::size_t{8} << 20;  // For each request.
   // From this rate of the log on, a relay sends standby mirrors rows without their versions.

@@ -93,6 +93,7 @@ bool SiteMirror::restore_checkpoint() {
   if (has_state) {
     position_.set_term(checkpoint.term);
     position_.set_index(checkpoint.index);
+    checkpoint_index_ = checkpoint.index;
     copier_->restore_state(state);
     for (const std::string& encoded : state.prepares()) {
       proto::PrepareRecord prepare;
@@ -115,9 +116,10 @@ void SiteMirror::start_subscription() {
 }
 
 void SiteMirror::send_subscription() {
-  environment_.send_stream_message(
-      {source_, source_node_},
-      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded(), preferences_));
+  proto::StreamMessage message =
+      reader_->make_subscription(environment_.get_time(), !rows_->is_overloaded(), preferences_);
+  message.mutable_subscription()->set_checkpoint_index(checkpoint_index_);
+  environment_.send_stream_message({source_, source_node_}, std::move(message));
 }
 
 void SiteMirror::receive_message(proto::StreamMessage& message) {
@@ -285,16 +287,18 @@ void SiteMirror::save_checkpoint_if_due() {
   }
   is_saving_checkpoint_ = true;
   unsaved_bytes_ = 0;
-  rows_->save_checkpoint({position_.index(), position_.term(), serialize_message(state)},
-                         lifetime_.bind_callback([this, generation = generation_] {
-                           is_saving_checkpoint_ = false;
-                           if (generation == generation_ && erased_generation_ != generation) {
-                             erased_generation_ = generation;
-                             copier_->erase_uncopied_rows(position_.index());
-                             continue_copy();
-                           }
-                           save_checkpoint_if_due();
-                         }));
+  rows_->save_checkpoint(
+      {position_.index(), position_.term(), serialize_message(state)},
+      lifetime_.bind_callback([this, generation = generation_, index = position_.index()] {
+        checkpoint_index_ = index;
+        is_saving_checkpoint_ = false;
+        if (generation == generation_ && erased_generation_ != generation) {
+          erased_generation_ = generation;
+          copier_->erase_uncopied_rows(position_.index());
+          continue_copy();
+        }
+        save_checkpoint_if_due();
+      }));
 }
 
 void SiteMirror::update_ready_key_spaces() {

@@ -82,6 +82,7 @@ class SiteMirror {
   std::uint64_t erased_generation_ = 0;
   // Until the next start point, earlier prepares may still write to dropped key spaces.
   bool has_dropped_key_spaces_ = true;
+  LogIndex checkpoint_index_ = 0;  // Of the last durable checkpoint.
   bool is_saving_checkpoint_ = false;
   std::uint64_t unsaved_bytes_ = 0;
   MirrorStatus status_;

@@ -30,7 +30,7 @@ bool Applier::has_entries_to_apply() const {
 
 void Applier::restore_checkpoint() {
   const kv::Checkpoint checkpoint = row_store_.get_checkpoint();
-  applied_index_ = checkpoint_index_ = checkpoint.index;
+  applied_index_ = checkpoint_index_ = requested_checkpoint_index_ = checkpoint.index;
   checkpoint_applied_bytes_ = applied_bytes_;
   truncation_candidates_ = {{checkpoint.index, applied_bytes_}};
   state_machine_.restore_state(decode_configuration(checkpoint.state).remainder);
@@ -60,7 +60,8 @@ kv::Checkpoint Applier::create_checkpoint() {
 }
 
 void Applier::start_checkpoint_if_due() {
-  const bool is_due = applied_index_ - checkpoint_index_ >= node_.options.checkpoint_entry_count ||
+  const bool is_due = checkpoint_index_ < requested_checkpoint_index_ ||
+                      applied_index_ - checkpoint_index_ >= node_.options.checkpoint_entry_count ||
                       applied_bytes_ - checkpoint_applied_bytes_ >= node_.options.checkpoint_bytes;
   if (!is_due || pending_checkpoint_) return;
   pending_checkpoint_ = {applied_index_, applied_bytes_};

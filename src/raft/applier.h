@@ -32,6 +32,7 @@ class Applier {
   void restore_checkpoint();
   // Applies a bounded amount, so that a long replay does not delay heartbeats.
   void apply_entries();
+  void request_checkpoint() { requested_checkpoint_index_ = applied_index_; }
   // Keeps the entries after `retained_index` if Options::max_retained_log_bytes allows it.
   void compact_log(LogIndex retained_index);
 
@@ -59,6 +60,7 @@ class Applier {
   std::uint64_t applied_bytes_ = 0;  // Since the start.
   LogIndex checkpoint_index_;
   std::uint64_t checkpoint_applied_bytes_ = 0;
+  LogIndex requested_checkpoint_index_ = 0;
   std::optional<CheckpointMark> pending_checkpoint_;
   std::deque<CheckpointMark> truncation_candidates_;  // Durable checkpoints, oldest first.
   Lifetime lifetime_;

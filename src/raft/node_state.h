@@ -75,6 +75,7 @@ struct NodeState {
   NodeSet known_voters;                       // See ReplicatedLog::set_known_voters().
   MembershipTarget target;                    // See ReplicatedLog::set_target().
   proto::RaftBranch branch;                   // See ReplicatedLog::set_branch().
+  Duration member_retention_timeout{};        // See ReplicatedLog::set_member_retention_timeout().
   TimePoint now;            // Excludes the time for which this process was stalled.
   Duration clock_offset{};  // The caller's clock minus `now`.
 };

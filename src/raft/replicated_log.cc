@@ -137,13 +137,15 @@ class Driver final : public ReplicatedLog {
 
   bool record_stop() override { return consensus_.request_stop(); }
 
+  void request_checkpoint() override { applier_.request_checkpoint(); }
+  void set_member_retention_timeout(Duration timeout) override {
+    node_.member_retention_timeout = timeout;
+  }
+
   const Log& get_log() const override { return node_.log; }
   void set_site_retained_index(LogIndex index) override { node_.site_retained_index = index; }
   LogIndex get_site_retained_index() const override { return node_.site_retained_index; }
-  void retain_entries(LogIndex index, LogIndex required_index) override {
-    reader_index_ = index;
-    required_index_ = required_index;
-  }
+  void require_entries(LogIndex index) override { required_index_ = index; }
 
   Status get_status() const override {
     const Configuration& configuration = node_.get_configuration();
@@ -203,7 +205,7 @@ class Driver final : public ReplicatedLog {
     if (acquired_term_ != 0 && (consensus_.get_leader() == nullptr || acquired_term_ != term)) {
       acquired_term_ = 0;
       confirmed_sequence_ = 0;
-      retain_entries(UINT64_MAX, UINT64_MAX);
+      require_entries(UINT64_MAX);
       state_machine_.on_leadership_lost();
     }
     const NodeId leader = consensus_.get_leader_id();
@@ -231,8 +233,7 @@ class Driver final : public ReplicatedLog {
     Log& log = node_.log;
     const Leader* leader = consensus_.get_leader();
     if (applier_.get_checkpoint_index() <= required_index_) {
-      const LogIndex own_index =
-          leader ? std::min(leader->get_retained_index(), reader_index_) : log.get_last_index();
+      const LogIndex own_index = leader ? leader->get_retained_index() : log.get_last_index();
       applier_.compact_log(std::min(own_index, node_.site_retained_index));
     }
     log.shrink_cache(applier_.get_applied_index(), node_.options.max_cache_bytes);
@@ -248,7 +249,6 @@ class Driver final : public ReplicatedLog {
   std::vector<std::pair<NodeId, proto::RaftMessage>> inbox_;
   std::optional<TimePoint> last_call_time_;
   TimePoint deferred_apply_time_;
-  LogIndex reader_index_ = UINT64_MAX;
   LogIndex required_index_ = UINT64_MAX;
 
   // What the state machine has been told.

@@ -28,6 +28,8 @@ struct Callbacks {
   std::function<void(NodeId destination, proto::RaftMessage message, bool is_bulk)> send_message;
   // Reports a rare event, such as an election or a snapshot, to the operator.
   std::function<void(std::string_view message)> log_event;
+  // Returns the part of a proposed `payload` that a permanent learner needs.
+  std::function<std::string_view(std::string_view payload)> get_learner_payload = std::identity();
 };
 
 // One node's Raft log: it drives consensus, the stores, checkpoints and snapshots, and applies
@@ -103,13 +105,19 @@ class ReplicatedLog {
   // until a follower responds. get_next_deadline() is then within Options::acknowledgement_timeout.
   virtual bool awaits_follower() const = 0;
 
+  // Starts a checkpoint of at least the applied entries, without waiting until one is due.
+  virtual void request_checkpoint() = 0;
+  // While this node leads, it keeps the entries that a member needs for `timeout` after the
+  // member's last response, or for Options::quorum_timeout if that is longer.
+  virtual void set_member_retention_timeout(Duration timeout) = 0;
+
   virtual Status get_status() const = 0;
   // For reading applied entries with a LogCursor.
   virtual const Log& get_log() const = 0;
-  // Keeps the entries after `index` as for a follower that is catching up, and those after
-  // `required_index` whatever their size. Both last until the next call or the end of the term.
-  virtual void retain_entries(LogIndex index, LogIndex required_index) = 0;
-  // Makes the followers too keep the entries after `index`, for readers that outlast a failover.
+  // Keeps the entries after `index` whatever their size, until the next call or the end of the
+  // term.
+  virtual void require_entries(LogIndex index) = 0;
+  // Makes every member keep the entries after `index`, as for a follower that is catching up.
   virtual void set_site_retained_index(LogIndex index) = 0;
   // Returns what the last leader has set, or UINT64_MAX.
   virtual LogIndex get_site_retained_index() const = 0;

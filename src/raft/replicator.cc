@@ -66,7 +66,8 @@ LogIndex Replicator::get_confirmed_admission_index() const {
 }
 
 LogIndex Replicator::get_retained_index() const {
-  if (!is_responsive()) return node_.log.get_last_index();
+  if (!is_responsive() && node_.now >= response_time_ + node_.member_retention_timeout)
+    return node_.log.get_last_index();
   return snapshot_ ? snapshot_->get_snapshot_index() : received_index_;
 }
 
@@ -202,6 +203,14 @@ proto::RaftMessage Replicator::create_probe() const {
   return message;
 }
 
+std::string_view Replicator::get_payload(const LogEntry& entry) const {
+  const bool is_permanent_learner =
+      (node_.target.learners & node_.get_configuration().learners).contains(follower_);
+  return is_permanent_learner && !starts_with_configuration(*entry.payload)
+             ? node_.callbacks.get_learner_payload(*entry.payload)
+             : *entry.payload;
+}
+
 // Sends one message, and returns false if there is nothing to send or no room in the window.
 bool Replicator::send_entries() {
   const LogIndex last_index = node_.log.get_flushed_index();
@@ -223,8 +232,9 @@ bool Replicator::send_entries() {
   request.set_entry_term(entry->term);
   std::size_t byte_count = 0;
   do {
-    request.add_payloads(*entry->payload);
-    byte_count += get_entry_size(*entry);
+    const std::string_view payload = get_payload(*entry);
+    request.add_payloads(payload.data(), payload.size());
+    byte_count += get_entry_size(*entry) - entry->payload->size() + payload.size();
     ++sent_index_;
     entry = sent_index_ < last_index ? cursor_.fetch_stored_entry(sent_index_ + 1) : nullptr;
   } while (entry != nullptr && entry->term == request.entry_term() &&

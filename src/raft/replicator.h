@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <string_view>
 
 #include "proto/raft.pb.h"
 #include "raft/applier.h"
@@ -77,6 +78,7 @@ class Replicator {
   void receive_rejection(const proto::RaftFollowerResponse::Rejection& rejection);
   void start_snapshot();
   proto::RaftMessage create_probe() const;
+  std::string_view get_payload(const LogEntry& entry) const;
   bool send_entries();
   void send_message(proto::RaftMessage message, bool is_bulk);
 

@@ -1,5 +1,7 @@
 #include "site/change_publisher.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -23,10 +25,11 @@ constexpr Duration unknown_age = 24h * 365;
 constexpr int max_queued_batch_count = 4;
 constexpr Duration subscription_timeout = 3s;
 constexpr Duration retention_interval = 100ms;
-constexpr Duration retention_timeout = 15min;
-// Only the leader keeps its log for a reader that has been silent for longer.
-constexpr Duration site_retention_timeout = 10s;
-constexpr std::uint64_t inherited_reader_id = 0;
+// Stands for the readers of earlier leaders, until all have subscribed again.
+constexpr NodeAddress inherited_reader{};
+// The entries that a site witnesses count this much less toward a mirror's checkpoints. They change
+// no mirror, but the log after each checkpoint is kept.
+constexpr std::size_t witnessed_bytes_divisor = 16;
 constexpr Duration max_required_age = 1s;
 constexpr std::size_t max_unconsumed_bytes = std::size_t{24} << 20;
 
@@ -49,9 +52,8 @@ ChangePublisher::ChangePublisher(Resources resources)
                     [this] { return resources_.raft_log.get_status().applied_index; },
                     std::bind_front(&ChangePublisher::is_standby, this),
                     std::bind_front(&ChangePublisher::send_page, this)}) {
-  // This stands for the previous leader's readers, until they have subscribed again.
   const LogIndex index = resources_.raft_log.get_site_retained_index();
-  if (index != UINT64_MAX) record_position(inherited_reader_id, index);
+  if (index != UINT64_MAX) positions_[inherited_reader] = {index, context_.now};
 }
 
 void ChangePublisher::receive_message(NodeAddress source, proto::StreamMessage message) {
@@ -100,10 +102,12 @@ void ChangePublisher::receive_subscription(NodeAddress reader,
   if (subscription.urgency() < std::exchange(stream.urgency, subscription.urgency())) {
     stream.due_time = next_publish_time_ = context_.now;
   }
-  const LogIndex reported_index = subscription.position().index();
-  record_position(
-      std::uint64_t{reader.site} << 32 | reader.node,
-      reported_index != 0 ? reported_index : resources_.raft_log.get_status().applied_index);
+  LogIndex index = resources_.raft_log.get_status().applied_index;
+  for (const LogIndex reported :
+       {subscription.position().index(), subscription.checkpoint_index()}) {
+    if (reported != 0) index = std::min(index, reported);
+  }
+  positions_[reader] = {index, context_.now};
   stream.reader_time = Duration(subscription.reader_time_us());
 }
 
@@ -123,6 +127,11 @@ void ChangePublisher::start_stream(Stream& stream) {
       stream.position.term < resources_.raft_log.get_status().forced_recovery_term;
   if (stream.position.index == 0 || stream.position.index > applied_index ||
       precedes_forced_recovery || !log.contains(stream.position)) {
+    if (stream.position.index > log.get_base_index()) {
+      resources_.environment.log_event(
+          fmt::format("this site has lost entries that the mirror at site {} node {} has applied",
+                      stream.output->reader.site, stream.output->reader.node));
+    }
     start_point.has_gap = true;
     stream.position = start_point.position;
   }
@@ -214,20 +223,28 @@ ChangePublisher::StreamList ChangePublisher::add_relayed_streams(const StreamLis
   return result;
 }
 
+bool ChangePublisher::have_all_readers_subscribed() const {
+  const kv::Topology& topology = *resources_.topology.get_known();
+  return std::ranges::all_of(topology.get_data_sites() - SiteSet{context_.site}, [&](SiteId site) {
+    const NodeSet nodes = topology.get_site(site).get_connected_nodes();
+    const auto has_subscribed = [&](NodeId node) { return positions_.contains({site, node}); };
+    return resources_.has_mirrors_on_followers ? std::ranges::all_of(nodes, has_subscribed)
+                                               : std::ranges::any_of(nodes, has_subscribed);
+  });
+}
+
 void ChangePublisher::retain_unread_entries() {
+  if (positions_.contains(inherited_reader) && have_all_readers_subscribed())
+    positions_.erase(inherited_reader);
+  const bool may_have_mirrored_tables = resources_.may_have_mirrored_tables();
   absl::erase_if(positions_, [&](const auto& entry) {
-    return context_.now - entry.second.second >
-           (entry.first == inherited_reader_id ? site_retention_timeout : retention_timeout);
+    return context_.now - entry.second.second > absent_node_retention_timeout ||
+           (!may_have_mirrored_tables && !streams_.contains(entry.first));
   });
   LogIndex retained_index = UINT64_MAX;
-  LogIndex site_retained_index = UINT64_MAX;
-  for (const auto& [reader, position] : positions_) {
+  for (const auto& [reader, position] : positions_)
     retained_index = std::min(retained_index, position.first);
-    if (context_.now - position.second <= site_retention_timeout) {
-      site_retained_index = std::min(site_retained_index, position.first);
-    }
-  }
-  resources_.raft_log.set_site_retained_index(site_retained_index);
+  resources_.raft_log.set_site_retained_index(retained_index);
   // One large entry can exceed any limit, and must not cut off a reader that keeps up.
   LogIndex required_index = UINT64_MAX;
   for (const auto& [reader, stream] : streams_) {
@@ -235,7 +252,7 @@ void ChangePublisher::retain_unread_entries() {
       required_index = std::min(required_index, stream->position.index);
     }
   }
-  resources_.raft_log.retain_entries(retained_index, required_index);
+  resources_.raft_log.require_entries(required_index);
 }
 
 void ChangePublisher::publish_prepares(const std::shared_ptr<Stream>& stream) {
@@ -272,8 +289,10 @@ void ChangePublisher::publish_entries(const StreamList& streams) {
     const raft::LogEntry* entry = first.cursor.fetch_entry(position.index + 1);
     if (entry == nullptr) break;
     position = {entry->term, position.index + 1};
-    byte_count += raft::get_entry_size(*entry) - entry->payload->size() +
-                  strip_witnessed_entries(*entry->payload).size();
+    const std::size_t witnessed_bytes =
+        entry->payload->size() - strip_witnessed_entries(*entry->payload).size();
+    byte_count +=
+        raft::get_entry_size(*entry) - witnessed_bytes + witnessed_bytes / witnessed_bytes_divisor;
     if (!entry->payload->empty()) payloads.push_back(entry->payload);
   }
   const Duration elapsed = context_.now - first.sent_time;

@@ -19,9 +19,13 @@
 #include "site/copy_server.h"
 #include "site/leader_log.h"
 #include "site/replica.h"
+#include "site/topology_tracker.h"
 #include "txn/leader_context.h"
 
 namespace interlock::site {
+
+// The log is kept this long for a node or a mirror that does not answer.
+inline constexpr Duration absent_node_retention_timeout = 15min;
 
 // A leader's end of the change stream; see docs/mirrors.md. Each reader follows the Raft log with a
 // cursor of its own, and has a bounded number of bytes in transit. So a reader never delays a
@@ -41,15 +45,14 @@ class ChangePublisher {
     Duration min_clock_bound_lead;  // With less, the leader has proposed the next bound.
     std::size_t min_unversioned_bytes_per_second;  // As in ReplicaOptions.
     LeaderLog& log;
+    std::function<bool()> may_have_mirrored_tables;
+    const TopologyTracker& topology;
+    bool has_mirrors_on_followers;  // As in ReplicaOptions.
   };
 
   explicit ChangePublisher(Resources resources);
 
   void receive_message(NodeAddress source, proto::StreamMessage message);
-  // Keeps the entries after `index` for some minutes, or until the next call for `reader_id`.
-  void record_position(std::uint64_t reader_id, LogIndex index) {
-    positions_[reader_id] = {index, context_.now};
-  }
   const Resources& get_resources() const { return resources_; }
   // Call it at get_next_deadline().
   void publish_changes();
@@ -104,6 +107,7 @@ class ChangePublisher {
 
   void receive_subscription(NodeAddress reader, const proto::Subscription& subscription);
   void start_stream(Stream& stream);
+  bool have_all_readers_subscribed() const;
   void retain_unread_entries();
   static bool has_credit(const Stream& stream);
   void assign_relays();
@@ -124,8 +128,8 @@ class ChangePublisher {
   const Resources resources_;
   txn::LeaderContext& context_;
   absl::btree_map<NodeAddress, std::shared_ptr<Stream>> streams_;
-  // What each reader last reported, and when. It outlasts the stream, for a reader that is cut off.
-  absl::btree_map<std::uint64_t, std::pair<LogIndex, TimePoint>> positions_;
+  // The index after which each reader needs the log if it restarts, and when it reported that.
+  absl::btree_map<NodeAddress, std::pair<LogIndex, TimePoint>> positions_;
   TimePoint next_publish_time_;
   CopyServer copy_server_;
   const std::shared_ptr<BatchEncoder> encoder_ =

@@ -83,7 +83,9 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
                                                                     : close_timestamp();
                   },
                   resources.state.get_clock_bound() + 1, min_clock_bound_lead,
-                  resources.options.min_unversioned_bytes_per_second, log_}),
+                  resources.options.min_unversioned_bytes_per_second, log_,
+                  [this] { return resources_.mirror_controller.may_have_mirrored_tables(); },
+                  resources.topology, resources.options.has_mirrors_on_followers}),
       exporter_(
           {context_, resources.raft_log, resources.state, resources.row_store, resources.executor,
            resources.environment,

@@ -48,6 +48,9 @@ class LeaderLog final : public txn::SiteLog {
   bool is_overloaded() const override {
     return raft_log_.is_overloaded() || row_store_.is_overloaded();
   }
+  bool admit_write(std::size_t byte_count) override {
+    return streamer_ == nullptr || streamer_->admit_write(byte_count, unapplied_bytes_);
+  }
   std::size_t get_unapplied_bytes() const override { return unapplied_bytes_; }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
   txn::LogicalTime get_clock_bound() const override;

@@ -48,7 +48,7 @@ void MirrorController::update_mirrors(TimePoint now, bool is_leader, NodeId rela
 
 void MirrorController::report_witnessed_positions(const proto::EntryPayload& entry,
                                                   const StandbyState& standby) const {
-  if (key_spaces_.empty() || !follows_sources_ || entry.witnessed_entries().empty()) return;
+  if (key_spaces_.empty() || !follows_sources_) return;
   std::vector<mirror::WitnessedPosition> positions;
   for (const proto::Record& record : entry.records()) {
     if (!record.standby().has_witness()) continue;
@@ -56,7 +56,7 @@ void MirrorController::report_witnessed_positions(const proto::EntryPayload& ent
     const proto::WitnessedSite& summary = standby.get_site(site).summary;
     positions.push_back({site, summary.leader_term(), summary.position().index()});
   }
-  resources_.mirrors->record_witnessed_positions(std::move(positions));
+  if (!positions.empty()) resources_.mirrors->record_witnessed_positions(std::move(positions));
 }
 
 bool MirrorController::is_building_mirrors() const {

@@ -38,6 +38,10 @@ class MirrorController {
                                   const StandbyState& standby) const;
   // True if this node's clients have recently read its views.
   bool has_demand(TimePoint now) const { return now < demand_end_time_; }
+  // False only if this node's catalog is known to mirror no table.
+  bool may_have_mirrored_tables() const {
+    return resources_.mirrors != nullptr && (!catalog_version_ || !key_spaces_.empty());
+  }
   // True until this node has a complete copy of each healthy site that it follows.
   bool is_building_mirrors() const;
   // Call it after each change of `versions`, which are the own site's.

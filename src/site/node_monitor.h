@@ -47,7 +47,10 @@ class NodeMonitor {
   void set_topology(const kv::Topology& topology);
   // For the next report; see proto::NodeReport.
   void set_building_mirrors(bool is_building) { report_.set_is_building_mirrors(is_building); }
-  void set_standby(bool is_standby) { is_standby_ = is_standby; }
+  void set_standby(bool is_standby, bool has_stream_checkpoint) {
+    is_standby_ = is_standby;
+    report_.set_lacks_stream_checkpoint(is_standby && !has_stream_checkpoint);
+  }
   void set_drained(bool is_drained) { report_.set_is_drained(is_drained); }
 
   // Call it for every message. These take the time of the last advance_time().

@@ -38,7 +38,8 @@ std::string ProtectionMonitor::find_node_problem(NodeId node, NodeSet voters) co
   if (node == address_.node) return {};
   const proto::NodeReport* report = node_monitor_.find_report(node);
   if (report == nullptr) return "does not answer";
-  if (report->commit_index() == 0 || report->commit_index() < older_commit_index_)
+  if (report->commit_index() == 0 || report->commit_index() < older_commit_index_ ||
+      report->lacks_stream_checkpoint())
     return "has not caught up";
   for (const NodeId other : voters - NodeSet::from_mask(report->heard_nodes())) {
     if (node_monitor_.find_report(other) != nullptr)

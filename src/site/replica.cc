@@ -22,6 +22,7 @@
 #include "site/reader_registry.h"
 #include "site/recovery_fence.h"
 #include "site/replicated_state.h"
+#include "site/standby/log_segment.h"
 #include "txn/errors.h"
 #include "txn/failure_detector.h"
 #include "txn/protocol.h"
@@ -102,7 +103,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                send_within_site(node, is_bulk ? StreamKind::bulk : StreamKind::control,
                                 std::move(envelope));
              },
-             [this](std::string_view message) { environment_.log_event(message); }})),
+             [this](std::string_view message) { environment_.log_event(message); },
+             strip_witnessed_entries})),
         node_monitor_(
             options.address, options.topology, static_cast<std::uint32_t>(random_.draw_bits()),
             options.raft.election_timeout, failure_detector_,
@@ -115,6 +117,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                    if (leader_) leader_->abort_node_transactions(node);
                  },
              .transfer_leadership = std::bind_front(&ReplicaImpl::transfer_leadership, this)}) {
+    raft_log_->set_site_retained_index(0);  // Until a leader knows the positions of the mirrors.
     follow_topology();
   }
 
@@ -307,6 +310,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void restore_state(std::string_view state) override {
     state_.restore_state(state);
     state_.get_standby().record_restore(environment_.get_time());
+    candidate_.record_restore();
     restore_term_ = raft_log_->get_status().term;
     publish_own_view();
   }
@@ -384,7 +388,11 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     membership_.update_target(environment_.get_time());
     is_protected_ = leader_ != nullptr && membership_.is_protected();
     lineage_guard_.set_has_silent_node(!node_monitor_.hears_all_nodes());
-    node_monitor_.set_standby(membership_.is_own_node_standby());
+    node_monitor_.set_standby(membership_.is_own_node_standby(),
+                              candidate_.has_stream_checkpoint());
+    // The other sites' entries fill raft::Options::retained_log_bytes within seconds.
+    raft_log_->set_member_retention_timeout(
+        state_.get_standby().is_streaming() ? absent_node_retention_timeout : 0s);
     node_monitor_.set_drained(membership_.is_own_node_replaced() && !has_clients_);
   }
 
@@ -532,9 +540,18 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (message.has_reply())
       return candidate_.receive_reply(source.site, std::move(*message.mutable_reply()), now);
     if (message.has_fenced_term()) return candidate_.record_fence(message.fenced_term(), now);
-    if (!leader_ || !message.has_request() || source.site == options_.address.site ||
-        message.request().origin() != lineage_guard_.get_origin())
+    if (message.has_node_reply())
+      return candidate_.receive_node_reply(source, message.node_reply(), now);
+    const std::uint64_t origin = lineage_guard_.get_origin();
+    if (!message.has_request() || source.site == options_.address.site ||
+        (origin != 0 && message.request().origin() != origin))
       return;
+    if (auto reply = candidate_.make_node_reply(message.request())) {
+      proto::TakeoverMessage answer;
+      *answer.mutable_node_reply() = std::move(*reply);
+      send_takeover_message(source, std::move(answer));
+    }
+    if (!leader_ || message.request().origin() != origin) return;
     if (auto reply = leader_->receive_takeover_request(source, message.request())) {
       *message.mutable_reply() = std::move(*reply);
       send_takeover_message(source, std::move(message));

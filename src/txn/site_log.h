@@ -45,6 +45,9 @@ class SiteLog {
   virtual void confirm_leadership(std::function<void()> on_confirmed) = 0;
   // True while the log or the row store cannot keep up with bulk writes.
   virtual bool is_overloaded() const = 0;
+  // Returns false if a transaction must wait before it logs `byte_count`, so that other regions
+  // keep up with this log. Otherwise it counts those bytes.
+  virtual bool admit_write(std::size_t /*byte_count*/) { return true; }
   // Returns the size of the writes and results that are proposed, but not applied.
   virtual std::size_t get_unapplied_bytes() const = 0;
 

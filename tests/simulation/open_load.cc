@@ -88,9 +88,21 @@ Task<Response> BookingPool::run_attempt(SqlClient& client,
   co_return response;
 }
 
+// A simulated standby accepts clients, unlike a real one.
+Task<> BookingPool::connect_client(SqlClient& client) {
+  while (!client.is_connected()) {
+    co_await client.connect(Protocol::extended);
+    if (!client.get_node()->process->get_status().is_standby) {
+      co_await client.execute_query(options_.setup_statement);
+      continue;
+    }
+    client.disconnect();
+    co_await context_.sleep_for(20ms);
+  }
+}
+
 Task<> BookingPool::run_client(SqlClient& client) {
-  co_await client.connect(Protocol::extended);
-  co_await client.execute_query(options_.setup_statement);
+  co_await connect_client(client);
   while (true) {
     while (!arrival_times_.empty() &&
            context_.get_time() - arrival_times_.front() > arrival_timeout)
@@ -104,6 +116,7 @@ Task<> BookingPool::run_client(SqlClient& client) {
     arrival_times_.pop_front();
     const std::vector<Statement> booking = draw_booking();
     for (int attempt_count = 0; attempt_count < options_.max_attempt_count; ++attempt_count) {
+      if (!client.is_connected()) co_await connect_client(client);
       const Response response = co_await run_attempt(client, booking);
       if (response.is_success()) {
         commits_.push_back({context_.get_time(), context_.get_time() - arrival_time});

@@ -50,6 +50,7 @@ class BookingPool {
   static Duration compute_quantile(std::vector<Commit> commits, double quantile);
 
   Task<> generate_arrivals();
+  Task<> connect_client(SqlClient& client);
   Task<> run_client(SqlClient& client);
   Task<Response> run_attempt(SqlClient& client, const std::vector<Statement>& booking) const;
   std::vector<Statement> draw_booking();

@@ -265,6 +265,9 @@ void Process::run_in_background(txn::WorkKind /*kind*/, std::function<void()> wo
 void Process::log_event(std::string_view message) {
   if (message.starts_with("rebuilding the mirror")) ++context_.statistics["mirrors rebuilt"];
   context_.trace_event("{}: {}", machine_.address, message);
+  // A takeover loses only entries that no site has witnessed.
+  if (scenario_.has_standby && message.starts_with("this site has lost entries that the mirror"))
+    throw Violation("unwitnessed entries in a mirror: {} logged \"{}\"", machine_.address, message);
 }
 
 void Process::send_request(proto::GatewayRequest request) {

@@ -12,7 +12,8 @@ namespace interlock::simulation {
 namespace {
 
 constexpr Duration max_takeover_duration = 10s;
-constexpr Duration max_protection_age = 1500ms;  // A leader notices a silent node within it.
+constexpr Duration max_cluster_restart_duration = 20s;  // The sites resume before the takeover.
+constexpr Duration max_protection_age = 1500ms;         // A leader notices a silent node within it.
 constexpr std::array region_fault_names = {"destroy region", "roll back region", "crash region",
                                            "pause region",   "isolate region",   "cut region link"};
 
@@ -52,8 +53,10 @@ Task<> RegionFaultInjector::inject_faults(TimePoint end_time) {
     const TimePoint fault_end_time = context_.get_time() + duration;
     const TimePoint wait_end_time = context_.get_time() + std::max(duration, max_protection_age);
     inject_fault(kind, region, duration);
+    if (scenario_.has_standby && kind <= Kind::roll_back)
+      co_await restart_other_nodes(region, fault_end_time);
     if (!has_other_faults(scenario_) && kind != Kind::cut_link)
-      co_await check_service(region, fault_end_time);
+      co_await check_service(region, fault_end_time, max_takeover_duration);
     co_await context_.sleep_for(std::max<Duration>(wait_end_time - context_.get_time(), 0s));
   }
 }
@@ -155,12 +158,37 @@ void RegionFaultInjector::inject_fault(Kind kind, kv::RegionId region, Duration 
       node->process->pause_until(end_time);
       continue;
     }
-    cluster_.stop_node(*node);
-    context_.loop.schedule_task(duration, [this, node] { cluster_.start_node(*node); });
+    crash_node(*node, duration);
     if (kind == Kind::crash) continue;
     node->machine.disk = kind == Kind::destroy ? Disk() : old_disks_[node->machine.address];
     replaced_disk_nodes_.insert(node->machine.address);
   }
+}
+
+void RegionFaultInjector::crash_node(Node& node, Duration duration) {
+  cluster_.stop_node(node);
+  context_.loop.schedule_task(duration, [this, &node] { cluster_.start_node(node); });
+}
+
+// Restarts no node, the standby nodes or all nodes, with their disks. In the last case the sites
+// wait for the nodes of `lost_region`, which start at `return_time`.
+Task<> RegionFaultInjector::restart_other_nodes(kv::RegionId lost_region, TimePoint return_time) {
+  if (context_.random.draw_chance(0.4)) co_return;
+  const bool restarts_voters = context_.random.draw_chance(0.5);
+  const char* name = restarts_voters ? "restarts of the cluster" : "restarts of standbys";
+  context_.trace_event("FAULT {}", name);
+  ++context_.statistics[fmt::format("{} at a region's loss", name)];
+  for (Node* node : list_nodes(lost_region, /*is_inside=*/false)) {
+    if (restarts_voters || node->process->get_status().is_standby)
+      crash_node(*node, context_.draw_duration(1ms, 1s));
+  }
+  if (!restarts_voters) co_return;
+  const TimePoint start_time = std::max(return_time, context_.get_time() + 1s);
+  for (const SiteId site : cluster_.get_topology().get_sites())
+    cluster_.record_fault(site, site, start_time + max_takeover_duration);
+  co_await context_.sleep_for(start_time - context_.get_time());
+  co_await check_service(lost_region, start_time + max_cluster_restart_duration + 1s,
+                         max_cluster_restart_duration);
 }
 
 void RegionFaultInjector::cut_links(std::vector<Node*> first, std::vector<Node*> second,
@@ -185,7 +213,8 @@ void RegionFaultInjector::cut_links(std::vector<Node*> first, std::vector<Node*>
 }
 
 // Each attempt uses a new connection to any node outside `lost_region`.
-Task<> RegionFaultInjector::check_service(kv::RegionId lost_region, TimePoint end_time) {
+Task<> RegionFaultInjector::check_service(kv::RegionId lost_region, TimePoint end_time,
+                                          Duration timeout) {
   const TimePoint start_time = context_.get_time();
   const std::vector<Node*> nodes = list_nodes(lost_region, /*is_inside=*/false);
   for (const bool is_schema_change : {false, true}) {
@@ -204,7 +233,7 @@ Task<> RegionFaultInjector::check_service(kv::RegionId lost_region, TimePoint en
       has_committed = client_.is_connected() && response.is_success();
       const Duration elapsed = context_.get_time() - start_time;
       // Other clients' schema changes compete with that of the probe.
-      if (!is_schema_change && elapsed > max_takeover_duration) {
+      if (!is_schema_change && elapsed > timeout) {
         throw Violation("late takeover: \"{}\" gave \"{} {}\" {} ms after the loss of region {}",
                         query, response.error_code, response.error_message,
                         to_milliseconds(elapsed), lost_region);

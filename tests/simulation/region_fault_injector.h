@@ -32,8 +32,10 @@ class RegionFaultInjector {
   bool can_replace_disks();
   std::vector<Node*> list_nodes(kv::RegionId region, bool is_inside = true);
   void inject_fault(Kind kind, kv::RegionId region, Duration duration);
+  void crash_node(Node& node, Duration duration);
+  Task<> restart_other_nodes(kv::RegionId lost_region, TimePoint return_time);
   void cut_links(std::vector<Node*> first, std::vector<Node*> second, Duration duration);
-  Task<> check_service(kv::RegionId lost_region, TimePoint end_time);
+  Task<> check_service(kv::RegionId lost_region, TimePoint end_time, Duration timeout);
 
   Context& context_;
   const Scenario& scenario_;

@@ -17,6 +17,11 @@ constexpr std::uint64_t max_unacknowledged_segment_bytes = std::uint64_t{8} << 2
 constexpr std::uint64_t max_window_bytes = std::uint64_t{192} << 20;
 constexpr std::uint64_t max_window_bytes_without_standby = std::uint64_t{8} << 20;
 constexpr Duration segment_retransmission_timeout = 300ms;  // After two round trips.
+// Larger writes wait while the backlog exceeds `max_backlog_bytes`. They keep a minimum rate, so
+// that a standby that is stalled or far behind does not stop them.
+constexpr std::size_t max_undelayed_write_bytes = std::size_t{16} << 10;
+constexpr std::uint64_t max_backlog_bytes = std::uint64_t{8} << 20;
+constexpr Duration max_delay_per_write_byte = 1us;
 
 }  // namespace
 
@@ -94,6 +99,28 @@ std::uint64_t LogStreamer::get_end_offset(LogIndex index) const {
   return index <= floor_.index ? floor_offset_ : window_[index - floor_.index - 1].end_offset;
 }
 
+std::uint64_t LogStreamer::get_backlog_bytes() const {
+  LogIndex index = raft_log_.get_standby_index().value_or(get_window_end());
+  if (index < floor_.index) return max_window_bytes;
+  for (const auto& [site, peer] : peers_) {
+    if (is_heard(site) && peer.term != 0) index = std::min(index, peer.acknowledged_index);
+  }
+  return get_end_offset(get_window_end()) - get_end_offset(std::min(index, get_window_end()));
+}
+
+bool LogStreamer::admit_write(std::size_t byte_count, std::size_t unapplied_bytes) {
+  if (byte_count <= max_undelayed_write_bytes) return true;
+  if (std::exchange(admission_time_, context_.now) != context_.now) admitted_bytes_ = 0;
+  if (get_backlog_bytes() + std::max(unapplied_bytes, admitted_bytes_) > max_backlog_bytes &&
+      context_.now < forced_admission_time_)
+    return false;
+  admitted_bytes_ += byte_count;
+  forced_admission_time_ =
+      context_.now +
+      max_delay_per_write_byte * static_cast<std::int64_t>(std::min(byte_count, max_backlog_bytes));
+  return true;
+}
+
 void LogStreamer::stamp_message(proto::SiteMessage& message) const {
   message.set_required_index(required_index_);
 }
@@ -142,6 +169,7 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
   peer.sent_index = std::max(peer.sent_index, index);
   if (peer.sent_index < std::min(required_index_, get_window_end()))
     context_.outbox.get_message(source);
+  peer.missing_index = receipt.missing_index();
   peer.is_final = peer.is_final || receipt.is_final();
   is_stopping_ = is_stopping_ || receipt.is_final();  // An earlier leader has begun to stop.
   lease_end_time_ = std::max(lease_end_time_,
@@ -186,7 +214,12 @@ std::string LogStreamer::find_problem() const {
   }
   const std::optional<LogIndex> standby_index = raft_log_.get_standby_index();
   if (!standby_index) return "it has no running standby";
-  return *standby_index < floor_.index ? "its standby has not caught up" : "";
+  // A witness that was a standby lacks the entries of that time.
+  const bool is_behind =
+      *standby_index < floor_.index ||
+      std::ranges::any_of(
+          peers_, [&](const auto& entry) { return *standby_index < entry.second.missing_index; });
+  return is_behind ? "its standby has not caught up" : "";
 }
 
 }  // namespace interlock::site

@@ -39,6 +39,10 @@ class LogStreamer {
   // Call it every sweep_interval.
   void sweep_timeouts();
 
+  // Returns false if a write of `byte_count` must wait for the standby or a witness to catch up.
+  // `unapplied_bytes` are proposed, and will be sent too.
+  bool admit_write(std::size_t byte_count, std::size_t unapplied_bytes);
+
   // From now on no standby may take over.
   void begin_stop() { is_stopping_ = true; }
   bool is_stopping() const { return is_stopping_; }
@@ -64,6 +68,7 @@ class LogStreamer {
     Term term;  // Of its leader's last receipt. 0 if it has logged no segment of this term.
     LogIndex sent_index = 0;
     LogIndex acknowledged_index = 0;
+    LogIndex missing_index = 0;  // As in proto::WitnessedSite.
     bool is_final = false;
     TimePoint segment_time;   // Of the last that was sent.
     TimePoint progress_time;  // Of the last advance of its receipts, or the first send after it.
@@ -77,6 +82,8 @@ class LogStreamer {
   // `index` is at most the window's end. One below the floor counts as the floor.
   raft::LogPosition get_position(LogIndex index) const;
   std::uint64_t get_end_offset(LogIndex index) const;
+  // Returns the size of the entries that the standby, or a witness that is heard, lacks.
+  std::uint64_t get_backlog_bytes() const;
   void request_messages(LogIndex required_index);
 
   txn::LeaderContext& context_;
@@ -94,6 +101,10 @@ class LogStreamer {
   TimePoint lease_end_time_;
   std::deque<std::pair<LogIndex, std::function<void()>>> waiters_;
   absl::btree_map<SiteId, Peer> peers_;
+  // The writes that were admitted at `admission_time_` may not be proposed yet.
+  TimePoint admission_time_;
+  std::uint64_t admitted_bytes_ = 0;
+  TimePoint forced_admission_time_;  // From then on, one write is admitted whatever the backlog.
   bool is_stopping_ = false;
 };
 

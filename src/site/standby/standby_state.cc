@@ -22,6 +22,7 @@ void apply_witness_record(const proto::WitnessRecord& record, proto::WitnessedSi
     site.set_stream_term(segment.stream_term());
     site.clear_position();
     site.clear_is_final();
+    site.clear_missing_index();
   }
   if (record.leader_term() != site.leader_term()) {
     site.set_leader_term(record.leader_term());
@@ -75,6 +76,8 @@ void StandbyState::apply_record(const proto::StandbyRecord& record, std::string 
     *stored->mutable_last() = segment.last();
     stored->set_entries(std::move(entries));
     site.tail.push_back(stored);
+  } else if (segment.has_last()) {
+    site.summary.set_missing_index(segment.last().index());
   }
   while (!site.tail.empty() && site.tail.front()->last().index() <= segment.floor_index())
     site.tail.pop_front();

@@ -31,7 +31,7 @@ class StandbyState {
     TimePoint lease_time;
   };
 
-  // `entries` are those of a witness record. They are empty in a log that a witness has completed.
+  // `entries` are those of a witness record. They are empty in the log of a standby.
   void apply_record(const proto::StandbyRecord& record, std::string entries, TimePoint now);
   void erase_intent(TransactionId id) { intents_.erase(id); }
   void set_verified_index(LogIndex index) { verified_index_ = index; }

@@ -34,6 +34,10 @@ constexpr Duration fetch_timeout = 10s;
 
 using txn::get_takeover_epoch;
 
+std::pair<Term, std::uint64_t> get_term_and_epoch(const proto::LogStream& stream) {
+  return {stream.stream_term(), stream.epoch()};
+}
+
 }  // namespace
 
 TakeoverCandidate::TakeoverCandidate(NodeAddress address, raft::ReplicatedLog& raft_log,
@@ -46,12 +50,26 @@ TakeoverCandidate::TakeoverCandidate(NodeAddress address, raft::ReplicatedLog& r
 
 void TakeoverCandidate::record_applied_entry(LogIndex index, const proto::EntryPayload& entry,
                                              TimePoint now) {
+  if (const auto current = get_term_and_epoch(state_.get_stream());
+      std::exchange(stream_term_and_epoch_, current) != current) {
+    stream_change_index_ = index;
+    raft_log_.request_checkpoint();
+  }
   if (entry.is_unverified()) return;
   state_.set_verified_index(index);
   if (index > caught_up_index_) is_verified_ = true;
   if (entry.lacks_lease()) return;
   lease_time_ = now;
   fetched_segments_.clear();
+}
+
+void TakeoverCandidate::record_restore() {
+  stream_term_and_epoch_ = get_term_and_epoch(state_.get_stream());
+  stream_change_index_ = 0;
+}
+
+bool TakeoverCandidate::has_stream_checkpoint() const {
+  return state_.is_streaming() && raft_log_.get_status().checkpoint_index >= stream_change_index_;
 }
 
 StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
@@ -189,7 +207,6 @@ void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply,
       reply.step() != campaign_->request.step() || !get_witnesses().contains(source) ||
       campaign_->request.is_leader() != role_.has_value())
     return;
-  const bool is_pre_vote = reply.step() == proto::TakeoverRequest::PRE_VOTE;
   if (!reply.is_granted()) return end_campaign(now);
   if (reply.step() == proto::TakeoverRequest::FETCH)
     return receive_tail_page(std::move(reply), now);
@@ -197,8 +214,38 @@ void TakeoverCandidate::receive_reply(SiteId source, proto::TakeoverReply reply,
   if (!stored.is_witnessed() && reply.primary_term() >= stored.primary_term())
     stored = std::move(reply);
   drop_outdated_replies();
-  if (campaign_->replies.size() < get_witnesses().size()) return;
-  if (is_pre_vote) return finish_pre_vote(now);
+  finish_step(now);
+}
+
+std::optional<proto::TakeoverNodeReply> TakeoverCandidate::make_node_reply(
+    const proto::TakeoverRequest& request) const {
+  if (!request.is_leader() || request.step() == proto::TakeoverRequest::WITHDRAWAL)
+    return std::nullopt;
+  const raft::Status status = raft_log_.get_status();
+  proto::TakeoverNodeReply reply;
+  reply.set_campaign_id(request.campaign_id());
+  if (!status.voters.contains(address_.node)) {
+    if (status.leader != 0) reply.set_max_primary_term(status.term);
+  } else if (state_.is_streaming() && status.applied_index == status.last_index) {
+    reply.set_max_primary_term(state_.get_stream().primary_term());
+  } else {
+    reply.set_max_primary_term(raft_log_.get_log().get_last_position().term);
+  }
+  return reply;
+}
+
+void TakeoverCandidate::receive_node_reply(NodeAddress source,
+                                           const proto::TakeoverNodeReply& reply, TimePoint now) {
+  if (!campaign_ || !role_ || !campaign_->request.is_leader() ||
+      reply.campaign_id() != campaign_->request.campaign_id())
+    return;
+  campaign_->max_primary_terms[source] = reply.max_primary_term();
+  finish_step(now);
+}
+
+void TakeoverCandidate::finish_step(TimePoint now) {
+  if (!has_required_replies()) return;
+  if (campaign_->request.step() == proto::TakeoverRequest::PRE_VOTE) return finish_pre_vote(now);
 
   const auto replies = std::views::values(campaign_->replies);
   if (needs_witnessed_promises() &&
@@ -250,19 +297,43 @@ void TakeoverCandidate::receive_tail_page(proto::TakeoverReply reply, TimePoint 
   send_requests(*campaign_);
 }
 
+// Returns the last term of a primary of `site` that any reply shows.
+Term TakeoverCandidate::get_witnessed_term(SiteId site) const {
+  const auto index = static_cast<int>(site - 1);
+  Term term;
+  for (const proto::TakeoverReply& reply : std::views::values(campaign_->replies)) {
+    if (index < reply.witnessed_terms_size())
+      term = std::max<Term>(term, reply.witnessed_terms(index));
+  }
+  return term;
+}
+
 // A site can have a second leader, on the disks of an earlier primary, which knows too little.
 void TakeoverCandidate::drop_outdated_replies() {
-  auto& replies = campaign_->replies;
   SiteSet outdated_sites;
-  for (const auto& [site, reply] : replies) {
-    const auto index = static_cast<int>(site - 1);
-    for (const proto::TakeoverReply& other : std::views::values(replies)) {
-      if (index < other.witnessed_terms_size() &&
-          other.witnessed_terms(index) > reply.primary_term())
-        outdated_sites.insert(site);
-    }
+  for (const auto& [site, reply] : campaign_->replies) {
+    if (get_witnessed_term(site) > reply.primary_term()) outdated_sites.insert(site);
   }
-  for (const SiteId site : outdated_sites) replies.erase(site);
+  for (const SiteId site : outdated_sites) campaign_->replies.erase(site);
+}
+
+// The node that was the last primary of `site` stays a voter, unless it loses its disk.
+bool TakeoverCandidate::has_lost_disks(SiteId site) const {
+  const Term witnessed_term = get_witnessed_term(site);
+  return std::ranges::all_of(
+      callbacks_.get_topology().get_site(site).get_connected_nodes(), [&](NodeId node) {
+        const auto found = campaign_->max_primary_terms.find({site, node});
+        return found != campaign_->max_primary_terms.end() && found->second < witnessed_term;
+      });
+}
+
+// A witness that has lost its disks answers only after its own takeover, which needs this site.
+// Only one region loses its disks, so this group has every entry that such a witness had.
+bool TakeoverCandidate::has_required_replies() const {
+  SiteSet missing_sites = get_witnesses();
+  for (const SiteId site : std::views::keys(campaign_->replies)) missing_sites.erase(site);
+  return missing_sites.empty() || (missing_sites.size() == 1 && !needs_witnessed_promises() &&
+                                   has_lost_disks(missing_sites.get_min()));
 }
 
 // A site that has stopped sending its log may have acknowledged commits that no witness has.

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/random.h"
@@ -41,6 +42,11 @@ class TakeoverCandidate {
                     std::uint64_t seed, Callbacks callbacks);
 
   void record_applied_entry(LogIndex index, const proto::EntryPayload& entry, TimePoint now);
+  // Call it after the state has been replaced by a checkpoint.
+  void record_restore();
+  // A restarted node without a leader applies no entry, so it campaigns with what its checkpoint
+  // has.
+  bool has_stream_checkpoint() const;
   // Returns the role for `term`. A primary logs `stream` first. Without a stream in the log, it
   // starts one if `should_stream`.
   StreamRole begin_leadership(Term term, bool should_stream, proto::LogStream& stream);
@@ -53,6 +59,10 @@ class TakeoverCandidate {
   bool is_site_unwitnessed(TimePoint now) const;
 
   void receive_reply(SiteId source, proto::TakeoverReply reply, TimePoint now);
+  // Returns this node's answer to the `request` of another site's candidate, if that needs one.
+  std::optional<proto::TakeoverNodeReply> make_node_reply(
+      const proto::TakeoverRequest& request) const;
+  void receive_node_reply(NodeAddress source, const proto::TakeoverNodeReply& reply, TimePoint now);
   void record_fence(Term term, TimePoint now);
   // Call it every 100 ms.
   void advance_time(TimePoint now);
@@ -62,7 +72,8 @@ class TakeoverCandidate {
     proto::TakeoverRequest request;
     TimePoint deadline;
     absl::btree_map<SiteId, proto::TakeoverReply> replies;
-    SiteId tail_source;  // For a FETCH, which is not repeated.
+    SiteId tail_source;                                    // For a FETCH, which is not repeated.
+    absl::btree_map<NodeAddress, Term> max_primary_terms;  // From proto::TakeoverNodeReply.
   };
   struct Adoption {
     std::uint64_t epoch = 0;
@@ -74,7 +85,11 @@ class TakeoverCandidate {
   SiteSet get_witnesses() const;
   void send_requests(const Campaign& campaign) const;
   void end_campaign(TimePoint now);
+  void finish_step(TimePoint now);
+  Term get_witnessed_term(SiteId site) const;
   void drop_outdated_replies();
+  bool has_lost_disks(SiteId site) const;
+  bool has_required_replies() const;
   // Returns the last index of the fetched segments that continue this log, or `index`.
   LogIndex get_fetched_index(LogIndex index) const;
   SiteId choose_tail_source() const;
@@ -96,6 +111,8 @@ class TakeoverCandidate {
   Random random_;
   const Callbacks callbacks_;
 
+  std::pair<Term, std::uint64_t> stream_term_and_epoch_;
+  LogIndex stream_change_index_ = 0;  // Of the applied entry that last changed them.
   LogIndex caught_up_index_ = UINT64_MAX;
   // This process has followed a primary, so its log has every committed entry of its epoch.
   bool is_verified_ = false;

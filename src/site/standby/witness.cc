@@ -145,6 +145,7 @@ void Witness::stamp_message(SiteId destination, proto::SiteMessage& message) con
   receipt.set_index(applied.position().index());
   receipt.set_send_time_us(applied.send_time_us());
   receipt.set_is_final(applied.is_final());
+  receipt.set_missing_index(applied.missing_index());
 }
 
 std::optional<proto::TakeoverReply> Witness::receive_request(

@@ -372,16 +372,15 @@ bool RoundExecutor::charge_sealed_writes(Branch& branch) {
 }
 
 void RoundExecutor::report_result(Branch& branch) {
-  if (const std::size_t byte_count = branch.write_charge.sealed_bytes;
-      byte_count > WriteAccount::max_small_transaction_bytes) {
-    if (context_.now < next_large_record_time_ ||
-        context_.log.get_unapplied_bytes() > max_unapplied_log_bytes) {
-      return apply_backpressure(branch, &RoundExecutor::report_result);
-    }
-    // The coordinator proposes a home site's writes a little later. A nanosecond a byte covers
-    // that.
-    next_large_record_time_ = context_.now + Duration(byte_count / 1000);
+  const std::size_t byte_count = branch.write_charge.sealed_bytes;
+  const bool is_large = byte_count > WriteAccount::max_small_transaction_bytes;
+  if ((is_large && (context_.now < next_large_record_time_ ||
+                    context_.log.get_unapplied_bytes() > max_unapplied_log_bytes)) ||
+      !context_.log.admit_write(byte_count)) {
+    return apply_backpressure(branch, &RoundExecutor::report_result);
   }
+  // The coordinator proposes a home site's writes a little later. A nanosecond a byte covers that.
+  if (is_large) next_large_record_time_ = context_.now + Duration(byte_count / 1000);
   suspend_round(branch, Suspension::reply);
   listener_.on_round_finished(branch);
 }

@@ -1,14 +1,14 @@
 """With a standby and the other sites as witnesses, a cluster survives the loss of any region."""
 import itertools
-import re
+import os
 import shutil
+import signal
 import time
 
 import pytest
 
 from fault_support import check_history, connect_to_node, execute_with_retries, wait_for_commits
 from faults.injector import REGION_FAULTS
-from http_client import fetch_path, get_credentials
 from local_cluster import wait_until
 from log_readers import (create_backup, follow_changes, restore_cluster, run_archive,
                          wait_for_archive)
@@ -146,18 +146,10 @@ def test_region_returns_with_the_disks_of_an_earlier_primary(start_cluster):
 
 
 def test_lagging_standby_is_reported_and_fetches_the_tail_in_pages(start_cluster):
-    cluster = start_cluster(3, 1, survival="standby", settings=["raft.checkpoint_entries=100"])
+    cluster = start_cluster(3, 1, survival="standby")
     execute_with_retries(cluster, "CREATE TABLE notes (id integer PRIMARY KEY, body text)")
     assert cluster.execute("SELECT unavailable_nodes FROM interlock_sites") == [(None,)] * 3
-    standby, credentials = cluster.get_nodes(1)[1], get_credentials(cluster)
-
-    def has_standby_checkpoint():
-        execute_with_retries(cluster, "INSERT INTO notes VALUES (-1); DELETE FROM notes")
-        _, text = fetch_path(cluster, standby, "/metrics", credentials, use_tls=True)
-        return float(re.search(r"^interlock_raft_checkpoint_index\S* (.+)", text, re.M)[1]) >= 100
-
-    # A restarted node knows only its checkpoint, which must show that the site sends its log.
-    wait_until(has_standby_checkpoint)
+    cluster.wait_until_protected()
     cluster.run_command("kill", site=1, node=2)
     for first_id in range(0, 6000, 1000):
         execute_with_retries(cluster, f"""
@@ -170,3 +162,110 @@ def test_lagging_standby_is_reported_and_fetches_the_tail_in_pages(start_cluster
     wait_for_takeover(cluster, 1, 1)
     assert execute_with_retries(cluster, "SELECT count(*) FROM notes", site=2) == [["6000"]]
     assert "fetching" in cluster.read_log(1, 2)
+
+
+@pytest.mark.parametrize("has_old_disks", [True, False], ids=["old_disks", "empty_disks"])
+def test_cluster_restarts_although_one_region_has_lost_data(start_cluster, has_old_disks):
+    cluster = start_cluster(3, 1, survival="standby")
+    execute_with_retries(cluster, CREATE_ITEMS)
+    directories = [node["data_dir"] for node in cluster.get_region_nodes(1)]
+    cluster.wait_until_protected()
+    cluster.run_command("kill", "--region=1")
+    for directory in directories:
+        shutil.copytree(directory, directory + ".old")
+    cluster.run_command("restart", "--region=1")
+    insert_items(cluster, 1)  # The other sites have now witnessed a later term of site 1.
+    cluster.wait_until_protected()
+    insert_items(cluster, 2)
+
+    pids = [node["pid"] for node in cluster.get_nodes()]
+    for pid in pids:  # No standby campaigns between two of the kills below.
+        os.kill(pid, signal.SIGSTOP)
+    for region in (1, 2, 3):
+        cluster.run_command("kill", f"--region={region}")
+    for directory in directories:
+        shutil.rmtree(directory)
+        if has_old_disks:
+            shutil.move(directory + ".old", directory)
+    for region in (1, 2, 3):
+        cluster.run_command("restart", f"--region={region}")
+    wait_for_takeover(cluster, 1, 1)
+    insert_items(cluster, 3)
+    assert execute_with_retries(cluster, "SELECT count(*) FROM items", site=2) == [["9"]]
+    cluster.wait_until_protected()
+
+
+def test_restarted_nodes_resume_their_logs_and_mirrors(start_cluster):
+    cluster = start_cluster(3, 3, survival="standby",
+                            settings=["raft.checkpoint_entries=100", "raft.retained_log_mib=0"])
+    execute_with_retries(cluster, CREATE_ITEMS[:-1] + ", mirrored = true)")
+    numbers = itertools.count()
+
+    def write_several_checkpoints():
+        with connect_to_node(cluster, cluster.wait_for_leader(1)) as connection:
+            for _ in range(400):
+                connection.fetch_rows(f"INSERT INTO items VALUES (1, {next(numbers)}) "
+                                      "ON CONFLICT DO NOTHING")
+
+    def wait_for_mirrors():
+        insert_items(cluster, -1 - next(numbers))
+        wait_until(lambda: execute_with_retries(
+            cluster, "SELECT count(*) FROM interlock_mirrors WHERE is_ready AND lag_ms < 1000")
+            == [["6"]])
+
+    wait_for_mirrors()
+    write_several_checkpoints()
+    cluster.wait_until_protected()
+    snapshot_count = cluster.read_log(1, 4).count("installed a snapshot")
+    cluster.run_command("kill", site=1, node=4)
+    wait_until(lambda: read_survival(cluster, "problem")[0] == ["it has no running standby"])
+    write_several_checkpoints()
+    cluster.run_command("restart", site=1, node=4)
+    cluster.wait_until_protected()
+    assert cluster.read_log(1, 4).count("installed a snapshot") == snapshot_count
+
+    # The mirrors' checkpoints are older than those of site 1, whose leader then changes.
+    cluster.run_command("kill", site=3)
+    cluster.run_command("restart", site=1, node=cluster.wait_for_leader(1)["node"])
+    write_several_checkpoints()
+    cluster.run_command("restart", site=3)
+    wait_for_mirrors()
+    assert not [node for node in cluster.get_nodes(3)
+                if "rebuilding the mirror of site 1" in cluster.read_log(3, node["node"])]
+
+
+def test_sites_change_by_the_procedure_that_the_refusal_names(start_cluster):
+    cluster = start_cluster(3, 1, survival="standby")
+    execute_with_retries(cluster, CREATE_ITEMS)
+    insert_items(cluster, 1)
+
+    def change_sites(change):
+        with pytest.raises(RuntimeError, match="remove the standby nodes, set survival to"):
+            change()
+        cluster.run_command("set-survival", "none")
+        change()
+        cluster.run_command("set-survival", "standby", "--base-port", cluster.reserve_node_ports(4))
+        wait_for_protection(cluster, cluster.sites)
+
+    base_port = cluster.reserve_node_ports(2)
+    change_sites(lambda: cluster.add_site(base_port))
+    execute_with_retries(cluster, "INSERT INTO items VALUES (4, 2) ON CONFLICT DO NOTHING")
+    change_sites(lambda: cluster.remove_site(3, "--move-to=4"))
+    destroy_region(cluster, 4)
+    wait_for_takeover(cluster, 4, 4)
+    assert execute_with_retries(cluster, "SELECT site, id FROM items ORDER BY site, id") == [
+        ["1", "1"], ["2", "1"], ["4", "1"], ["4", "2"]]
+
+
+def test_site_that_is_lost_with_its_standby_is_removed_by_force(start_cluster):
+    cluster = start_cluster(4, 1, survival="standby")
+    execute_with_retries(cluster, CREATE_ITEMS)
+    insert_items(cluster, 1)
+    cluster.run_command("kill", site=4)
+    wait_until(lambda: "site 4 is unreachable" in cluster.read_log(1))
+    cluster.remove_site(4, "--force")
+    wait_for_protection(cluster, [1, 2, 3])
+    insert_items(cluster, 2)
+    destroy_region(cluster, 1)
+    wait_for_takeover(cluster, 1, 1)
+    assert execute_with_retries(cluster, "SELECT count(*) FROM items", site=2) == [["6"]]
