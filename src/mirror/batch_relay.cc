@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "kv/compression.h"
+#include "mirror/entry_format.h"
 #include "mirror/standby_batches.h"
 
 namespace interlock::mirror {
@@ -59,9 +60,11 @@ void BatchRelay::send_held_batches() {
   batch.set_earlier_count(std::exchange(held_count_, 0) - 1);
   batch.set_source_bytes(held_entries_.size());
   batch.set_log_bytes(std::exchange(held_log_bytes_, 0));
+  // The log of a witness grows even without transactions of its own.
   batch.set_lacks_versions(should_omit_versions(batch.log_bytes(),
                                                 now - std::exchange(sent_time_, now),
-                                                options_.min_unversioned_bytes_per_second));
+                                                options_.min_unversioned_bytes_per_second) &&
+                           has_records(held_entries_));
   due_time_ =
       find_next_multiple(now, batch.lacks_versions() ? unversioned_interval : standby_interval);
   const std::string entries = std::exchange(held_entries_, {});

@@ -82,6 +82,15 @@ void visit_records(std::string_view entry, EntryTimestamps& timestamps,
   }
 }
 
+bool has_records(std::string_view entry) {
+  while (!entry.empty()) {
+    if (kv::consume_wire_field(entry).tag ==
+        kv::make_bytes_tag(proto::EntryPayload::kRecordsFieldNumber))
+      return true;
+  }
+  return false;
+}
+
 void append_record(std::string& entry, const RecordView& record) {
   const RecordFields& fields = record_fields[static_cast<std::size_t>(record.kind)];
   const std::uint64_t time = record.time;

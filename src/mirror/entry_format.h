@@ -35,6 +35,8 @@ struct EntryTimestamps {
 void visit_records(std::string_view entry, EntryTimestamps& timestamps,
                    absl::FunctionRef<void(const RecordView&)> visitor);
 
+bool has_records(std::string_view entry);
+
 void append_record(std::string& entry, const RecordView& record);
 void append_timestamps(std::string& entry, const EntryTimestamps& timestamps);
 

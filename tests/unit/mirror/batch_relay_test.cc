@@ -13,6 +13,7 @@ class BatchRelayTest : public testing::Test, private MirrorEnvironment {
   bool is_relayed_at(Duration time) {
     now_ = TimePoint(1h + time);
     proto::ChangeBatch batch;
+    batch.set_log_bytes(1 << 20);  // Of other sites' entries.
     proto::ChangeBatch::Recipient& recipient = *batch.add_recipients();
     recipient.set_is_standby(true);
     recipient.set_sequence(++received_sequence_);
