@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "proto/records.pb.h"
 #include "simulation/open_load.h"
 #include "simulation/scripted_cluster.h"
 
@@ -101,17 +102,21 @@ TEST_F(StandbyLoadTest, StalledStandbyLeavesWritesAMinimumRate) {
 }
 
 TEST_F(StandbyLoadTest, StandbyGetsOnlyTheEntriesOfItsOwnSite) {
-  std::map<SiteId, std::size_t> standby_bytes;
+  int witness_record_count = 0;
   Network& network = script_.get_cluster().get_network();
   network.set_send_observer([&](Network::Link link, const proto::PeerMessage& message) {
-    if (link.second.node == 2) standby_bytes[link.second.site] += message.ByteSizeLong();
+    for (const std::string& payload : message.raft().append_request().payloads()) {
+      proto::EntryPayload entry;
+      if (link.second.node != 2 || !entry.ParseFromString(payload)) continue;
+      EXPECT_EQ(entry.witnessed_entries_size(), 0);
+      for (const proto::Record& record : entry.records())
+        witness_record_count += record.standby().witness().segment().has_last() ? 1 : 0;
+    }
   });
   start_writers(1);
   context_.loop.run_for(2s);
   network.set_send_observer(nullptr);
-  EXPECT_GT(written_bytes_, 2'000'000U);
-  EXPECT_GT(standby_bytes[1], written_bytes_);
-  EXPECT_LT(standby_bytes[2], written_bytes_ / 10);
+  EXPECT_GT(witness_record_count, 20);
 }
 
 // Each pool fills with bookings that need the lost site, and 2% of the wagons are locked at a time.
