@@ -234,6 +234,7 @@ void LineageGuard::stamp_message(SiteId destination, proto::PeerMessage& message
   stamp.set_has_old_disks(refusing_sites_ != 0 && refusal_ == proto::CONFLICT_OLD_DISKS);
   stamp.set_has_log_entries(has_log_entries_);
   stamp.set_takeover_term(get_takeover_term());
+  stamp.set_is_streaming(state_.get_standby().is_streaming());
   proto::SitePosition& position = *stamp.mutable_position();
   position.set_site_id(state_.get_lineage().site_id());
   position.set_restore_term(state_.get_lineage().restore_term());
@@ -283,9 +284,10 @@ bool LineageGuard::admit_message(NodeAddress source, const proto::PeerMessage& m
   }
   const proto::LineageConflict conflict = find_node_conflict(stamp);
   // The witnesses have accepted the sender's log, which replaces this node's wherever they differ.
-  // A copy serves only in an epoch of its own.
-  if (conflict == proto::CONFLICT_NONE && state_.get_standby().is_streaming() &&
-      has_original_data(stamp) &&
+  // A copy serves only in an epoch of its own. Until a restarted node admits a leader, it knows
+  // only its checkpoint, which may precede the stream.
+  if (conflict == proto::CONFLICT_NONE &&
+      (state_.get_standby().is_streaming() || stamp.is_streaming()) && has_original_data(stamp) &&
       (stamp.takeover_term() > get_takeover_term() ||
        (stamp.takeover_term() == get_takeover_term() && is_copy())))
     set_copy_state({CopyKind::original, stamp.branch_id()});

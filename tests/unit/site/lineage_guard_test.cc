@@ -61,5 +61,23 @@ TEST_F(LineageGuardTest, NewLeaderDoesNotWaitIfAnEarlierLeaderStayedAccepted) {
   EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
 }
 
+TEST_F(LineageGuardTest, DivergedCopyThatHasAppliedNothingFollowsOnlyAWitnessedOriginal) {
+  LineageGuard guard({.address = {1, 1},
+                      .site_count = 2,
+                      .node_count = 3,
+                      .copy_state = {CopyKind::diverged, 7},
+                      .on_copy_state_changed = [](CopyState) {}},
+                     state_, [](std::string_view) {});
+  proto::PeerMessage message;
+  proto::LineageStamp& original = *message.mutable_lineage();
+  original.set_site_count(2);
+  original.set_node_count(3);
+  original.set_has_log_entries(true);
+  original.set_takeover_term(49152);
+  EXPECT_FALSE(guard.admit_message({1, 2}, message, {.last_index = 100}, now_));
+  original.set_is_streaming(true);
+  EXPECT_TRUE(guard.admit_message({1, 2}, message, {.last_index = 100}, now_));
+}
+
 }  // namespace
 }  // namespace interlock::site
