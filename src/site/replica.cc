@@ -12,8 +12,8 @@
 #include "base/random.h"
 #include "kv/error_conversion.h"
 #include "kv/forced_recovery.h"
-#include "kv/site_calls.h"
 #include "site/commit_reply_cache.h"
+#include "site/graceful_stop.h"
 #include "site/leader.h"
 #include "site/lineage_guard.h"
 #include "site/membership_controller.h"
@@ -22,6 +22,7 @@
 #include "site/reader_registry.h"
 #include "site/recovery_fence.h"
 #include "site/replicated_state.h"
+#include "site/request_refusal.h"
 #include "site/standby/log_segment.h"
 #include "txn/errors.h"
 #include "txn/failure_detector.h"
@@ -30,12 +31,7 @@
 namespace interlock::site {
 namespace {
 
-// The steps of a graceful stop, from its start. The site admits no transaction meanwhile.
-constexpr Duration drain_timeout = 500ms;     // Running transactions are aborted.
-constexpr Duration delivery_timeout = 700ms;  // The next leader delivers the remaining commits.
-constexpr Duration handover_timeout = 3s;
 constexpr Duration garbage_collection_interval = 500ms;
-constexpr Duration stop_record_timeout = 750ms;  // From the end of the other steps.
 // From other sites a follower gets only heartbeats and rare requests.
 constexpr Duration follower_tick_interval = 50ms;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
@@ -44,13 +40,6 @@ constexpr std::string_view no_witness_condition = "is not witnessed by any other
 
 StreamKind choose_stream_kind(std::size_t byte_count) {
   return byte_count > txn::max_control_bytes ? StreamKind::bulk : StreamKind::control;
-}
-
-// A site call counts, because backups, feeds and pg_xact_status() answer from the site's data. A
-// system view describes only its running leader.
-bool starts_data_access(const proto::GatewayRequest& request) {
-  if (request.has_call()) return !kv::is_system_view(request.call().call().name());
-  return request.round().round_number() == 1 || !request.snapshot().reads().empty();
 }
 
 NodeId get_founding_node_count(const ReplicaOptions& options) {
@@ -210,7 +199,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void stop_gracefully(std::function<void()> on_stopped) override {
     on_stopped_ = std::move(on_stopped);
-    stop_time_ = environment_.get_time();
+    stop_.start_timers();
     if (!topology_.is_own_node_removed()) continue_stop();
   }
 
@@ -461,7 +450,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                              !(site_state == kv::SiteState::draining && request.is_maintenance());
     const bool is_refused = lineage_guard_.is_site_refused() || is_fenced || is_inactive ||
                             !leader_->has_region_lease();
-    if (!is_refused || !(starts_data_access(request) || request.has_position_request_number()))
+    if (!is_refused || !starts_data_access(request))
       return leader_->receive_gateway_request(std::move(request));
     const proto::Error error = kv::encode_error(
         is_inactive ? Error(error_code::serialization_failure,
@@ -471,25 +460,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
         : is_fenced ? txn::make_recovering_site_error(options_.address.site, get_recovery_status())
                     : txn::make_site_error(options_.address.site, no_witness_condition));
-    proto::GatewayReply reply;
-    for (const proto::SnapshotRead& read : request.snapshot().reads()) {
-      reply.mutable_snapshot()->set_read_id(read.read_id());
-      reply.mutable_snapshot()->set_state(proto::SnapshotReply::FAILED);
-      *reply.mutable_snapshot()->mutable_error() = error;
-      send_to_gateway(request.gateway(), reply);
-    }
-    if (request.has_snapshot()) return;
-    if (request.has_position_request_number()) {
-      *reply.mutable_position_error() = error;
-    } else if (request.has_call()) {
-      reply.mutable_call()->set_call_id(request.call().call_id());
-      *reply.mutable_call()->mutable_error() = error;
-    } else {
-      reply.mutable_round()->set_transaction_id(request.round().transaction_id());
-      reply.mutable_round()->set_round_number(1);
-      *reply.mutable_round()->mutable_error() = error;
-    }
-    send_to_gateway(request.gateway(), std::move(reply));
+    for (proto::GatewayReply& reply : make_refusals(request, error))
+      send_to_gateway(request.gateway(), std::move(reply));
   }
 
   void release_early_requests() {
@@ -687,24 +659,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   }
 
   void continue_stop() {
-    // A running transaction may have to wait for two logs, and so may the record of a stop.
-    const Duration wan_allowance = 2 * node_monitor_.get_round_trip_time();
-    const Duration elapsed = environment_.get_time() - stop_time_ - wan_allowance;
-    if (leader_ && elapsed < handover_timeout) {
-      leader_->stop_admission(stop_time_ + wan_allowance + drain_timeout);
-      if (is_handing_over_ || (!leader_->is_drained() && elapsed < delivery_timeout)) return;
-      is_handing_over_ = raft_log_->transfer_leadership();
-      if (is_handing_over_) return;
-    }
-    if (raft_log_->record_stop() && !raft_log_->get_status().is_stop_recorded) {
-      if (!stop_record_deadline_)
-        stop_record_deadline_ = environment_.get_time() + wan_allowance + stop_record_timeout;
-      if (environment_.get_time() < *stop_record_deadline_) return;
-      environment_.log_event(
-          "no other node has recorded this stop. If one of them is down, the site may need it to "
-          "resume");
-    }
-    std::exchange(on_stopped_, nullptr)();
+    if (stop_.advance_time(leader_.get(), node_monitor_.get_round_trip_time()))
+      std::exchange(on_stopped_, nullptr)();
   }
 
   const ReplicaOptions options_;
@@ -759,9 +715,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   absl::btree_map<std::uint32_t, std::uint32_t> gateway_incarnations_;  // By gateway index.
 
   std::function<void()> on_stopped_;
-  TimePoint stop_time_;
-  std::optional<TimePoint> stop_record_deadline_;
-  bool is_handing_over_ = false;
+  GracefulStop stop_{*raft_log_, environment_};
 };
 
 }  // namespace

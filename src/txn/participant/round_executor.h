@@ -82,6 +82,9 @@ class RoundExecutor {
     RoundStep retry;
   };
 
+  static void suspend_round(Branch& branch, Suspension reason);
+  static Error make_capacity_error(SiteId site, std::string_view kind, std::size_t max_bytes);
+
   // Returns the branch of `id`, whose round must be suspended for `reason`, or null if it has
   // ended. An id never gets a second branch.
   Branch* resume_round(TransactionId id, Suspension reason);
