@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "unit/raft/test_site.h"
 
@@ -33,6 +34,38 @@ TEST(Replication, BatchCostsTwoMessagesForEachFollower) {
   EXPECT_EQ(leader.get_applied_count(), 101);
   EXPECT_EQ(leader.get_confirmed_count(), 1);
   EXPECT_EQ(message_count, 4);
+}
+
+// Otherwise a commit would wait for the leader's next timer.
+TEST(Replication, LeaderAwaitsFollowerOnlyWhileItsOwnWriteCannotCommit) {
+  for (const NodeId node_count : {1, 3}) {
+    TestSite site(node_count);
+    TestProcess& leader = site.get_process(site.wait_for_convergence());
+    site.run_for(100ms);
+    EXPECT_FALSE(leader.log->awaits_follower());
+    std::vector<Envelope> responses;
+    site.filter = [&](const Envelope& envelope) {
+      if (envelope.message.has_follower_response()) responses.push_back(envelope);
+      return !envelope.message.has_follower_response();
+    };
+    leader.is_log_stalled = true;
+    const LogIndex index = leader.propose("payload");
+    site.run_for(1ms);
+    EXPECT_EQ(leader.log->awaits_follower(), node_count == 3);
+    if (node_count == 1) continue;
+    EXPECT_LE(leader.log->get_next_deadline(),
+              site.get_time() + site.options.acknowledgement_timeout);
+    ASSERT_TRUE(site.run_until(
+        [&] {
+          return !responses.empty() &&
+                 responses.back().message.follower_response().durable_index() == index;
+        },
+        7ms));
+    EXPECT_TRUE(leader.log->awaits_follower());
+    site.deliver_message(responses.back());
+    site.run_for(1ms);
+    EXPECT_FALSE(leader.log->awaits_follower());
+  }
 }
 
 // Proposes an entry every 2 ms for 400 ms, and returns the count of appends to each node.
