@@ -1,7 +1,6 @@
 #include "txn/participant/row_prefetcher.h"
 
 #include <absl/container/fixed_array.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <optional>
@@ -18,9 +17,6 @@ constexpr std::size_t max_job_part_count = 16;
 // A part with more operations or bytes runs on a worker thread anyway.
 constexpr std::size_t max_prefetched_operation_count = 128;
 constexpr std::size_t max_future_job_bytes = std::size_t{16} << 10;
-// These bound what the replica thread reads ahead for one job's parts.
-constexpr std::size_t max_inline_key_count = 32;
-constexpr std::size_t max_inline_row_bytes = std::size_t{16} << 10;
 
 void append_point_keys(const kv::PartView& part, std::vector<std::string_view>& keys) {
   if (part.operations.size() > max_prefetched_operation_count) return;
@@ -82,19 +78,6 @@ void RowPrefetcher::run_pending_work() {
   running_parts_.clear();
 }
 
-// One read of many rows costs less than the reads that the parts would make one by one.
-void RowPrefetcher::load_missing_rows(std::span<const bool> is_cached) const {
-  absl::InlinedVector<std::string_view, max_inline_key_count> keys;
-  for (std::size_t index = 0; index < keys_.size() && keys.size() < max_inline_key_count; ++index) {
-    if (!is_cached[index]) keys.push_back(keys_[index]);
-  }
-  std::size_t byte_count = 0;
-  store_.read_rows(keys, [&](std::string_view, std::optional<std::string_view> row) {
-    byte_count += row.value_or("").size();
-    return byte_count <= max_inline_row_bytes;
-  });
-}
-
 void RowPrefetcher::prefetch_parts(std::span<QueuedPart> parts) {
   keys_.clear();
   for (QueuedPart& part : parts) {
@@ -107,9 +90,7 @@ void RowPrefetcher::prefetch_parts(std::span<QueuedPart> parts) {
   absl::FixedArray<bool> is_cached(keys_.size());
   store_.prefetch_rows(keys_, {is_cached.data(), is_cached.size()});
 
-  const auto missing_count = std::ranges::count(is_cached, false);
-  const bool needs_job = missing_count != 0 && store_.needs_prefetch();
-  if (!needs_job && missing_count > 1) load_missing_rows({is_cached.data(), is_cached.size()});
+  const bool needs_job = std::ranges::count(is_cached, false) != 0 && store_.needs_prefetch();
   std::string missing_keys;
   std::vector<TransactionId> waiting_ids;
   for (std::size_t index = 0; QueuedPart & part : parts) {

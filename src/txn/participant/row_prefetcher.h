@@ -38,7 +38,6 @@ class RowPrefetcher {
   };
 
   void prefetch_parts(std::span<QueuedPart> parts);
-  void load_missing_rows(std::span<const bool> is_cached) const;
   void load_future_parts();
 
   LeaderContext& context_;
