@@ -123,6 +123,48 @@ overlap, and parses each part just before it runs.
 Shorter turns were meant to keep the sites from starving each other, since no replica thread showed more than 88%.
 The rest was steal time and interrupts, not idleness, and long turns are what makes a saturated thread efficient.
 
+## By cause
+
+The profile is flat by function, so this pass counted causes instead. `booking`, 8 sites of 3 nodes, 12,000/s offered, 4 million rows a site, in microseconds a booking.
+The threads' totals are from an idle machine, and are divided by the call graphs of a busy one.
+
+| Cause | About | What bounds it |
+|---|---|---|
+| The gateways | 175 | See [their own page](gateway_statements.md) |
+| Two log syncs for each tick | 80 | A sync sleeps four times here: for its task, its data, its inode and the disk's flush. This ext4 has no journal, so `fdatasync()` also writes the new modification time |
+| Peer sockets, TLS and wake-ups of replica threads | 95 | 16 messages and 5 wake-ups for each tick and site |
+| Uncached rows | 50 | An estimated 15 us a key. The read and its decompression are a third of that, and the rest is RocksDB's search |
+| The leaders' transaction logic and apply | 160 | 11,600 distinct sampled instructions, whose hottest source line has 2% of the thread. A dependent load takes 165 to 210 ns, even within 4 MiB |
+| The followers' apply | 40 | Likewise |
+
+A site wakes a thread 5,500 times a second, or 3.7 times a booking. With ticks twice as long all of that [saves only 50 us](replica_thread.md#is-the-cost-in-the-wake-ups), so no schedule reaches the required 380 us.
+
+**Kept.** One run of each version on an idle 32-core machine, under `perf record`. The changes touch different threads, so each row names its own. The gateways, which did not change, differed by up to 12%.
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| GCC 12's `std::ranges::copy()` moves bytes singly if its source is const. Every TLS record and every mirrored row passed through it | `write_record()` under `standby`, share of all CPU | 4.9% | Under 0.4% |
+| With that, each entry is compressed once for its 28 copies at witnesses | All threads under `standby`, 400,000 rows | 855 | 790 |
+| | Of that, all but the gateways | 688 | 603 |
+| The prepares that a batch decides are prefetched together, and the copy above | `mirror` threads, `procedure --mirrored` | 149 | 134 |
+| The main thread is told of changes of the status, instead of polling every 50 ms | Idle cores: main threads; all | 0.028; 0.33 | 0.003; 0.285 |
+| A leader's own log write does not wake it before its follower's response, and streams share their output buffers | Leaders' threads, `booking` | 254 | 247 |
+
+**Within the noise, or not worth their cost.** Half of one cluster's sites ran each variant, on a busy machine. Two equal halves differed by up to 2%.
+
+| Experiment | All threads, without and with |
+|---|---|
+| The executable's code copied to anonymous huge pages | 674, 681 |
+| The leader reads a turn's uncached rows with one `MultiGet` (commits "Read a turn's uncached rows together" and its removal) | 445, 453; exchanged: 500, 493 |
+| Point reads fill the block cache | 493, 490 |
+| jemalloc never purges. After a load, purging had left only 39% of a leader's anonymous memory on huge pages | 535, 514 and 573, 557, but memory is never returned |
+| `MADV_COLLAPSE` of the heap instead | 618, 612 |
+| Inline keys copied with `memmove()`, and ended serials as bits (kept) | 561, 556 |
+| A branchless or a radix sort for flushes, in a microbenchmark | 0 to 30% of the sort, which is 4% of the mirrors' threads |
+
+A follower that syncs on its replica thread would save perhaps 20 us. It was not built: one stalled disk under all nodes would then silence both followers, and depose the leader.
+Link-time optimization was not repeated, after the two results above.
+
 ## Not tried
 
 - A flat wire format. Protobuf and allocation are about 15% of what is left.
