@@ -119,6 +119,23 @@ TEST_F(StandbyLoadTest, StandbyGetsOnlyTheEntriesOfItsOwnSite) {
   EXPECT_GT(witness_record_count, 20);
 }
 
+// With slow disks and near regions, a standby's first snapshot often precedes the stream.
+TEST(StandbyTakeoverTest, StandbyTakesOverAfterARestartAtItsFirstProtection) {
+  Scenario scenario = make_standby_scenario(3);
+  scenario.min_round_trip = scenario.max_round_trip = 2ms;
+  scenario.max_disk_latency = 30ms;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    ScriptedCluster script(seed, scenario);
+    wait_until_protected(script);
+    Cluster& cluster = script.get_cluster();
+    for (Node* node : cluster.get_site_nodes(1)) cluster.stop_node(*node);
+    Node& standby = cluster.get_nodes().at({1, 2});
+    cluster.start_node(standby);
+    script.get_context().loop.run_for(5s);
+    EXPECT_EQ(cluster.find_leader(1), &standby) << "seed=" << seed;
+  }
+}
+
 // Each pool fills with bookings that need the lost site, and 2% of the wagons are locked at a time.
 TEST(StandbyTakeoverTest, BookingsReturnToTheirRateAndLatency) {
   constexpr SiteId site_count = 4;
