@@ -136,7 +136,7 @@ TEST(StandbyTakeoverTest, StandbyTakesOverAfterARestartAtItsFirstProtection) {
   }
 }
 
-// Each pool fills with bookings that need the lost site, and 2% of the wagons are locked at a time.
+// Each pool fills with bookings that need the lost site.
 TEST(StandbyTakeoverTest, BookingsReturnToTheirRateAndLatency) {
   constexpr SiteId site_count = 4;
   constexpr double rate = 50;
@@ -152,8 +152,7 @@ TEST(StandbyTakeoverTest, BookingsReturnToTheirRateAndLatency) {
         .emplace_back(script, BookingPool::Options{.home_site = site,
                                                    .connection_count = 25,
                                                    .row_sites = {1, 2, 3, 4, site, site, site},
-                                                   .sends_batches = false,
-                                                   .wagon_count = 600})
+                                                   .sends_batches = false})
         .set_rate(rate);
   }
   context.loop.run_for(3s);
