@@ -454,6 +454,9 @@ void LineageGuard::receive_verdict(SiteId source, const proto::LineageStamp& sta
   if (stamp.heard_term() != status.term) return;
   const bool is_following = status.leader != 0 && status.leader != options_.address.node;
   if (!is_about_this_node && !is_following) return;
+  // The late messages of a deposed leader can look like commits in an old term. No verdict would
+  // ever clear it, whereas a site on old disks hears this one again with its next leader.
+  if (status.leader == 0 && stamp.conflict() == proto::CONFLICT_OLD_DISKS) return;
   // Both sides of a conflict may refuse each other. The one that is known to be right goes on.
   const proto::LineageConflict own_verdict = peers_[source - 1].conflict;
   const bool is_source_wrong =

@@ -61,6 +61,23 @@ TEST_F(LineageGuardTest, NewLeaderDoesNotWaitIfAnEarlierLeaderStayedAccepted) {
   EXPECT_FALSE(guard_.is_awaiting_acceptance(now_));
 }
 
+TEST_F(LineageGuardTest, RefusalForOldDisksCountsOnlyWhileTheNodeLeads) {
+  proto::PeerMessage message;
+  proto::LineageStamp& stamp = *message.mutable_lineage();
+  stamp.set_site_count(2);
+  stamp.set_heard_term(2);
+  stamp.set_heard_nonce(own_nonce);
+  stamp.set_conflict(proto::CONFLICT_OLD_DISKS);
+  start_leadership(2);
+  guard_.record_leadership_end();
+  guard_.admit_message({2, 1}, message, {.term = 2}, now_);
+  EXPECT_FALSE(guard_.is_site_refused());
+  start_leadership(3);
+  stamp.set_heard_term(3);
+  guard_.admit_message({2, 1}, message, {.term = 3, .leader = 1}, now_);
+  EXPECT_TRUE(guard_.is_site_refused());
+}
+
 TEST_F(LineageGuardTest, DivergedCopyThatHasAppliedNothingFollowsOnlyAWitnessedOriginal) {
   LineageGuard guard({.address = {1, 1},
                       .site_count = 2,
