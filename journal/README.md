@@ -115,6 +115,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [Delivering notifications](notifications.md)
 - [pg_catalog, schemas and enums](system-catalog.md)
 - [Several databases](databases.md)
+- [Temporary objects, and long migrations](temporary_objects.md)
 - [Privileges and activity views](access_and_activity.md)
 
 ## Testing

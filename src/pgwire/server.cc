@@ -189,6 +189,7 @@ class ClientConnection final : public Connection {
     sql::TransactionState& transaction = processor_->get_session().get_transaction();
     const sql::Notifications* notifications = transaction.find_notifications();
     return !transaction.get_advisory_locks().is_empty() || transaction.has_cursors() ||
+           processor_->get_session().get_temporary_schema().get_objects() ||
            (notifications != nullptr && notifications->is_listening());
   }
 

@@ -55,7 +55,7 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
   kv::visit_writes(writes, [&](const kv::Write& write) {
     if (sql::is_table_key(write.key) || write.kind == kv::WriteKind::erase_range) return;
     const std::optional<sql::CatalogRowKind> kind = sql::get_catalog_row_kind(write.key);
-    if (!kind) return;
+    if (!kind || sql::is_temporary_catalog_key(write.key)) return;
     if (!previous_tables) previous_tables = tables_;
     if (find_row_database(write) == database_)
       kv::append_write(own_writes,
@@ -194,7 +194,7 @@ void ChangeEncoder::check_history(std::string_view writes) {
   bool changes_table = false;
   bool has_history = false;
   kv::visit_writes(writes, [&](const kv::Write& write) {
-    if (sql::is_table_key(write.key)) return;
+    if (sql::is_table_key(write.key) || sql::is_temporary_catalog_key(write.key)) return;
     changes_table |= sql::get_catalog_row_kind(write.key) == sql::CatalogRowKind::table;
     has_history |= write.key >= history.begin && write.key < history.end;
   });

@@ -10,6 +10,7 @@
 #include "sql/bind/text_references.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/overloads.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/parser.h"
 #include "sql/parse/quoting.h"
@@ -217,10 +218,13 @@ void require_unhidden_name(const BindContext& context, NameKind kind, QualifiedN
 }  // namespace
 
 std::string BindContext::resolve_name(NameKind kind, QualifiedName name) const {
-  std::string stored_name = stored_bindings != nullptr
-                                ? catalog.resolve_bound_name(kind, name, *stored_bindings)
-                                : catalog.resolve_name(kind, name, get_search_path());
+  std::string stored_name =
+      stored_bindings != nullptr ? catalog.resolve_bound_name(kind, name, *stored_bindings)
+      : definer_role && catalog.has_temporary_objects()
+          ? catalog.resolve_name(kind, name, make_definer_path(get_search_path()))
+          : catalog.resolve_name(kind, name, get_search_path());
   if (shared->names) record_name_read(*this, kind, name, stored_name);
+  if (kind == NameKind::relation) check_temporary_relation(catalog, stored_name);
   if (stored_bindings == nullptr && name.schema.empty() && catalog.has_object(kind, stored_name))
     require_unhidden_name(*this, kind, catalog.split_name(stored_name));
   if (kind == NameKind::relation && recorded_bindings != nullptr &&
@@ -344,6 +348,7 @@ ScopeRange BindContext::make_range(const PgQuery__RangeVar& relation,
 
 void BindContext::require_definition(std::string key, std::string row) const {
   std::vector<KeyValue>& definitions = get_plan().definitions;
+  if (is_temporary_row(key)) return;  // No site has it, and no other session can change it.
   key = make_stored_key(catalog.get_database_id(), key);
   if (std::ranges::count(definitions, key, &KeyValue::key) != 0) return;
   definitions.push_back({std::move(key), std::move(row)});

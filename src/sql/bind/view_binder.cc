@@ -78,8 +78,9 @@ View bind_view_definition(BindContext& context, const PgQuery__ViewStmt& node,
   refuse_if(node.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION,
             "WITH CHECK OPTION");
   refuse_if(node.n_options != 0, "an option of a view");
-  View view{.name = context.catalog.make_new_name(get_qualified_name(*node.view)),
-            .definition = std::string(text)};
+  QualifiedName name = get_qualified_name(*node.view);
+  if (std::string_view(node.view->relpersistence) == "t") name.schema = temporary_schema;
+  View view{.name = context.catalog.make_new_name(name), .definition = std::string(text)};
   BindContext nested = context.make_nested("view " + view.name, nullptr);
   nested.query = context.query;
   view.bindings.search_path = context.get_search_path();

@@ -184,7 +184,8 @@ SearchPath Catalog::resolve_search_path(std::string_view setting,
 }
 
 bool Catalog::has_schema(std::string_view name) const {
-  return name == public_schema || contents_->schemas.contains(to_absl(name));
+  return name == public_schema || name == temporary_schema ||
+         contents_->schemas.contains(to_absl(name));
 }
 
 bool Catalog::is_missing_schema(std::string_view name) const {
@@ -197,15 +198,28 @@ QualifiedName Catalog::split_name(std::string_view stored_name) const {
     stored_name = get_shared_name(stored_name);
   const std::size_t dot = stored_name.find('.');
   if (dot == std::string_view::npos ||
-      !contents_->schemas.contains(to_absl(stored_name.substr(0, dot))))
+      (!is_temporary_name(stored_name) &&
+       !contents_->schemas.contains(to_absl(stored_name.substr(0, dot)))))
     return {public_schema, stored_name};
   return {stored_name.substr(0, dot), stored_name.substr(dot + 1)};
 }
 
 std::string Catalog::resolve_name(NameKind kind, QualifiedName name, const SearchPath& path) const {
+  if (has_temporary_objects() && kind == NameKind::relation && name.schema.empty() &&
+      std::ranges::count(path, temporary_schema) == 0) {
+    std::string stored_name = make_stored_name(temporary_schema, name.name);
+    if (has_object(kind, stored_name)) return stored_name;
+  }
+  return resolve_in_path(kind, name, path);
+}
+
+std::string Catalog::resolve_in_path(NameKind kind, QualifiedName name,
+                                     const SearchPath& path) const {
   const std::string own_schema(name.schema);
   for (const std::string& schema :
        own_schema.empty() ? std::span(path) : std::span(&own_schema, 1)) {
+    // Otherwise any user could take the calls of a SECURITY DEFINER routine.
+    if (kind == NameKind::routine && own_schema.empty() && schema == temporary_schema) continue;
     std::string stored_name = make_stored_name(schema, name.name);
     if (split_name(stored_name).schema == schema && has_object(kind, stored_name))
       return stored_name;
@@ -230,7 +244,7 @@ std::string Catalog::resolve_bound_name(NameKind kind, QualifiedName name,
         return candidate;
     }
   }
-  return resolve_name(kind, name, bindings.search_path);
+  return resolve_in_path(kind, name, bindings.search_path);
 }
 
 std::string Catalog::resolve_text(NameKind kind, std::string_view text) const {

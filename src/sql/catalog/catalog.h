@@ -115,6 +115,13 @@ class Catalog {
   // Returns the relative keys of the shown database's rows whose stored keys identify it.
   std::vector<std::string> list_scoped_keys() const;
 
+  // The rows of the temporary objects, by relative key. Only a session's own copy has any. Null
+  // unless a change of this catalog has written one. See sql/catalog/temporary_objects.h.
+  using TemporaryRows = absl::btree_map<std::string, std::string>;
+  const std::shared_ptr<const TemporaryRows>& get_temporary_rows() const { return temporary_rows_; }
+  bool has_temporary_objects() const { return temporary_rows_ && !temporary_rows_->empty(); }
+  Catalog remove_temporary_objects() const;
+
   // Throws Error if `change` enlarges the catalog, and leaves it above max_catalog_bytes.
   void check_size(const CatalogChange& change) const;
 
@@ -213,6 +220,7 @@ class Catalog {
   using RowSizes = absl::btree_map<std::string, std::size_t>;  // By stored key, and including it.
   class Editor;
 
+  std::string resolve_in_path(NameKind kind, QualifiedName name, const SearchPath& path) const;
   const std::shared_ptr<const Contents>& get_contents(DatabaseId database) const;
 
   std::uint64_t version_ = 0;
@@ -225,6 +233,7 @@ class Catalog {
   SearchPath search_path_ = {std::string(public_schema)};
   RoleSchemas role_schemas_;
   ByName<User> users_;
+  std::shared_ptr<const TemporaryRows> temporary_rows_;
   std::shared_ptr<const RowSizes> row_sizes_ = std::make_shared<RowSizes>();
   std::size_t byte_count_ = 0;  // Their sum.
 };

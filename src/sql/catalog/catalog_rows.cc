@@ -10,6 +10,7 @@
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/temporary_objects.h"
 
 namespace interlock::sql {
 namespace {
@@ -170,6 +171,26 @@ Catalog Catalog::apply_change(const CatalogChange& change) const {
     if (row) editor.add_row(make_stored_key(database_id_, key), *row);
   }
   editor.finish_changes();
+
+  std::shared_ptr<TemporaryRows> temporary_rows;
+  for (const auto& [key, row] : change.writes) {
+    if (!is_temporary_row(key)) continue;
+    if (!temporary_rows) {
+      result.temporary_rows_ = temporary_rows =
+          std::make_shared<TemporaryRows>(temporary_rows_ ? *temporary_rows_ : TemporaryRows());
+    }
+    temporary_rows->erase(key);
+    if (row) temporary_rows->emplace(key, *row);
+  }
+  return result;
+}
+
+Catalog Catalog::remove_temporary_objects() const {
+  CatalogChange removal{.version = version_};
+  for (const auto& [key, row] : temporary_rows_ ? *temporary_rows_ : TemporaryRows())
+    removal.writes[key] = std::nullopt;
+  Catalog result = apply_change(removal);
+  result.temporary_rows_.reset();
   return result;
 }
 

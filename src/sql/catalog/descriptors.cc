@@ -406,6 +406,7 @@ std::string encode_table(const Table& table) {
   encoded.set_original_key_space(static_cast<std::uint64_t>(table.original_key_space));
   if (table.pending) encode_pending_change(*table.pending, *encoded.mutable_pending());
   encoded.set_feed_id(table.feed_id);
+  encoded.set_commit_action(static_cast<std::uint32_t>(table.commit_action));
   encoded.set_database_id(static_cast<std::uint32_t>(table.database_id));
   if (table.expiry) encode_stored_expression(*table.expiry, *encoded.mutable_expiry());
   return serialize_descriptor(encoded);
@@ -435,6 +436,7 @@ Table decode_table(std::string_view row) {
   if (encoded.has_pending())
     table.pending = std::make_shared<const PendingChange>(decode_pending_change(encoded.pending()));
   table.feed_id = encoded.feed_id();
+  table.commit_action = static_cast<CommitAction>(encoded.commit_action());
   table.database_id = DatabaseId{encoded.database_id()};
   if (encoded.has_expiry()) table.expiry = decode_stored_expression(encoded.expiry());
   check_column_positions(table);

@@ -168,6 +168,18 @@ struct Trigger {
   bool is_disabled = false;
 };
 
+// The upper half of the id of each temporary table and sequence, and of no other.
+inline constexpr std::uint64_t temporary_id_prefix = 0xfefe'fefe;
+constexpr bool is_temporary_id(std::uint64_t id) { return id >> 32 == temporary_id_prefix; }
+// Returns an id for the table or sequence `stored_name`.
+inline std::uint64_t make_object_id(std::string_view stored_name, std::uint64_t random_bits) {
+  if (is_temporary_name(stored_name)) return temporary_id_prefix << 32 | random_bits >> 32;
+  return is_temporary_id(random_bits) ? ~random_bits : random_bits;
+}
+
+// The clause ON COMMIT of a temporary table. The values are stored.
+enum class CommitAction : std::uint8_t { preserve_rows = 0, delete_rows = 1, drop = 2 };
+
 // Columns are only ever appended, so their positions are stable.
 struct Table {
   // Skips hidden columns.
@@ -175,6 +187,7 @@ struct Table {
   // Returns the position of a unique index that a foreign key to `key_columns` can use.
   std::optional<std::uint32_t> find_unique_index(std::span<const std::uint32_t> key_columns) const;
   bool has_constraint(std::string_view constraint_name) const;
+  bool is_temporary() const { return is_temporary_id(id); }
   bool is_internal() const { return !indexed_table_name.empty(); }
   const Index& get_primary_key() const { return indexes.front(); }
   // Identifies the table's contents: TRUNCATE changes it, and a rewrite does not.
@@ -215,6 +228,7 @@ struct Table {
   // The option ttl_expression: the timestamptz at which a row is deleted. Cluster version 5.
   std::optional<StoredExpression> expiry;
   DatabaseId database_id{};
+  CommitAction commit_action{};
 };
 
 // Visits each expression that `table` stores, with its SQL.

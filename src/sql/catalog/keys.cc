@@ -6,7 +6,7 @@
 namespace interlock::sql {
 namespace {
 
-// The first byte of a key space is 1 for these, and 2 for tables and indexes.
+// The first byte of a key space is 1 for these, 2 for tables and indexes, and 3 for temporary ones.
 constexpr KeySpace catalog_key_space{0x0100'0000'0000'0001};
 constexpr KeySpace sequence_key_space{0x0100'0000'0000'0002};
 constexpr KeySpace job_key_space{0x0100'0000'0000'0010};
@@ -14,10 +14,13 @@ constexpr KeySpace backfill_marker_key_space{0x0100'0000'0000'0011};
 constexpr KeySpace recovery_key_space{0x0100'0000'0000'0012};
 constexpr KeySpace schema_lock_key_space{0x0100'0000'0000'0013};
 constexpr KeySpace advisory_lock_key_space{0x0100'0000'0000'0040};
+constexpr KeySpace temporary_catalog_key_space{0x0100'0000'0000'0100};
 constexpr std::uint64_t first_table_key_space = 0x0200'0000'0000'0000;
+constexpr std::uint64_t first_temporary_key_space = 0x0300'0000'0000'0000;
 
-std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {}) {
-  std::string key = make_key_prefix(catalog_key_space);
+std::string make_catalog_key(CatalogRowKind kind, std::string_view suffix = {},
+                             bool is_temporary = false) {
+  std::string key = make_key_prefix(is_temporary ? temporary_catalog_key_space : catalog_key_space);
   key += static_cast<char>(kind);
   key += suffix;
   return key;
@@ -73,8 +76,9 @@ bool has_database_marker(std::string_view key) {
 
 }  // namespace
 
-KeySpace make_key_space(std::uint64_t random_bits) {
-  return KeySpace{first_table_key_space | (random_bits >> 8)};
+KeySpace make_key_space(std::uint64_t random_bits, bool is_temporary) {
+  return KeySpace{(is_temporary ? first_temporary_key_space : first_table_key_space) |
+                  (random_bits >> 8)};
 }
 
 std::string make_key_prefix(KeySpace key_space) {
@@ -104,8 +108,13 @@ kv::KeyRange get_catalog_range(CatalogRowKind kind) {
           make_catalog_key(static_cast<CatalogRowKind>(static_cast<char>(kind) + 1))};
 }
 
+bool is_temporary_catalog_key(std::string_view key) {
+  return key.starts_with(make_key_prefix(temporary_catalog_key_space));
+}
+
 std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key) {
-  if (key.size() <= kv::key_space_size || !key.starts_with(make_key_prefix(catalog_key_space))) {
+  if (key.size() <= kv::key_space_size ||
+      (!key.starts_with(make_key_prefix(catalog_key_space)) && !is_temporary_catalog_key(key))) {
     return std::nullopt;
   }
   return static_cast<CatalogRowKind>(key[kv::key_space_size]);
@@ -154,19 +163,31 @@ std::string make_standalone_marker_key() {
 }
 
 std::string make_truncation_marker_key(std::uint64_t table_id) {
-  return make_catalog_key(CatalogRowKind::truncation_marker, encode_table_id(table_id));
+  return make_catalog_key(CatalogRowKind::truncation_marker, encode_table_id(table_id),
+                          is_temporary_id(table_id));
 }
 
 std::string make_topology_failure_key() {
   return make_catalog_key(CatalogRowKind::topology_failure);
 }
 
+std::string make_sequence_descriptor_key(std::uint64_t sequence_id) {
+  return make_catalog_key(CatalogRowKind::sequence, encode_table_id(sequence_id),
+                          is_temporary_id(sequence_id));
+}
+
+std::string make_invalidation_key(std::string_view descriptor_key) {
+  return make_catalog_key(CatalogRowKind::invalidation, descriptor_key, /*is_temporary=*/true);
+}
+
 std::string make_table_key(std::uint64_t table_id) {
-  return make_catalog_key(CatalogRowKind::table, encode_table_id(table_id));
+  return make_catalog_key(CatalogRowKind::table, encode_table_id(table_id),
+                          is_temporary_id(table_id));
 }
 
 std::string make_table_version_key(std::uint64_t table_id) {
-  return make_catalog_key(CatalogRowKind::table_version, encode_table_id(table_id));
+  return make_catalog_key(CatalogRowKind::table_version, encode_table_id(table_id),
+                          is_temporary_id(table_id));
 }
 
 std::string make_table_name_key(std::string_view name) {

@@ -12,12 +12,12 @@
 namespace interlock::sql {
 
 // Returns a key space for a new table or index, or for one that TRUNCATE replaces.
-KeySpace make_key_space(std::uint64_t random_bits);
+KeySpace make_key_space(std::uint64_t random_bits, bool is_temporary = false);
 std::string make_key_prefix(KeySpace key_space);
 kv::KeyRange get_key_range(KeySpace key_space);
 // Also has the entries of an exclusion constraint, which follow the ordinary ones.
 kv::KeyRange get_index_range(KeySpace key_space);
-// True for a key of a table or an index.
+// True for a key of a table or an index, unless that is temporary.
 bool is_table_key(std::string_view key);
 
 enum class CatalogRowKind : char {
@@ -25,6 +25,7 @@ enum class CatalogRowKind : char {
   catalog_version = 'c',
   database = 'd',  // Cluster version 5. Its row is `schema_row`, and then its name.
   routine = 'f',
+  invalidation = 'i',  // Never stored. See sql/catalog/temporary_objects.h.
   schema = 'n',
   object_record = 'o',
   topology = 'p',          // Its only key is kv::topology_key.
@@ -45,7 +46,10 @@ enum class CatalogRowKind : char {
 kv::KeyRange get_catalog_range();
 kv::KeyRange get_catalog_range(CatalogRowKind kind);
 
-// Returns nullopt for a key outside the catalog range.
+// The rows that have the id of a temporary table or sequence in their key are outside the catalog
+// range, so no other session reads or locks them.
+bool is_temporary_catalog_key(std::string_view key);
+// Returns nullopt for any other key outside the catalog range.
 std::optional<CatalogRowKind> get_catalog_row_kind(std::string_view key);
 // Returns what follows the kind in a catalog key: a table id or a name.
 std::string_view get_catalog_key_suffix(std::string_view key);
@@ -73,6 +77,8 @@ std::string make_standalone_marker_key();
 // Never has a row either. TRUNCATE erases it, which tells the readers of the change stream.
 std::string make_truncation_marker_key(std::uint64_t table_id);
 std::string make_topology_failure_key();
+std::string make_sequence_descriptor_key(std::uint64_t sequence_id);
+std::string make_invalidation_key(std::string_view descriptor_key);
 std::string make_table_key(std::uint64_t table_id);
 std::string make_table_version_key(std::uint64_t table_id);
 // At cluster version 4, it has a row once a table, an index or a sequence gets `name`, and until

@@ -17,6 +17,12 @@ class NameBindings;
 namespace interlock::sql {
 
 inline constexpr std::string_view public_schema = "public";
+// Each session has its own. See sql/catalog/temporary_objects.h.
+inline constexpr std::string_view temporary_schema = "pg_temp";
+
+inline bool is_temporary_name(std::string_view stored_name) {
+  return stored_name.starts_with("pg_temp.");
+}
 
 // The schemas in which an unqualified name is looked up, after pg_catalog.
 using SearchPath = std::vector<std::string>;

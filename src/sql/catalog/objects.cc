@@ -167,12 +167,15 @@ void update_object_records(const Catalog& catalog, CatalogChange& change, bool i
   std::uint32_t next_oid = get_next_oid(after);
   for (const CatalogObject& object : objects) {
     if (object.record != nullptr) continue;
-    ObjectRecord record{next_oid};
+    // The counter is shared, so a temporary object keeps its derived OID.
+    const bool is_temporary = object.name.schema == temporary_schema;
+    ObjectRecord record{is_temporary ? object.oid : next_oid};
     if (const auto dropped = dropped_records.lower_bound(object.kind);
         dropped != dropped_records.end() && dropped->first == object.kind) {
       record = *dropped_records.extract(dropped).mapped();
     }
     change.writes[make_object_record_key(object.get_identity())] = encode_object_record(record);
+    if (is_temporary) continue;
     next_oid += object.kind == ObjectClass::type ? 2 : 1;  // A type has an array type.
     change.writes[make_object_record_key("")] = encode_object_record({next_oid});
   }

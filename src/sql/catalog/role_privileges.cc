@@ -126,6 +126,9 @@ Privileges RolePrivileges::get_privileges(const OwnedObject& object,
     if (covers_column(grant, column) && is_grantee(grant)) privileges |= grant.privileges;
   }
   const bool is_schema = object.kind == ObjectKind::schema;
+  if (is_schema && object.name == temporary_schema &&
+      (get_privileges(identify_database({catalog_.get_database_id()})) & privilege::temporary) != 0)
+    privileges |= privilege::create;
   if (has_privileges_of(predefined_role::read_all_data)) {
     privileges |= is_schema ? privilege::usage : privilege::select;
   }

@@ -76,8 +76,9 @@ std::int64_t get_step_value(const Sequence& sequence, const proto::SequenceOrigi
 }  // namespace
 
 bool Sequence::is_shared(const Table* owner) const {
-  return !is_cycling && ((owner != nullptr && owner->fixed_site == 0) ||
-                         count_values(*this) >= min_shared_value_count);
+  return !is_cycling && !is_temporary_id(id) &&
+         ((owner != nullptr && owner->fixed_site == 0) ||
+          count_values(*this) >= min_shared_value_count);
 }
 
 void Sequence::choose_layout(const Table* owner, SiteSet sites) {
@@ -193,10 +194,6 @@ std::uint64_t count_remaining_values(const Sequence& sequence, SiteId site,
 Sequence resolve_site_count(Sequence sequence, SiteId site_count) {
   if (sequence.site_count == 0) sequence.site_count = site_count;
   return sequence;
-}
-
-std::string make_sequence_descriptor_key(std::uint64_t sequence_id) {
-  return get_catalog_range(CatalogRowKind::sequence).begin + encode_version(sequence_id);
 }
 
 std::string encode_sequence(const Sequence& sequence) {

@@ -73,7 +73,6 @@ struct Sequence {
   DatabaseId database_id{};
 };
 
-std::string make_sequence_descriptor_key(std::uint64_t sequence_id);
 std::string encode_sequence(const Sequence& sequence);
 Sequence decode_sequence(std::string_view row);  // Throws Error.
 // Returns the id of the sequence of an identity column.

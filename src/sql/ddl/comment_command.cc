@@ -131,8 +131,7 @@ Task<> set_comment(SchemaContext& context) {
     co_return context.get_session().add_notice("the comment of a built-in extension is not stored");
   }
   // The first change of cluster version 3 gives every object its record.
-  if (std::ranges::all_of(context.get_catalog().get_object_records(),
-                          [](const auto& entry) { return entry.first.empty(); })) {
+  if (!context.get_catalog().find_next_oid() && !context.get_catalog().has_temporary_objects()) {
     CatalogChange empty_change;
     co_await context.apply_change(context.get_session(), std::move(empty_change));
   }

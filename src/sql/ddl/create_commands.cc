@@ -21,6 +21,7 @@
 #include "sql/ddl/sequence_options.h"
 #include "sql/ddl/table_change.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/temporary_commands.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
@@ -134,10 +135,12 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
   const SiteId home_site = context.get_session().get_home_site();
   // The layout of a column's sequence depends on fixed_site.
-  TableEditor editor(context, {.id = context.draw_id(),
-                               .name = context.make_relation_name(*node.relation),
+  const std::string name = context.make_relation_name(*node.relation);
+  TableEditor editor(context, {.id = context.draw_object_id(name),
+                               .name = name,
                                .fixed_site = site_column.empty() ? home_site : SiteId{},
-                               .database_id = context.get_catalog().get_database_id()});
+                               .database_id = context.get_catalog().get_database_id(),
+                               .commit_action = bind_commit_action(node.oncommit, name)});
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
   if (query != nullptr) add_query_columns(context, *query, editor);
@@ -205,7 +208,6 @@ Task<> create_table(SchemaContext& context) {
   refuse_if(node.partspec != nullptr || node.partbound != nullptr, "PARTITION BY or PARTITION OF");
   refuse_if(node.n_inh_relations != 0, "INHERITS");
   refuse_if(node.of_typename != nullptr, "CREATE TABLE OF");
-  refuse_if(node.oncommit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(node.tablespacename) || is_set(node.access_method), "TABLESPACE or USING");
   if (!context.check_new_relation(context.make_relation_name(*node.relation),
                                   node.if_not_exists != 0)) {
@@ -224,7 +226,6 @@ std::optional<Table> define_table_as(SchemaContext& context) {
   const PgQuery__IntoClause& target = *node.into;
   refuse_if(node.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, "CREATE MATERIALIZED VIEW");
   refuse_if(node.query->node_case != PG_QUERY__NODE__NODE_SELECT_STMT, "CREATE TABLE AS EXECUTE");
-  refuse_if(target.on_commit != PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP, "ON COMMIT");
   refuse_if(is_set(target.table_space_name) || is_set(target.access_method), "TABLESPACE or USING");
   const std::string name = context.make_relation_name(*target.rel);
   if (!context.check_new_relation(name, node.if_not_exists != 0)) return std::nullopt;
@@ -238,6 +239,7 @@ std::optional<Table> define_table_as(SchemaContext& context) {
   rename_outputs(query, {target.col_names, target.n_col_names}, name);
   PgQuery__CreateStmt definition = PG_QUERY__CREATE_STMT__INIT;
   definition.relation = target.rel;
+  definition.oncommit = target.on_commit;
   definition.options = target.options;
   definition.n_options = target.n_options;
   std::vector<LikeClause> like_clauses;
@@ -299,9 +301,18 @@ Task<> create_index(SchemaContext& context) {
 
 Task<> create_view(SchemaContext& context) {
   const PgQuery__ViewStmt& node = *context.get_node().view_stmt;
-  const std::string name = context.make_relation_name(*node.view);
+  std::string name = context.make_relation_name(*node.view);
   BindContext definition = make_definition_context(context);
   View view = bind_view_definition(definition, node, context.get_text());
+  if (!is_temporary_name(name) && uses_temporary_relation(view.bindings)) {
+    PgQuery__RangeVar relation = *node.view;
+    std::string persistence = "t";
+    relation.relpersistence = persistence.data();
+    name = context.make_relation_name(relation);
+    context.get_session().add_notice(
+        fmt::format("view \"{}\" will be a temporary view", relation.relname));
+  }
+  view.name = name;
   record_environment(context, view.bindings);
   const std::shared_ptr<const View> existing = context.get_catalog().find_view(name);
   if (node.replace != 0 && existing == nullptr && context.has_relation(name)) {

@@ -125,7 +125,8 @@ ForeignKey bind_foreign_key(SchemaContext& context, const Table& child,
           ? context.resolve_relation(*constraint.pktable) == child.name
           : parent_name.name == name &&
                 (parent_name.schema.empty()
-                     ? std::ranges::count(context.get_catalog().get_search_path(), schema) != 0
+                     ? child.is_temporary() ||
+                           std::ranges::count(context.get_catalog().get_search_path(), schema) != 0
                      : parent_name.schema == schema);
   const Table& parent =
       is_self_reference ? child : *context.get_bind_context().get_table(*constraint.pktable);

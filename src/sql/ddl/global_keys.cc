@@ -59,7 +59,7 @@ void update_entry_tables(SchemaContext& context, CatalogChange& change) {
       used_ids.insert(entries.id);
       const std::shared_ptr<const Table> existing = get_entry_table(after, index);
       entries.indexes.front().key_space =
-          existing ? existing->get_primary_key().key_space : context.draw_key_space();
+          existing ? existing->get_primary_key().key_space : context.draw_key_space(entries);
       entries.version = existing ? existing->version : 0;
       if (existing && encode_table(entries) == encode_table(*existing)) continue;
       entries.version = context.draw_id();

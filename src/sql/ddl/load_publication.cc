@@ -133,9 +133,9 @@ class LoadPublication {
 }  // namespace
 
 bool is_loadable_table(const Table& table) {
-  return !table.pending && std::ranges::all_of(table.indexes, [](const Index& index) {
-    return index.state == IndexState::ready;
-  });
+  return !table.pending && !table.is_temporary() &&
+         std::ranges::all_of(table.indexes,
+                             [](const Index& index) { return index.state == IndexState::ready; });
 }
 
 Task<bool> is_table_empty(JobContext& context, const Table& table, SiteMap sites) {

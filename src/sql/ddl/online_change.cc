@@ -13,6 +13,7 @@
 #include "sql/ddl/online_change_job.h"
 #include "sql/ddl/online_plan.h"
 #include "sql/ddl/table_change.h"
+#include "sql/ddl/temporary_commands.h"
 #include "sql/execute/range_split.h"
 #include "sql/jobs/job_driver.h"
 #include "sql/jobs/job_store.h"
@@ -99,12 +100,14 @@ Task<> run_online_change(SchemaContext& context, const OnlinePlan& plan) {
 
 Task<bool> try_online_change(SchemaContext& context, const TableEdit& edit) {
   StatementContext& session = context.get_session();
+  // The job could not see a temporary object.
+  check_temporary_dependencies(edit.table);
   // Any other statement may have more to do after `edit`.
   const bool is_whole_statement =
       context.get_node().node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT ||
       context.get_node().node_case == PG_QUERY__NODE__NODE_INDEX_STMT;
-  if (!is_whole_statement || !session.is_whole_transaction() || !needs_existing_rows(edit) ||
-      session.get_cluster_version() < ClusterVersion::v5) {
+  if (!is_whole_statement || edit.table.is_temporary() || !session.is_whole_transaction() ||
+      !needs_existing_rows(edit) || session.get_cluster_version() < ClusterVersion::v5) {
     co_return false;
   }
   const std::shared_ptr<const Table> original =

@@ -196,7 +196,7 @@ class OnlinePlanner {
     ShadowTable& shadow = add_shadow_table();
     shadow.moves_rows = true;
     for (Index& index : target_.indexes) {
-      index.key_space = context_.draw_key_space();
+      index.key_space = context_.draw_key_space(original_);
       index.state = IndexState::ready;
     }
     shadow.table.indexes = target_.indexes;
@@ -248,7 +248,7 @@ class OnlinePlanner {
     const std::vector<std::uint32_t>& key_columns = target_.get_primary_key().columns;
     const bool keeps_keys =
         key_columns == original_.get_primary_key().columns && !uses_new_value(key_columns);
-    if (!keeps_keys) shadow.key_map = context_.draw_key_space();
+    if (!keeps_keys) shadow.key_map = context_.draw_key_space(original_);
     for (Index& index : target_.indexes) {
       if (!add_rewritten_index(index, keeps_keys, shadow)) return false;
     }
@@ -273,7 +273,8 @@ class OnlinePlanner {
     const bool is_shared = keeps_keys && !has_new_entries && &index != &target_.get_primary_key();
     if (is_added(index) && (is_shared || index.is_global())) add_building_index(index);
     if (is_shared) return true;
-    const KeySpace old_key_space = std::exchange(index.key_space, context_.draw_key_space());
+    const KeySpace old_key_space =
+        std::exchange(index.key_space, context_.draw_key_space(original_));
     if (index.is_global()) plan_.renamed_entry_tables[old_key_space] = index.key_space;
     shadow.table.indexes.emplace_back(index).global_site_count = 0;
     return true;

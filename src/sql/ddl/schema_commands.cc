@@ -102,7 +102,7 @@ Task<> create_schema(SchemaContext& context) {
 Task<> drop_schemas(SchemaContext& context) {
   for (const Node* object : get_dropped_objects(context)) {
     const std::string_view name = get_string(*object);
-    refuse_if(name == public_schema || is_system_schema(name),
+    refuse_if(name == public_schema || name == temporary_schema || is_system_schema(name),
               fmt::format("dropping the schema {}", name));
     if (context.get_catalog().has_schema(name)) {
       co_await drop_schema(context, name);

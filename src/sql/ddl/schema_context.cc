@@ -4,12 +4,14 @@
 #include <set>
 #include <string>
 
+#include "base/big_endian.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/catalog/role_privileges.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/foreign_keys.h"
@@ -17,6 +19,7 @@
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/sequence_commands.h"
+#include "sql/ddl/temporary_commands.h"
 #include "sql/execute/advisory_lock.h"
 #include "sql/execute/raw_operations.h"
 
@@ -121,7 +124,9 @@ void SchemaContext::start_replay(std::vector<std::uint64_t> ids,
   receive_edit_ = std::move(receive_edit);
 }
 
-KeySpace SchemaContext::draw_key_space() { return make_key_space(draw_id()); }
+KeySpace SchemaContext::draw_key_space(const Table& table) {
+  return make_key_space(draw_id(), table.is_temporary());
+}
 
 const Table& SchemaContext::get_current_table(std::string_view name) const {
   if (const std::shared_ptr<const Table> table = catalog_->find_table(name)) return *table;
@@ -198,11 +203,13 @@ void SchemaContext::complete_change(CatalogChange& change) {
   if (is_change_complete) return catalog_->check_size(change);
   if (!is_load) check_change_permitted(*this, change);
   update_sequences(*this, change);
+  update_temporary_objects(*catalog_, change);
   update_foreign_keys(*this, change);
   update_entry_tables(*this, change);
   update_arbiter_names(*this, change);
   update_dependents(*this, change);
   update_triggers(*this, change);
+  if (catalog_->has_temporary_objects()) update_temporary_objects(*catalog_, change);
   update_object_records(*catalog_, change,
                         get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   update_access(*this, change);
@@ -218,6 +225,55 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
       throw Error(error_code::invalid_catalog_name, "the database of this session was dropped");
   }
   complete_change(change);
+  CatalogChange temporary = extract_temporary_writes(change);
+  refuse_if(!temporary.writes.empty() && session_.get_cluster_version() < ClusterVersion::v5,
+            "a temporary object before cluster version 5");
+  const auto is_in_catalog = [](const auto& write) {
+    return get_catalog_row_kind(write.first).has_value();
+  };
+  SiteOperations operations;
+  if (temporary.writes.empty() || std::ranges::any_of(change.writes, is_in_catalog)) {
+    operations = co_await build_shared_operations(change);
+  } else {
+    change.version = catalog_->get_version();
+    temporary.dropped_ranges = change.dropped_ranges;
+  }
+  if (!temporary.writes.empty()) {
+    operations.push_back({session_.get_home_site(), make_write_operation(encode_temporary_writes(
+                                                        temporary, session_.get_session_key()))});
+  }
+  change.writes.merge(temporary.writes);
+  co_return operations;
+}
+
+// True if an earlier change of the transaction has locked the catalog at every site, and `change`
+// only replaces what the transaction has created or changed. So no site can delay or refuse it.
+bool SchemaContext::holds_locks(const CatalogChange& change) const {
+  const std::shared_ptr<const Catalog> committed = session_.find_catalog_before_changes();
+  if (!committed || committed->get_database_id() != catalog_->get_database_id()) return false;
+  return std::ranges::all_of(change.writes, [&](const auto& write) {
+    const std::optional<CatalogRowKind> kind = get_catalog_row_kind(write.first);
+    if (!kind) return true;
+    const std::string_view suffix = get_catalog_key_suffix(write.first);
+    switch (*kind) {
+      case CatalogRowKind::table: {
+        const auto original = committed->find_table_by_id(load_big_endian(suffix));
+        const auto current = original ? catalog_->find_table_by_id(original->id) : nullptr;
+        return !current || current->version != original->version;
+      }
+      case CatalogRowKind::view:
+        return !committed->find_view(suffix);
+      case CatalogRowKind::routine:
+        return !committed->find_routine(suffix);
+      case CatalogRowKind::sequence:
+        return !committed->get_sequences().find_by_id(load_big_endian(suffix));
+      default:
+        return kind != CatalogRowKind::user;
+    }
+  });
+}
+
+Task<SiteOperations> SchemaContext::build_shared_operations(CatalogChange& change) {
   if (const std::shared_ptr<const Table> busy_table = find_busy_table(*catalog_, change))
     co_await wait_for_pending_change(*this, busy_table);
   change.version = catalog_->make_next_version(draw_id());
@@ -226,9 +282,12 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
   proto::Operation operation = make_catalog_change_operation(*catalog_, change);
   operation.set_precedence(
       choose_precedence(get_node(), RolePrivileges(*catalog_, role_).is_superuser()));
+  // Such a change travels with the next round to each site.
+  operation.set_is_deferrable(holds_locks(change));
   std::vector<std::shared_ptr<const Table>> leasable_tables;
   for (const auto& [name, table] : catalog_->get_tables()) {
-    if (change.writes.contains(make_table_version_key(table->id))) leasable_tables.push_back(table);
+    if (!operation.is_deferrable() && change.writes.contains(make_table_version_key(table->id)))
+      leasable_tables.push_back(table);
   }
   if (!leasable_tables.empty()) {
     Task<> wait = session_.wait_for_table_leases(leasable_tables);
@@ -251,15 +310,27 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
 void SchemaContext::set_catalog(Catalog catalog) {
   if (catalog.get_database_id() != catalog_->get_database_id())
     catalog = catalog.select_database(catalog_->get_database_id());
+  if (!catalog.get_temporary_rows() &&
+      catalog_->has_temporary_objects()) {  // It was read from a site.
+    catalog = attach_temporary_objects(
+        catalog, {catalog_->get_temporary_rows(),
+                  std::make_shared<const Catalog>(catalog_->remove_temporary_objects())});
+  }
   catalog_ = std::make_shared<const Catalog>(std::move(catalog));
   session_.set_transaction_catalog(catalog_);
 }
 
 std::string SchemaContext::make_relation_name(const PgQuery__RangeVar& relation) const {
-  refuse_if(std::string_view(relation.relpersistence) != "p" ||
-                std::string_view(relation.schemaname) == "pg_temp",
-            "a TEMPORARY or UNLOGGED table");
-  return catalog_->make_new_name(get_qualified_name(relation));
+  refuse_if(std::string_view(relation.relpersistence) == "u", "an UNLOGGED table");
+  QualifiedName name = get_qualified_name(relation);
+  if (std::string_view(relation.relpersistence) == "t") {
+    if (!name.schema.empty() && name.schema != temporary_schema) {
+      throw Error(error_code::invalid_table_definition,
+                  "cannot create temporary relation in non-temporary schema");
+    }
+    name.schema = temporary_schema;
+  }
+  return catalog_->make_new_name(name);
 }
 
 }  // namespace interlock::sql

@@ -37,7 +37,11 @@ class SchemaContext {
 
   // Returns a new id or version.
   std::uint64_t draw_id();
-  KeySpace draw_key_space();
+  KeySpace draw_key_space(const Table& table);
+  // Returns an id for the new table or sequence `stored_name`.
+  std::uint64_t draw_object_id(std::string_view stored_name) {
+    return make_object_id(stored_name, draw_id());
+  }
   const std::vector<std::uint64_t>& get_drawn_ids() const { return drawn_ids_; }
   // Of the catalog with which the statement began.
   const SearchPath& get_search_path() const { return bind_context_.catalog.get_search_path(); }
@@ -98,6 +102,9 @@ class SchemaContext {
   std::set<std::uint64_t> converted_key_ids;
 
  private:
+  Task<SiteOperations> build_shared_operations(CatalogChange& change);
+  bool holds_locks(const CatalogChange& change) const;
+
   StatementContext& session_;
   const ParsedStatement& parsed_;
   std::string role_;

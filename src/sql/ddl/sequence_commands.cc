@@ -219,8 +219,9 @@ bool drops_owner(const CatalogChange& change, const Sequence& sequence) {
 Task<> create_sequence(SchemaContext& context) {
   const PgQuery__CreateSeqStmt& node = *context.get_node().create_seq_stmt;
   const NodeList options(node.options, node.n_options);
-  Sequence sequence{.id = context.draw_id(),
-                    .name = context.make_relation_name(*node.sequence),
+  const std::string name = context.make_relation_name(*node.sequence);
+  Sequence sequence{.id = context.draw_object_id(name),
+                    .name = name,
                     .database_id = context.get_catalog().get_database_id()};
   if (!context.check_new_relation(sequence.name, node.if_not_exists != 0)) co_return;
   const std::optional<std::int64_t> restart = apply_sequence_options(sequence, options, true);
@@ -291,7 +292,7 @@ void add_owned_sequence(SchemaContext& context, Table& table, std::uint32_t posi
         table.name, get_qualified_name(get_items(*option->arg)).name);
     context.check_new_relation(name, false);
   }
-  Sequence sequence{.id = context.draw_id(),
+  Sequence sequence{.id = context.draw_object_id(name),
                     .name = std::move(name),
                     .type = column.type.id,
                     .owner_table_id = table.id,

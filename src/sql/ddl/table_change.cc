@@ -199,7 +199,8 @@ Task<> apply_table_edit(SchemaContext& context, TableEdit edit) {
 Task<> apply_index_addition(SchemaContext& context, TableEdit edit) {
   // During an online build, a write to a unique index depends on how far the backfill of its own
   // copy has come, which would make the copies diverge.
-  if (!context.get_session().is_whole_transaction() || edit.table.indexes.back().is_global() ||
+  if (!context.get_session().is_whole_transaction() || edit.table.is_temporary() ||
+      edit.table.indexes.back().is_global() ||
       (edit.table.is_replicated && edit.table.indexes.back().rejects_rows())) {
     co_await apply_table_edit(context, std::move(edit));
     co_return;

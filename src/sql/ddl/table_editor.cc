@@ -484,7 +484,7 @@ void TableEditor::add_index(IndexDefinition definition) {
   }
   check_key_types(definition);
   if (!table.indexes.empty()) place_unique_key(definition);
-  definition.key_space = context_.draw_key_space();
+  definition.key_space = context_.draw_key_space(edit_.table);
   table.indexes.push_back(std::move(definition));
   edit_.added_indexes.push_back(table.indexes.back().key_space);
 }
@@ -523,7 +523,7 @@ void TableEditor::set_site_column(std::string_view name) {
   // secondary index.
   if (position != key.columns.front()) {
     Index row_key{.name = key.is_primary ? generate_name({}, "hidden_key") : key.name,
-                  .key_space = context_.draw_key_space(),
+                  .key_space = context_.draw_key_space(edit_.table),
                   .columns = {position},
                   .is_unique = true};
     std::ranges::remove_copy(key.columns, std::back_inserter(row_key.columns), position);

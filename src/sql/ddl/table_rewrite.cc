@@ -91,7 +91,7 @@ bool has_converted_column(const TableEdit& edit, const Table& child, const Forei
 
 Table make_source_table(const Catalog& catalog, const Table& original, SiteId site,
                         std::string_view prefix, Environment& environment) {
-  Table source{.id = environment.draw_random_bits(),
+  Table source{.id = make_object_id(original.name, environment.draw_random_bits()),
                .version = environment.draw_random_bits(),
                .fixed_site = site,
                .is_replicated = original.is_replicated,
@@ -122,7 +122,7 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
   for (Column& column : table.columns) column.missing_value = Value();
   for (Index& index : table.indexes) {
     check_index_is_built(index);
-    index.key_space = context.draw_key_space();
+    index.key_space = context.draw_key_space(table);
     index.state = IndexState::ready;
   }
   std::vector<std::string> copied_tables = {table.name};

@@ -173,6 +173,12 @@ proto::Operation make_put_operation(const std::vector<KeyValue>& rows,
   return operation;
 }
 
+proto::Operation make_write_operation(std::string_view writes) {
+  proto::Operation operation = make_operation(Opcode::put);
+  kv::visit_writes(writes, [&](const kv::Write& write) { add_write(operation, write); });
+  return operation;
+}
+
 proto::Operation make_lock_replication_operation(std::string_view locks) {
   proto::Operation operation;
   if (!parse_message(locks, operation)) throw_malformed_encoding();

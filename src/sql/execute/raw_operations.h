@@ -24,6 +24,7 @@ std::vector<KeyValue> decode_scanned_rows(const proto::OperationResult& result);
 // Writes `rows`, and erases `erased_keys`.
 proto::Operation make_put_operation(const std::vector<KeyValue>& rows,
                                     std::span<const std::string> erased_keys = {});
+proto::Operation make_write_operation(std::string_view writes);  // It applies a write batch.
 // Takes OperationResult.replicated_locks in another copy of their tables. Throws Error.
 proto::Operation make_lock_replication_operation(std::string_view locks);
 // Applies OperationResult.replicated_writes to another copy of their table.

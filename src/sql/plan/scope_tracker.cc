@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/ascii.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/parse/nodes.h"
 #include "sql/plan/execution.h"
 
@@ -124,6 +125,7 @@ std::optional<Error> ScopeTracker::find_mismatch(const ScopeAssumptions& assumpt
   SearchPath path = catalog.resolve_search_path(
       setting, get_role_schema(catalog.get_role_schemas(), assumptions.definer_role));
   remove_unusable_schemas(catalog, assumptions.definer_role.value_or(session_.role), path);
+  if (assumptions.definer_role) path = make_definer_path(std::move(path));
   for (const auto& [kind, name, stored_name] : assumptions.names) {
     if (catalog.resolve_name(kind, {"", name}, path) != stored_name)
       return make_late_change_error(setting);

@@ -188,6 +188,12 @@ class StatementContext : public RoundRunner {
     co_return;
   }
   virtual bool has_schema_lock() const { return false; }
+  // Returns the committed catalog, or null unless the transaction has changed it at every site.
+  virtual std::shared_ptr<const Catalog> find_catalog_before_changes() const { return nullptr; }
+  // See sql/catalog/temporary_objects.h.
+  virtual std::string get_session_key() const {
+    throw Error(error_code::feature_not_supported, "a job cannot change a temporary object");
+  }
   // Requires is_whole_transaction(), and that the statement has only written autonomously.
   virtual void release_schema_lock() {}
   // As JobContext::share_schema_lock().

@@ -26,6 +26,7 @@ const RequiredPrivilege* find_missing_in(const Catalog& catalog, const std::stri
 // can only be compared, or nullopt if `catalog` lacks the object.
 std::optional<std::string> find_definition(const Catalog& catalog, const Catalog& planned,
                                            const OwnedObject& object) {
+  if (is_temporary_name(object.name)) return "";
   switch (object.kind) {
     case ObjectKind::table: {
       const auto original = planned.find_table(object.name);

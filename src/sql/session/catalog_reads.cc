@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/catalog/temporary_objects.h"
 #include "sql/session/engine.h"
 #include "sql/session/system_catalog.h"
 #include "sql/system/system_functions.h"
@@ -121,10 +122,15 @@ bool CatalogReads::has_same_calls(const Group& group, Engine& engine,
                                   const std::shared_ptr<const Catalog>& catalog) {
   if (group.calls.empty()) return true;
   const SessionPath& path = group.scope->path;
-  const CatalogSnapshot snapshot(
-      engine.search_path_cache.apply_search_path(catalog, path.setting,
-                                                 {path.role_name, path.administrator_name}),
-      *make_prepare_environment(nullptr).system_objects, engine.database_name);
+  std::shared_ptr<const Catalog> later = engine.search_path_cache.apply_search_path(
+      catalog, path.setting, {path.role_name, path.administrator_name});
+  if (const Catalog& earlier = *group.scope->catalog; earlier.has_temporary_objects()) {
+    later = std::make_shared<const Catalog>(attach_temporary_objects(
+        *later, {earlier.get_temporary_rows(),
+                 std::make_shared<const Catalog>(earlier.remove_temporary_objects())}));
+  }
+  const CatalogSnapshot snapshot(later, *make_prepare_environment(nullptr).system_objects,
+                                 engine.database_name);
   return std::ranges::all_of(group.calls, [&](const Call& call) {
     const auto& [function, encoded_arguments, encoded_result] = call;
     std::string_view input = encoded_arguments;

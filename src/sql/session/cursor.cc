@@ -90,9 +90,9 @@ Task<> Cursor::fetch_page() {
     co_await session_.prepare_catalog();
     if (session_.get_engine().catalog_cache.has_prepared_access_change())
       co_await session_.get_authorization().refresh_privileges();
-    session_.get_authorization().recheck_plan(*statement->get_description().privileges,
-                                              options_.role, *options_.catalog,
-                                              *session_.get_transaction_catalog().get_cached());
+    session_.get_authorization().recheck_plan(
+        *statement->get_description().privileges, options_.role, *options_.catalog,
+        *session_.apply_search_path(session_.get_transaction_catalog().get_cached()));
   }
   session_.get_scheduler().resume_statement(std::move(statement));
   co_await session_.flush_results();

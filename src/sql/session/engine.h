@@ -78,6 +78,8 @@ struct Engine {
   std::shared_ptr<NotificationHub> notification_hub;  // See NotificationHub::get_hub().
   std::list<Task<>> background_tasks;  // They outlive the sessions that started them.
 
+  TimePoint next_orphan_search_time = TimePoint::min();  // See TemporarySchema.
+
   StatementStatistics statement_statistics;
   SiteOperations scratch_operations;  // Empty between uses, which share its memory.
 };

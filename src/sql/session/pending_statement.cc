@@ -341,8 +341,9 @@ Task<std::uint64_t> PendingStatement::add_savepoint() { return request_task(star
 Task<std::uint64_t> PendingStatement::start_savepoint() {
   Scheduler& scheduler = session_.get_scheduler();
   if (savepoints_.empty()) had_savepoints_ = scheduler.has_savepoints();
-  savepoints_.push_back(
-      {session_.get_settings().take_snapshot(), session_.get_transaction_catalog().get_changed()});
+  savepoints_.push_back({session_.get_settings().take_snapshot(),
+                         session_.get_transaction_catalog().get_changed(),
+                         session_.get_temporary_schema().get_objects()});
   co_return scheduler.add_savepoint();
 }
 
@@ -354,6 +355,10 @@ Task<> PendingStatement::end_savepoint(std::uint64_t savepoint, bool rolls_back)
     const std::shared_ptr<const Catalog>& catalog = savepoints_.back().catalog;
     if (catalog && catalog != session_.get_transaction_catalog().get_changed())
       set_transaction_catalog(catalog);
+    if (savepoints_.back().temporary_objects != session_.get_temporary_schema().get_objects()) {
+      session_.get_temporary_schema().restore_objects(savepoints_.back().temporary_objects);
+      reset_catalog_memos();
+    }
   }
   savepoints_.pop_back();
   if (savepoints_.empty() && !had_savepoints_) scheduler.release_savepoints();
@@ -525,7 +530,7 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
     co_await check;
   }
   scheduler.record_schema_lock();
-  transaction.begin_schema_change(session_.get_unrecorded_catalog());
+  transaction.begin_schema_change(catalog.get_current());
   for (Savepoint& savepoint : savepoints_) {
     if (!savepoint.catalog) savepoint.catalog = catalog.get_current();
   }
@@ -549,12 +554,38 @@ Task<std::shared_ptr<void>> PendingStatement::share_schema_lock() {
   return request_task(sql::share_schema_lock(session_, /*has_deadline=*/false));
 }
 
+std::shared_ptr<const Catalog> PendingStatement::find_catalog_before_changes() const {
+  const TransactionCatalog& catalog = session_.get_transaction_catalog();
+  const bool has_changes =
+      has_schema_lock() && !is_whole_transaction_ && catalog.get_changed() &&
+      catalog.get_changed()->get_version() != catalog.get_cached()->get_version();
+  return has_changes ? catalog.get_cached() : nullptr;
+}
+
+std::string PendingStatement::get_session_key() const {
+  return session_.get_temporary_schema().make_session_key();
+}
+
 void PendingStatement::set_transaction_catalog(std::shared_ptr<const Catalog> catalog) {
+  if (const auto rows = catalog->get_temporary_rows()) {
+    catalog = std::make_shared<const Catalog>(
+        select_database(catalog, session_.get_database().id)->remove_temporary_objects());
+    session_.get_temporary_schema().set_objects({rows, catalog});
+    reset_catalog_memos();
+    // Only temporary objects have changed, unless `catalog` is later than the session's.
+    const std::uint64_t version = session_.get_transaction_catalog().get_current()->get_version();
+    if (!has_schema_lock() && !Catalog::is_later_version(catalog->get_version(), version)) return;
+  }
   // Without the lock, a copy would hide other sessions' changes from the later statements.
   if (!session_.get_scheduler().has_schema_lock() && !is_whole_transaction_) return;
   session_.get_transaction_catalog().set_changed(std::move(catalog));
+  reset_catalog_memos();
+}
+
+void PendingStatement::reset_catalog_memos() {
   session_.get_transaction_catalog().get_statement_snapshot().reset();
   session_.get_statement_memo().sizes.reset();
+  session_.get_statement_memo().catalog_snapshots.clear();
 }
 
 Task<AutonomousResults> PendingStatement::run_autonomous_transactions(

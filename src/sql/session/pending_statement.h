@@ -11,6 +11,7 @@
 #include "sql/plan/statement_context.h"
 #include "sql/session/merged_round.h"
 #include "sql/session/settings.h"
+#include "sql/session/temporary_schema.h"
 
 namespace interlock::sql {
 
@@ -90,6 +91,8 @@ class PendingStatement final : public StatementContext {
   std::uint32_t get_process_id() const override;
   Task<> lock_schema(std::uint64_t planned_version, proto::Precedence precedence) override;
   bool has_schema_lock() const override;
+  std::shared_ptr<const Catalog> find_catalog_before_changes() const override;
+  std::string get_session_key() const override;
   void release_schema_lock() override;
   Task<std::shared_ptr<void>> share_schema_lock() override;
   // These two are defined in late_statements.cc.
@@ -153,6 +156,7 @@ class PendingStatement final : public StatementContext {
   void run_slice();
   void check_rows(const RowPage& rows) const;
   void collect_result();
+  void reset_catalog_memos();
   void fail_with(Error error);
 
   Session& session_;
@@ -173,6 +177,7 @@ class PendingStatement final : public StatementContext {
   struct Savepoint {
     std::shared_ptr<const Settings::Snapshot> settings;
     std::shared_ptr<const Catalog> catalog;  // Null until the transaction has the schema lock.
+    TemporarySchema::Pointer temporary_objects;
   };
   std::vector<Savepoint> savepoints_;  // The open ones of this statement, the outermost first.
   bool is_in_utility_statement_ = false;

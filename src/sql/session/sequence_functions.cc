@@ -32,7 +32,7 @@ SiteId get_home_site(Session& session) { return session.get_engine().transaction
 SequenceClient::Counter make_counter(Session& session, const Sequence& sequence, SiteId site) {
   SequenceClient::Counter counter{site, sequence.counter_key};
   // The check would wait for the session's own schema change, which also excludes any other.
-  if (!session.get_transaction_catalog().get_changed()) {
+  if (!session.get_transaction_catalog().get_changed() && !is_temporary_id(sequence.id)) {
     counter.check.set_key(sequence.defining_key);
     counter.check.set_expected_value(sequence.defining_row);
   }
@@ -108,7 +108,9 @@ Task<CounterPlan> move_counters(Session& session, const Sequence& sequence,
   const auto plan = std::make_shared<CounterPlan>();
   const auto make_commands =
       [sequence, make_plan, weak_plan = std::weak_ptr(plan),
-       sites = session.get_transaction_catalog().get_site_map().get_catalog_sites(),
+       sites = is_temporary_id(sequence.id)
+                   ? sequence.get_counter_site_set()
+                   : session.get_transaction_catalog().get_site_map().get_catalog_sites(),
        &service = session.get_engine().transactions](
           const CounterStates& states) -> SequenceClient::Commands {
     const std::shared_ptr<CounterPlan> awaited_plan = weak_plan.lock();

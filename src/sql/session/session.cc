@@ -46,8 +46,9 @@ Session::Session(Engine& engine, SessionClient& client, std::string user_name,
       activity_(*this),
       process_id_(process_id),
       settings_(std::move(settings)),
+      temporary_schema_(engine, process_id, activity_.get_start_time()),
       catalog_(*this, database_.id),
-      transaction_(settings_, scheduler_, catalog_),
+      transaction_(settings_, scheduler_, catalog_, temporary_schema_),
       scheduler_(*this) {
   engine_.environment.fill_secure_random(
       {reinterpret_cast<char*>(&environment_.random_state), sizeof(environment_.random_state)});
@@ -346,6 +347,8 @@ Task<> Session::execute_partitioned_write(ParsedStatement parsed,
                                           std::shared_ptr<const Statement> plan, Row parameters) {
   begin_statement();
   is_single_query_ = false;
+  refuse_if(temporary_schema_.get_objects() != nullptr,
+            "a partitioned statement in a session that has temporary objects");
   check_writable(plan->get_description());
   co_await catalog_.confirm_decided();
   settings_.forbid_read_write_mode();
@@ -426,7 +429,7 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   scheduler_.start_statement(std::move(plan), std::move(parameters), is_whole_transaction_);
   if (transaction_.has_cursors() && !is_rename) {
     co_await scheduler_.finish_statements(true);
-    transaction_.check_cursor_tables(*earlier_catalog);
+    transaction_.check_cursor_tables(*earlier_catalog, *get_unrecorded_catalog());
     scheduler_.release_last_result();
   }
   if (ends_batch) {
@@ -557,18 +560,32 @@ const std::string& Session::get_path_role_name() const {
 const std::shared_ptr<const Catalog>& Session::apply_search_path(
     const std::shared_ptr<const Catalog>& source) const {
   const std::string& setting = settings_.get_search_path();
-  if (source->get_schemas().empty() && setting == default_search_path &&
+  const TemporarySchema::Pointer& temporary_objects = temporary_schema_.get_objects();
+  if (!temporary_objects && source->get_schemas().empty() && setting == default_search_path &&
       is_default_search_path(source->get_search_path()))
     return source;  // NOLINT(bugprone-return-const-ref-from-parameter)
   const std::string& role_name = get_path_role_name();
+  const bool is_for_definer = temporary_objects && routine_scope_->role;
   const bool is_current = source == catalog_.get_current();
   ResolvedCatalog& resolved = routine_scope_ != &empty_scope ? resolved_in_routine_
                               : is_current                   ? resolved_
                                                              : resolved_snapshot_;
-  if (resolved.source != source || resolved.setting != setting || resolved.role_name != role_name) {
-    resolved = {source, setting, role_name,
+  if (resolved.source != source || resolved.setting != setting || resolved.role_name != role_name ||
+      resolved.is_for_definer != is_for_definer ||
+      resolved.temporary_objects != temporary_objects) {
+    resolved = {source,
+                setting,
+                role_name,
+                temporary_objects,
+                is_for_definer,
                 engine_.search_path_cache.apply_search_path(
                     source, setting, {role_name, engine_.administrator_name})};
+    if (temporary_objects) {
+      Catalog catalog = attach_temporary_objects(*resolved.catalog, *temporary_objects);
+      if (routine_scope_->role)
+        catalog.set_search_path(make_definer_path(catalog.get_search_path()));
+      resolved.catalog = std::make_shared<const Catalog>(std::move(catalog));
+    }
   }
   return resolved.catalog;
 }

@@ -24,6 +24,7 @@
 #include "sql/session/session_changes.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_cache.h"
+#include "sql/session/temporary_schema.h"
 #include "sql/session/transaction_catalog.h"
 #include "sql/session/transaction_state.h"
 #include "sql/types/environment.h"
@@ -137,6 +138,7 @@ class Session {
                                             std::optional<std::uint64_t> statement_number = {});
   // Runs the checks of DeferredChecks::prepare_checks(). No statement may be pending.
   Task<> run_deferred_checks(bool is_commit);
+  Task<> discard_temporary_objects();  // No statement may be pending.
   // See StatementContext::restart_transaction(). `description` is that of the running statement.
   Task<> restart_transaction(bool should_commit, const StatementDescription& description);
   // Delivers every pending result.
@@ -176,7 +178,8 @@ class Session {
   // For a caller that records a narrower read, or checks a privilege, or only labels a result that
   // is not transactional.
   const std::shared_ptr<const Catalog>& get_unrecorded_catalog() const;
-  // Returns `source` with the search path of get_catalog(), until the next call of either.
+  // Returns `source` with the search path and the temporary objects of get_catalog(), until the
+  // next call of either.
   const std::shared_ptr<const Catalog>& apply_search_path(
       const std::shared_ptr<const Catalog>& source) const;
   // The role whose schema "$user" stands for in that search path.
@@ -201,6 +204,7 @@ class Session {
   TransactionState& get_transaction() { return transaction_; }
   const TransactionState& get_transaction() const { return transaction_; }
   TransactionCatalog& get_transaction_catalog() { return catalog_; }
+  TemporarySchema& get_temporary_schema() { return temporary_schema_; }
   SequenceHistory& get_sequence_history() { return sequence_history_; }
   // The memory of all cursors of this session, which may outlive it.
   const std::shared_ptr<std::size_t>& get_cursor_bytes() const { return cursor_bytes_; }
@@ -252,6 +256,7 @@ class Session {
 
   // Defined in transaction_control.cc.
   Task<> execute_transaction_control(const PgQuery__TransactionStmt& statement);
+  Task<> run_internal_statement(std::shared_ptr<const Statement> statement);  // It may be null.
   Task<> commit_transaction(bool is_implicit);
   void begin_block(const PgQuery__TransactionStmt& statement);
   void execute_savepoint_command(const PgQuery__TransactionStmt& statement);
@@ -287,6 +292,8 @@ class Session {
     std::shared_ptr<const Catalog> source;
     std::string setting;
     std::string role_name;
+    TemporarySchema::Pointer temporary_objects;
+    bool is_for_definer = false;
     std::shared_ptr<const Catalog> catalog;
   };
   mutable ResolvedCatalog resolved_;
@@ -295,6 +302,7 @@ class Session {
   const RoutineScope* routine_scope_ = &empty_scope;
   // After an error its statement may be pending, although open_cursor() has ended.
   std::shared_ptr<Cursor> opening_cursor_;
+  TemporarySchema temporary_schema_;
   TransactionCatalog catalog_;
   TransactionState transaction_;
   Scheduler scheduler_;  // Last, because its statements refer to the other members.

@@ -36,6 +36,7 @@ class SessionActivity {
 
   explicit SessionActivity(Session& session);
 
+  WallTime get_start_time() const { return start_time_; }
   void begin_batch();
   void end_batch() { is_active_ = false; }
   // The statements of one batch run together, so they are shown together.

@@ -197,10 +197,13 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) {
         discard_session_state(session);
+        co_await session.discard_temporary_objects();
         session.get_transaction().get_advisory_locks().release_locks(false);
         co_await session.get_transaction().get_advisory_locks().wait_for_releases(session);
       } else if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
         session.get_sequence_history() = {};
+      } else if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_TEMP) {
+        co_await session.discard_temporary_objects();
       }
       break;
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:

@@ -108,6 +108,9 @@ class CachedStatement {
   std::map<std::weak_ptr<const Catalog>, std::map<std::string, std::shared_ptr<const Statement>>,
            std::owner_less<>>
       role_plans_;
+  // For catalogs with temporary objects, which must not replace the plan of the other sessions.
+  std::map<std::weak_ptr<const Catalog>, std::shared_ptr<const Statement>, std::owner_less<>>
+      private_plans_;
   std::weak_ptr<const Catalog> plan_catalog_;  // Weak, or every old catalog would stay in memory.
   // What `plan_` assumes. The tables belong to `plan_catalog_`.
   std::vector<std::pair<const Table*, double>> row_counts_;

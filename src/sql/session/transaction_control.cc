@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "sql/ddl/temporary_commands.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/access_statement.h"
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/notifications.h"
 #include "sql/session/session.h"
@@ -83,22 +85,38 @@ Task<> Session::execute_transaction_control(const PgQuery__TransactionStmt& stat
 }
 
 Task<> Session::run_deferred_checks(bool is_commit) {
-  std::shared_ptr<const Statement> checks =
-      transaction_.get_deferred_checks().prepare_checks(*get_unrecorded_catalog(), is_commit);
-  if (!checks) co_return;
-  scheduler_.start_statement(std::move(checks), {}, false);
+  return run_internal_statement(
+      transaction_.get_deferred_checks().prepare_checks(*get_unrecorded_catalog(), is_commit));
+}
+
+Task<> Session::discard_temporary_objects() {
+  if (!temporary_schema_.get_objects()) co_return;
+  co_await prepare_cursors(CursorEvent::schema_change);
+  co_await run_internal_statement(prepare_temporary_discard(make_schema_environment(*this)));
+}
+
+Task<> Session::run_internal_statement(std::shared_ptr<const Statement> statement) {
+  if (!statement) co_return;
+  scheduler_.start_statement(std::move(statement), {}, false);
   co_await scheduler_.finish_statements();
 }
 
 Task<> Session::commit_transaction(bool is_implicit) {
   bool has_written = false;
   try {
-    if (transaction_.find_incomplete_cursor(CursorEvent::commit) ||
+    const bool has_actions =
+        temporary_schema_.get_objects() && has_commit_actions(*get_unrecorded_catalog());
+    if (has_actions || transaction_.find_incomplete_cursor(CursorEvent::commit) ||
         !transaction_.get_deferred_checks().is_empty()) {
       co_await scheduler_.finish_statements(is_implicit);
       transaction_.close_block();
       co_await prepare_cursors(CursorEvent::commit);
       co_await run_deferred_checks(true);
+      if (has_actions) {
+        Task<> actions = run_internal_statement(
+            prepare_commit_actions(make_schema_environment(*this), scheduler_.has_written()));
+        co_await actions;
+      }
     }
     if (AdvisoryLocks& locks = transaction_.get_advisory_locks(); !locks.is_empty()) {
       co_await scheduler_.run_dependencies();
@@ -127,6 +145,8 @@ Task<> Session::commit_transaction(bool is_implicit) {
 }
 
 Task<> Session::restart_transaction(bool should_commit, const StatementDescription& description) {
+  refuse_if(should_commit && has_commit_actions(*get_unrecorded_catalog()),
+            "COMMIT in a procedure while a temporary table has ON COMMIT");
   AdvisoryLocks& locks = transaction_.get_advisory_locks();
   if (should_commit && !locks.is_empty()) locks.prepare_commit();
   const bool has_written = co_await scheduler_.end_attempt(should_commit);

@@ -50,6 +50,7 @@ void TransactionState::fail(const Error& error) {
     advisory_locks_.release_locks(true);
     schema_guard_.release_lock();
     catalog_.end_transaction();
+    discard_temporary_changes();
     const TransactionModes modes = settings_.get_transaction_modes();  // For AND CHAIN.
     settings_.end_transaction(false);
     settings_.set_transaction_modes(modes);
@@ -65,6 +66,7 @@ void TransactionState::restart_attempt() {
   catalog_.end_attempt();
   catalog_.discard_undelivered_reads();
   discard_catalogs();
+  discard_temporary_changes();
 }
 
 void TransactionState::replace_attempt() {
@@ -74,6 +76,7 @@ void TransactionState::replace_attempt() {
   catalog_.end_batch();  // The load's own changes of the catalog must not outdate its errors.
   catalog_.discard_undelivered_reads();
   discard_catalogs();
+  discard_temporary_changes();
 }
 
 void TransactionState::discard_catalogs() {
@@ -81,7 +84,14 @@ void TransactionState::discard_catalogs() {
   for (Savepoint& savepoint : savepoints_) savepoint.catalog.reset();
 }
 
+void TransactionState::discard_temporary_changes() {
+  temporary_schema_.end_transaction(false);
+  for (Savepoint& savepoint : savepoints_)
+    savepoint.temporary_objects = temporary_schema_.get_objects();
+}
+
 void TransactionState::end_transaction(bool is_committed) {
+  temporary_schema_.end_transaction(is_committed);
   settings_.end_transaction(is_committed);
   scheduler_.release_savepoints();
   close_cursors(0, is_committed);
@@ -122,7 +132,7 @@ void TransactionState::add_savepoint(std::string_view name) {
   }
   savepoints_.push_back({std::string(name), scheduler_.add_savepoint(), statement_count_,
                          settings_.get_transaction_modes(), std::move(settings), snapshot_count,
-                         catalog_.get_changed()});
+                         catalog_.get_changed(), temporary_schema_.get_objects()});
   settings_.forbid_read_write_mode();
 }
 
@@ -154,19 +164,21 @@ std::uint64_t TransactionState::roll_back_to_savepoint(std::string_view name) {
   savepoints_.erase(std::next(savepoint), savepoints_.end());
   if (!scheduler_.has_schema_lock()) discard_catalogs();
   catalog_.set_changed(savepoint->catalog);
+  temporary_schema_.restore_objects(savepoint->temporary_objects);
   settings_.restore_snapshot(savepoint->settings);
   open_block();
   return savepoint->statement_count;
 }
 
-void TransactionState::check_cursor_tables(const Catalog& earlier_catalog) const {
+void TransactionState::check_cursor_tables(const Catalog& earlier_catalog,
+                                           const Catalog& catalog) const {
   for (const OpenCursor& open : cursors_) {
     const std::shared_ptr<Cursor> cursor = open.cursor.lock();
-    if (!cursor || cursor->is_closed() || is_cursor_closed_(*cursor) || !catalog_.get_changed())
-      continue;
+    if (!cursor || cursor->is_closed() || is_cursor_closed_(*cursor)) continue;
     for (const auto& [name, earlier] : earlier_catalog.get_tables()) {
       if (std::ranges::count(open.table_ids, earlier->id) == 0) continue;
-      const auto current = catalog_.get_changed()->find_table(name);
+      if (!catalog_.get_changed() && !earlier->is_temporary()) continue;
+      const auto current = catalog.find_table(name);
       if (current && current->version == earlier->version) continue;
       throw_error(error_code::object_in_use,
                   "cannot change \"{}\" because it is being used by active queries in this session",

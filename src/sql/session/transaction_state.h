@@ -17,6 +17,7 @@
 #include "sql/session/scheduler.h"
 #include "sql/session/schema_guard.h"
 #include "sql/session/settings.h"
+#include "sql/session/temporary_schema.h"
 #include "sql/session/transaction_catalog.h"
 
 namespace interlock::sql {
@@ -34,8 +35,12 @@ enum class TransactionStatus : char { idle = 'I', in_block = 'T', failed = 'E' }
 // No method waits. Unless it says otherwise, each requires that no statement is pending.
 class TransactionState {
  public:
-  TransactionState(Settings& settings, Scheduler& scheduler, TransactionCatalog& catalog)
-      : settings_(settings), scheduler_(scheduler), catalog_(catalog) {}
+  TransactionState(Settings& settings, Scheduler& scheduler, TransactionCatalog& catalog,
+                   TemporarySchema& temporary_schema)
+      : settings_(settings),
+        scheduler_(scheduler),
+        catalog_(catalog),
+        temporary_schema_(temporary_schema) {}
 
   TransactionStatus get_status() const { return status_; }
   // True in an implicit transaction too.
@@ -104,7 +109,7 @@ class TransactionState {
   void add_cursor(const std::shared_ptr<Cursor>& cursor, std::uint64_t statement_number,
                   std::vector<std::uint64_t> table_ids, std::shared_ptr<const Catalog> catalog);
   // Throws Error (55006) if a table of an open cursor has changed since `earlier_catalog`.
-  void check_cursor_tables(const Catalog& earlier_catalog) const;
+  void check_cursor_tables(const Catalog& earlier_catalog, const Catalog& catalog) const;
   // A cursor whose portal was closed or replaced lives until the end of the batch. `test` tells it
   // from an open one.
   void set_closed_cursor_test(std::function<bool(const Cursor&)> test) {
@@ -133,6 +138,7 @@ class TransactionState {
     std::shared_ptr<const Settings::Snapshot> settings;
     std::size_t settings_snapshot_count = 0;  // Distinct ones, through this savepoint.
     std::shared_ptr<const Catalog> catalog;
+    TemporarySchema::Pointer temporary_objects;
   };
 
   struct OpenCursor {
@@ -145,10 +151,12 @@ class TransactionState {
   void close_cursors(std::uint64_t kept_statement_count, bool is_committed);
   std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
   void end_transaction(bool is_committed);
+  void discard_temporary_changes();
 
   Settings& settings_;
   Scheduler& scheduler_;
   TransactionCatalog& catalog_;
+  TemporarySchema& temporary_schema_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_open_ = false;
   std::uint64_t number_ = 0;

@@ -62,6 +62,7 @@ std::uint32_t CatalogSnapshot::get_oid(const Table& table, const Index& index) c
 
 std::uint32_t CatalogSnapshot::get_schema_oid(std::string_view name) const {
   if (name == public_schema) return system_oid::public_schema;
+  if (name == temporary_schema) return system_oid::temporary_schema;
   if (name == "pg_catalog") return system_oid::catalog_schema;
   if (name == "information_schema") return system_oid::information_schema;
   const auto entry = oids_.find({NameKind::relation, "", name});

@@ -25,6 +25,7 @@ inline constexpr std::uint32_t administrator = 10;
 inline constexpr std::uint32_t catalog_schema = 11;
 inline constexpr std::uint32_t public_schema = 2200;
 inline constexpr std::uint32_t information_schema = 13000;
+inline constexpr std::uint32_t temporary_schema = 13100;
 inline constexpr std::uint32_t heap = 2;
 inline constexpr std::uint32_t btree = 403;
 inline constexpr std::uint32_t gist = 783;

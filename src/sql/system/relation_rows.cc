@@ -134,7 +134,7 @@ void list_classes(const CatalogSnapshot& snapshot, SystemRows& rows) {
                   {"relnamespace", snapshot.get_schema_oid(name.schema)},
                   {"relowner", system_oid::administrator},
                   {"reltuples", Value(-1.0)},
-                  {"relpersistence", 'p'},
+                  {"relpersistence", name.schema == temporary_schema ? 't' : 'p'},
                   {"relkind", kind},
                   {"relnatts", column_count},
                   {"relispopulated", true},

@@ -172,10 +172,21 @@ Value get_current_schema(const CatalogSnapshot& snapshot, const Row&) {
 Value list_current_schemas(const CatalogSnapshot& snapshot, const Row& arguments) {
   Row names;
   const SearchPath& path = snapshot.get_catalog().get_search_path();
+  const bool has_temporary_schema = snapshot.get_catalog().has_temporary_objects();
+  if (arguments[0].is_true() && has_temporary_schema &&
+      std::ranges::count(path, temporary_schema) == 0)
+    names.emplace_back(std::string(temporary_schema));
   if (arguments[0].is_true() && std::ranges::count(path, "pg_catalog") == 0)
     names.emplace_back(std::string("pg_catalog"));
-  for (const std::string& name : path) names.emplace_back(name);
+  for (const std::string& name : path) {
+    if (name != temporary_schema || has_temporary_schema) names.emplace_back(name);
+  }
   return make_array(std::move(names));
+}
+
+Value get_temporary_schema(const CatalogSnapshot& snapshot, const Row&) {
+  return Value(std::int64_t{
+      snapshot.get_catalog().has_temporary_objects() ? system_oid::temporary_schema : 0});
 }
 
 Value get_encoding_name(const CatalogSnapshot&, const Row& arguments) {
@@ -193,6 +204,7 @@ std::vector<SystemFunction> define_functions() {
       {{"current_schema", {}, name}, get_current_schema},
       {{"current_schemas", {boolean}, name_array}, list_current_schemas},
       {{"format_type", {oid, integer}, text}, get_type_name, false},
+      {{"pg_my_temp_schema", {}, oid}, get_temporary_schema},
       {{"obj_description", {oid}, text}, get_comment},
       {{"obj_description", {oid, name}, text}, get_comment},
       {{"pg_collation_is_visible", {oid}, boolean}, test_visibility<NameKind::type>},

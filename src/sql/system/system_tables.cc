@@ -21,6 +21,7 @@ void list_schemas(const CatalogSnapshot& snapshot, SystemRows& rows) {
   };
   for (const std::string_view name : {"pg_catalog", "public", "information_schema"})
     add_schema(name);
+  if (snapshot.get_catalog().has_temporary_objects()) add_schema(temporary_schema);
   std::ranges::for_each(snapshot.get_catalog().get_schemas(), add_schema);
 }
 

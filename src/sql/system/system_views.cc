@@ -97,7 +97,8 @@ constexpr auto views = std::to_array<SystemView>({
   {"information_schema", "tables", R"sql(
     SELECT current_database() AS table_catalog, n.nspname AS table_schema,
       c.relname AS table_name,
-      CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
+      CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE'
+        ELSE 'VIEW' END::varchar AS table_type,
       CASE WHEN relkind = 'r' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
       'NO'::varchar AS is_typed
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE relkind IN ('r', 'v'))sql"},

@@ -204,6 +204,10 @@ Task<LocalAnswer> CurrentRounds::try_locally(kv::Round& round,
                                              proto::RoundResult& result) {
   if (round.is_schema_change && locks_catalog(round)) {
     round.may_speculate = false;
+    if (is_deferrable(round) && get_speculation().get_byte_count() <= max_listed_bytes) {
+      result = defer_round(round, get_speculation());
+      co_return LocalAnswer{Kind::answered};
+    }
     co_return LocalAnswer{.cause = Cause::not_mirrored};
   }
   Speculation& speculation = get_speculation();

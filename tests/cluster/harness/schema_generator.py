@@ -14,7 +14,8 @@ CLEANUP = [f"DROP TABLE {', '.join(TABLES)} CASCADE",
 
 
 class SchemaGenerator:
-    def __init__(self, seed):
+    def __init__(self, seed, is_temporary=False):
+        self.is_temporary = is_temporary
         self.random = random.Random(seed)
         self.name_count = 0
         self.placements = {}  # By table, at its creation.
@@ -43,7 +44,9 @@ class SchemaGenerator:
     def draw_table(self, table):
         has_triggers = self.random.random() < 0.3
         self.placements[table] = self.choose(*PLACEMENTS)
-        yield (f"CREATE TABLE {table} (site integer NOT NULL, id integer NOT NULL, "
+        if self.is_temporary:
+            self.placements[table] = "mirrored = false"
+        yield (f"CREATE {self.is_temporary * 'TEMP '}TABLE {table} (site integer NOT NULL, id integer NOT NULL, "
                "parent_id integer, code integer UNIQUE, "
                f"amount {self.choose('integer', 'bigint', 'numeric(8, 2)', 'numeric')} "
                "NOT NULL DEFAULT 5 CHECK (amount >= 0), note text, "
@@ -153,7 +156,7 @@ class SchemaGenerator:
         table, name = self.choose(*TABLES), self.draw_name()
         placement = self.choose("SET (site_column = 'site')", "RESET (site_column)",
                                 "SET (mirrored = true)", "SET (mirrored = false)")
-        if self.placements[table] == "replicated = true":  # That cannot change.
+        if self.placements[table] == "replicated = true" or self.is_temporary:  # It cannot change.
             placement = "SET (mirrored = false)"
         return self.choose(
             f"CREATE INDEX {name} ON {table} " + self.choose(
@@ -175,6 +178,21 @@ class SchemaGenerator:
                 f"DROP CONSTRAINT {table}_parent",
                 f"ADD {self.draw_foreign_key(table, False)} {self.choose('', 'NOT VALID')}",
                 f"VALIDATE CONSTRAINT {table}_parent")))
+
+    def draw_temporary_copy(self):
+        """Returns statements that fill a temporary table from the others, and write it back."""
+        table, other, name = self.choose(*TABLES), self.choose(*TABLES), self.draw_name()
+        source = f"SELECT {COLUMNS} FROM {table} WHERE {self.draw_condition()}"
+        action = self.choose("", "ON COMMIT DROP", "ON COMMIT DELETE ROWS")
+        creation = self.choose(
+            [f"CREATE TEMP TABLE {name} {action} AS {source}"],
+            [f"CREATE TEMP TABLE {name} (LIKE {table} INCLUDING ALL) {action}",
+             f"INSERT INTO {name} ({COLUMNS}) {source}"])
+        return creation + [
+            f"UPDATE {name} SET note = {other}.note FROM {other} WHERE {other}.id = {name}.id + 1",
+            f"INSERT INTO {other} ({COLUMNS}) SELECT {COLUMNS} FROM {name} ORDER BY id "
+            + self.draw_conflict_clause(other),
+            self.choose(f"TABLE {name}", f"TABLE {name}", f"DROP TABLE {name}")]
 
     def draw_transaction(self):
         def draw_step():

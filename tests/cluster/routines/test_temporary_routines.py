@@ -6,7 +6,7 @@ from support import assert_script_results
 
 # By test id: the reason for the expected failure, and the script.
 CASES = {
-    "sequelize_find_or_create": ("BUG-328: no routine in pg_temp, and no row parameter", """
+    "sequelize_find_or_create": ("BUG-328: no row parameter", """
 CREATE TABLE users (id integer PRIMARY KEY)
 CREATE FUNCTION pg_temp.testfunc(OUT response users, OUT detail text) RETURNS record AS $$BEGIN
   INSERT INTO users VALUES (1) RETURNING * INTO response;

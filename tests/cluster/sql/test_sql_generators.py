@@ -152,6 +152,31 @@ def test_generated_triggers_have_the_results_of_postgresql(comparison, is_mirror
     assert write_count > 3 * count
 
 
+def test_generated_temporary_tables_have_the_results_of_postgresql(comparison):
+    """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
+    count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 6))
+    seed = int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1))
+    comparison.unordered_error_class = b"23"
+    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with a BEFORE UPDATE trigger",)
+    write_count = 0
+    for index in range(count):
+        generator = schema_generator.SchemaGenerator(seed * count + index, index % 3 == 0)
+        statements = generator.draw_schema()
+        for _ in range(25):
+            copy = generator.draw_temporary_copy()
+            statements += generator.choose(
+                copy, ["BEGIN", *copy, generator.choose("COMMIT", "ROLLBACK"), copy[-1]],
+                ["BEGIN", "SAVEPOINT point", *copy, "ROLLBACK TO point", *copy, "COMMIT"],
+                ["BEGIN", *(generator.draw_migration() for _ in range(3)), *copy, "COMMIT"])
+            statements += generator.draw_transaction()
+            statements += [f"SELECT * FROM {table}" for table in schema_generator.TABLES]
+        for statement in statements + schema_generator.CLEANUP + ["DISCARD TEMP"]:
+            result = comparison.run(statement, is_simple=index % 2 == 0)
+            write_count += len(result) == 3 and bool(re.fullmatch(rb"[IUD].* [1-9]", result[0]))
+        comparison.assert_no_differences()
+    assert write_count > 5 * count
+
+
 def test_generated_schemas_have_the_results_of_postgresql(comparison):
     """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
     count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 12))
