@@ -41,6 +41,7 @@ inline constexpr std::string_view invalid_row_count_in_result_offset_clause = "2
 inline constexpr std::string_view character_not_in_repertoire = "22021";
 inline constexpr std::string_view invalid_parameter_value = "22023";
 inline constexpr std::string_view invalid_escape_sequence = "22025";
+inline constexpr std::string_view string_data_length_mismatch = "22026";
 inline constexpr std::string_view array_subscript_error = "2202E";
 inline constexpr std::string_view invalid_text_representation = "22P02";
 inline constexpr std::string_view invalid_binary_representation = "22P03";

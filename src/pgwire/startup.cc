@@ -133,6 +133,8 @@ StartupMessage parse_startup_message(std::string_view packet, std::string& outpu
   return message;
 }
 
+constexpr std::size_t max_database_name_bytes = 63;  // CREATE DATABASE truncates a longer name.
+
 struct Account {
   sql::User user;                            // An unknown user has no verifier.
   bool has_direct_connect_privilege = true;  // On the initial database.
@@ -179,7 +181,10 @@ Task<sql::Database> open_database(const StartupMessage& message, const Account& 
   }
   const sql::Catalog& catalog = *engine.catalog_cache.get_catalog();
   const std::optional<sql::Database> database =
-      sql::find_database(catalog, engine.database_name, message.database_name);
+      sql::find_database(catalog, engine.database_name,
+                         message.database_name == engine.database_name
+                             ? message.database_name
+                             : message.database_name.substr(0, max_database_name_bytes));
   if (!database) {
     Error error(error_code::invalid_catalog_name,
                 fmt::format("database \"{}\" does not exist", message.database_name));

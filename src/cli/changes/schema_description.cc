@@ -31,18 +31,10 @@ Json describe_labels(sql::Type type) {
   return labels;
 }
 
-// In SQL, "character" means character(1).
-std::string format_column_type(sql::Type type) {
-  if (type.has_modifier() ||
-      (type.is_array() ? type.get_element() : type).id != sql::TypeId::character)
-    return sql::format_type(type);
-  return type.is_array() ? "bpchar[]" : "bpchar";
-}
-
 Json describe_column(const sql::Column& column, std::size_t position, bool is_added) {
   Json result = {{"id", position + 1},
                  {"name", column.name},
-                 {"type", format_column_type(column.type)},
+                 {"type", sql::format_exact_type(column.type)},
                  {"not_null", column.is_not_null},
                  {"default", column.default_text.empty() ? Json() : Json(column.default_text)}};
   if (column.identity != sql::Identity::none && column.default_text.empty()) {

@@ -8,6 +8,7 @@
 #include "sql/bind/binder_versions.h"
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/text_references.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/overloads.h"
 #include "sql/catalog/temporary_objects.h"
@@ -20,9 +21,8 @@ namespace interlock::sql {
 namespace {
 
 constexpr auto unsupported_type_names = std::to_array<std::string_view>(
-    {"bit", "macaddr", "money", "point", "record", "datemultirange", "int4multirange",
-     "int8multirange", "nummultirange", "tsmultirange", "tstzmultirange", "timetz", "tsvector",
-     "varbit", "xml"});
+    {"macaddr", "money", "point", "record", "datemultirange", "int4multirange", "int8multirange",
+     "nummultirange", "tsmultirange", "tstzmultirange", "timetz", "tsvector", "xml"});
 
 // Returns those of `columns` that the text can see, for the relation at `key` of its bindings.
 // `columns` are indexed by position, and the hidden ones have no name.
@@ -278,6 +278,12 @@ std::shared_ptr<const UserType> BindContext::find_user_type(
 
 Type BindContext::resolve_type(const PgQuery__TypeName& type_name) const {
   const std::shared_ptr<const UserType> type = find_user_type(type_name);
+  if (type == nullptr && type_name.pct_type == 0 &&
+      names_citext(catalog, get_qualified_name({type_name.names, type_name.n_names}))) {
+    if (type_name.n_typmods != 0)
+      throw Error(error_code::syntax_error, "type modifier is not allowed for type \"citext\"");
+    return type_name.n_array_bounds == 0 ? TypeId::citext : TypeId::citext_array;
+  }
   if (type == nullptr) return use_named_type(*this, bind_type(type_name), type_name.location);
   refuse_if(has_constraints(*type), "a domain with constraints outside a table's column");
   return type_name.n_array_bounds == 0 ? type->column.type : get_array_type(type->column.type.id);

@@ -82,6 +82,8 @@ std::string_view find_version_5_feature(Type type) {
   const TypeCategory category =
       get_type_info(type.is_array() ? get_element_type(type.id) : type.id).category;
   if (category == TypeCategory::range) return "a range type";
+  if (category == TypeCategory::bit_string) return "a bit string";
+  if (category == TypeCategory::caseless_string) return "the type citext";
   return category == TypeCategory::network ? "a network address type" : "";
 }
 

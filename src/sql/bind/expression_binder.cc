@@ -11,6 +11,7 @@
 #include "sql/bind/text_references.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/text_format.h"
 
 namespace interlock::sql {
@@ -39,7 +40,7 @@ Expression bind_constant(const PgQuery__AConst& constant) {
     case PG_QUERY__A__CONST__VAL_SVAL:
       return make_constant(Value(std::string(constant.sval->sval)), TypeId::unknown);
     default:
-      throw_unsupported("a bit string");
+      return make_constant(parse_bit_string(constant.bsval->bsval), TypeId::bit);
   }
 }
 
@@ -248,6 +249,8 @@ Expression ExpressionBinder::bind_node(const Node& node) {
   kv::QueryMeter::count_value();
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST: {
+      if (node.a_const->val_case == PG_QUERY__A__CONST__VAL_BSVAL)
+        require_version_5(context_, "a bit string");
       Expression constant = bind_constant(*node.a_const);
       // For record_literals(). A constant has no other use for its index.
       if (context_.text_references != nullptr && constant.type.id == TypeId::unknown)

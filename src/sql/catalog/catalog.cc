@@ -247,8 +247,19 @@ std::string Catalog::resolve_bound_name(NameKind kind, QualifiedName name,
   return resolve_in_path(kind, name, bindings.search_path);
 }
 
+std::pair<std::string, std::string> Catalog::parse_local_name(std::string_view text) const {
+  std::string database_name;
+  auto name = parse_qualified_name(text, &database_name);
+  if (database_name.empty()) return name;
+  // The name of initial_database is unknown here, so any unused one stands for it.
+  const std::optional<Database> database = find_database(*this, "", database_name);
+  if ((database ? database->id : initial_database) == database_id_) return name;
+  throw_error(error_code::feature_not_supported,
+              "cross-database references are not implemented: {}", text);
+}
+
 std::string Catalog::resolve_text(NameKind kind, std::string_view text) const {
-  const auto [schema, name] = parse_qualified_name(text);
+  const auto [schema, name] = parse_local_name(text);
   if (!schema.empty() && !has_schema(schema) && !is_system_schema(schema))
     throw_undefined_schema(schema);
   return resolve_name(kind, {schema, name});

@@ -161,6 +161,8 @@ class Catalog {
   // As resolve_name(), for stored text. No later object hides one that `bindings` record.
   std::string resolve_bound_name(NameKind kind, QualifiedName name,
                                  const NameBindings& bindings) const;
+  // As parse_qualified_name(), but throws Error (0A000) if `text` names another database.
+  std::pair<std::string, std::string> parse_local_name(std::string_view text) const;
   // As resolve_name(), for a function's argument such as 'public."Orders"'. Throws Error.
   std::string resolve_text(NameKind kind, std::string_view text) const;
   // Returns the stored name for an object that is being created. Throws Error.

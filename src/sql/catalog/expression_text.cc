@@ -53,8 +53,8 @@ bool is_number_literal(std::string_view text) {
 std::string format_cast_type(const Catalog& catalog, Type type) {
   const Type element = type.is_array() ? type.get_element() : type;
   const std::string_view suffix = type.is_array() ? "[]" : "";
-  if (element == Type(TypeId::character)) return fmt::format("bpchar{}", suffix);
-  if (!type.is_user_defined()) return format_type(type);
+  if (element.id == TypeId::citext) return format_citext_name(catalog).append(suffix);
+  if (!type.is_user_defined()) return format_exact_type(type);
   return catalog.format_name(NameKind::type, get_enum_type(type.id).name).append(suffix);
 }
 

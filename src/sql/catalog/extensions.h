@@ -8,11 +8,13 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/parse/quoting.h"
 
 // The extensions that CREATE EXTENSION accepts. Their code is built in.
 namespace interlock::sql {
 
 inline constexpr std::string_view btree_gist_extension = "btree_gist";
+inline constexpr std::string_view citext_extension = "citext";
 
 struct Extension {
   std::string_view name;
@@ -24,6 +26,7 @@ struct Extension {
 inline constexpr auto available_extensions = std::to_array<Extension>({
     {"plpgsql", "1.0", "PL/pgSQL procedural language"},
     {btree_gist_extension, "1.7", "support for indexing common datatypes in GiST"},
+    {citext_extension, "1.6", "data type for case-insensitive character strings"},
     {"pgcrypto", "1.3", "cryptographic functions"},
     {"uuid-ossp", "1.1", "generate universally unique identifiers (UUIDs)"},
 });
@@ -40,6 +43,21 @@ inline std::optional<std::string_view> find_extension_schema(const Catalog& cata
       catalog.get_extensions().find(std::string(find_function_extension(function_name)));
   if (extension == catalog.get_extensions().end()) return std::nullopt;
   return extension->second;
+}
+
+// True if the type `name` is that of the extension citext, unless a user's type has that name.
+inline bool names_citext(const Catalog& catalog, QualifiedName name) {
+  const auto extension = catalog.get_extensions().find(std::string(citext_extension));
+  return name.name == citext_extension && extension != catalog.get_extensions().end() &&
+         (name.schema.empty() || name.schema == extension->second);
+}
+
+// Qualifies the type unless PostgreSQL would find it in the search path.
+inline std::string format_citext_name(const Catalog& catalog) {
+  const auto extension = catalog.get_extensions().find(std::string(citext_extension));
+  const bool is_visible = extension == catalog.get_extensions().end() ||
+                          std::ranges::count(catalog.get_search_path(), extension->second) != 0;
+  return (is_visible ? "" : quote_identifier(extension->second) + '.').append(citext_extension);
 }
 
 }  // namespace interlock::sql

@@ -27,6 +27,7 @@ bool calls_extension(std::string_view text, std::string_view extension) {
   Lexer lexer(text);
   for (Token name, token = lexer.read_token(); token.kind != TokenKind::end;
        name = std::exchange(token, lexer.read_token())) {
+    if (extension == citext_extension && token.is_keyword(citext_extension)) return true;
     if (!token.is_symbol('(')) continue;
     const std::string identifier = name.kind == TokenKind::quoted_identifier
                                        ? std::string(name.text.substr(1, name.text.size() - 2))
@@ -40,8 +41,15 @@ bool calls_extension(std::string_view text, std::string_view extension) {
 // not.
 std::optional<std::string> find_extension_user(const Catalog& catalog, std::string_view extension) {
   const auto is_caller = [&](const auto& text) { return calls_extension(text, extension); };
+  const auto has_own_type = [&](const auto& column) {
+    return extension == citext_extension && get_scalar_type(column.type.id) == TypeId::citext;
+  };
   for (const auto& [name, table] : catalog.get_tables()) {
-    bool is_user = std::ranges::any_of(table->columns, is_caller, &Column::default_text);
+    bool is_user = std::ranges::any_of(table->columns,
+                                       [&](const Column& column) {
+                                         return !column.is_hidden && has_own_type(column);
+                                       }) ||
+                   std::ranges::any_of(table->columns, is_caller, &Column::default_text);
     Table copy = *table;
     visit_expressions(copy, [&](Expression&, std::string& text) { is_user |= is_caller(text); });
     for (const Index& index : table->indexes)
@@ -49,7 +57,7 @@ std::optional<std::string> find_extension_user(const Catalog& catalog, std::stri
     if (is_user) return "table " + name;
   }
   for (const auto& [name, type] : catalog.get_types()) {
-    if (is_caller(type->column.default_text) ||
+    if (has_own_type(type->column) || is_caller(type->column.default_text) ||
         std::ranges::any_of(type->checks, is_caller, &CheckConstraint::text))
       return "type " + name;
   }
@@ -93,6 +101,9 @@ Task<> create_extension(SchemaContext& context) {
     if (find_function_extension(catalog.split_name(name).name) == extension->name)
       throw_error(error_code::duplicate_function, "function \"{}\" already exists", name);
   }
+  if (extension->name == citext_extension &&
+      catalog.find_type(catalog.resolve_name(NameKind::type, {schema, citext_extension})))
+    throw Error(error_code::duplicate_object, "type \"citext\" already exists");
   CatalogChange change;
   change.writes[make_extension_key(extension->name)] = std::string(schema_row) + schema;
   co_await context.apply_change(context.get_session(), std::move(change));

@@ -19,7 +19,7 @@ namespace {
 
 bool has_btree_gist_class(Type type) {
   return !type.is_array() && type.id != TypeId::json && type.id != TypeId::jsonb &&
-         type.id != TypeId::xid && type.id != TypeId::unknown;
+         type.id != TypeId::xid && type.id != TypeId::citext && type.id != TypeId::unknown;
 }
 
 }  // namespace

@@ -40,8 +40,12 @@ ValueKind get_value_kind(Type type) {
     case uuid:
     case cidr:
     case inet:
+    case bit:
+    case varbit:
     case json:
       return ValueKind::string;
+    case citext:
+      return ValueKind::caseless_string;
     case interval:
       return ValueKind::interval;
     case jsonb:

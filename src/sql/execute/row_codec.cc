@@ -15,8 +15,8 @@ namespace {
 // Equal values of the other types can differ, as 1.0 and 1.00 do.
 bool is_restored_from_key(TypeId type) {
   return type != TypeId::numeric && type != TypeId::real && type != TypeId::double_precision &&
-         type != TypeId::interval && type != TypeId::jsonb && !Type(type).is_array() &&
-         !Type(type).is_range();
+         type != TypeId::interval && type != TypeId::jsonb && type != TypeId::citext &&
+         !Type(type).is_array() && !Type(type).is_range();
 }
 
 // Returns the encoding from `column` on, which is empty if the row ends before it.

@@ -40,7 +40,7 @@ std::optional<Type> find_result_type(std::string_view name, AggregateKind kind, 
     const bool expects_boolean = name != "min" && name != "max";
     if (expects_boolean != (argument.id == TypeId::boolean) || argument.id == TypeId::json ||
         argument.id == TypeId::jsonb || argument.id == TypeId::xid ||
-        argument.id == TypeId::void_type || argument.is_range())
+        argument.id == TypeId::void_type || argument.is_range() || argument.is_bit_string())
       return std::nullopt;
     if (argument.id == TypeId::varchar || argument.id == TypeId::name) return TypeId::text;
     if (argument.id == TypeId::cidr) return TypeId::inet;

@@ -19,10 +19,11 @@ using Candidates = std::vector<const BuiltinFunction*>;
 FunctionTable build_function_table() {
   FunctionTable table;
   for (const auto get_functions :
-       {get_aggregate_functions, get_array_functions, get_binary_functions, get_datetime_functions,
-        get_extension_functions, get_formatting_functions, get_json_construction_functions,
-        get_json_query_functions, get_math_functions, get_network_functions, get_range_functions,
-        get_regex_functions, get_string_functions, get_utility_functions}) {
+       {get_aggregate_functions, get_array_functions, get_binary_functions,
+        get_bit_string_functions, get_datetime_functions, get_extension_functions,
+        get_formatting_functions, get_json_construction_functions, get_json_query_functions,
+        get_math_functions, get_network_functions, get_range_functions, get_regex_functions,
+        get_string_functions, get_utility_functions}) {
     for (const BuiltinFunction& function : get_functions())
       table[function.name].push_back(function);
   }
@@ -35,7 +36,8 @@ bool is_operator(std::string_view name) {
 
 bool is_preferred(TypeId id) {
   return id == TypeId::double_precision || id == TypeId::text || id == TypeId::timestamptz ||
-         id == TypeId::boolean || id == TypeId::interval || id == TypeId::inet;
+         id == TypeId::boolean || id == TypeId::interval || id == TypeId::inet ||
+         id == TypeId::varbit;
 }
 
 TypeCategory get_category(TypeId id) { return get_type_info(id).category; }

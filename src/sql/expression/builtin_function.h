@@ -131,6 +131,7 @@ void check_string_size(std::size_t byte_count);
 std::vector<BuiltinFunction> get_aggregate_functions();
 std::vector<BuiltinFunction> get_array_functions();
 std::vector<BuiltinFunction> get_binary_functions();
+std::vector<BuiltinFunction> get_bit_string_functions();
 std::vector<BuiltinFunction> get_datetime_functions();
 std::vector<BuiltinFunction> get_extension_functions();
 std::vector<BuiltinFunction> get_formatting_functions();

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "sql/expression/builtin_function.h"
+#include "sql/types/cast.h"
 #include "sql/types/datetime.h"
 #include "sql/types/object_reference.h"
 
@@ -82,6 +83,7 @@ TypeId find_comparison_type(std::string_view operator_name, std::span<const Expr
   for (TypeId type : types) {
     if (Type(type).is_object_reference()) type = TypeId::oid;
     if (common == TypeId::unknown || common == TypeId::varchar) {
+      if (common != TypeId::unknown && type == TypeId::citext) type = TypeId::text;
       if (common != TypeId::unknown && !is_string_or_unknown(type)) {
         throw_undefined_function(operator_name, std::array{common, type});
       }
@@ -211,6 +213,27 @@ bool is_pattern_operator(std::string_view name) {
   return name.starts_with('~') || name.starts_with("!~");
 }
 
+// Returns the function that stands for `name`, whose first argument is a citext, and may replace
+// `arguments` for it.
+std::string resolve_caseless_call(std::string_view name, std::vector<Expression>& arguments) {
+  if (is_pattern_operator(name)) return std::string(name) + (name.ends_with('*') ? "" : "*");
+  // With text as its second argument, a function distinguishes cases in PostgreSQL too.
+  if (arguments[1].type.id != TypeId::citext && arguments[1].type.id != TypeId::unknown)
+    return std::string(name);
+  if (name == "strpos") {
+    for (Expression& argument : arguments)
+      argument = make_call("lower", make_list(std::move(argument)));
+  }
+  static constexpr auto caseless_names = std::to_array<std::string_view>(
+      {"regexp_match", "regexp_matches", "regexp_replace", "regexp_split_to_array",
+       "regexp_split_to_table", "replace", "split_part", "translate"});
+  if (std::ranges::count(caseless_names, name) == 0) return std::string(name);
+  Error error(error_code::feature_not_supported,
+              fmt::format("{}() of a citext is not supported", name));
+  error.hint = "Cast the argument to text.";
+  throw std::move(error);
+}
+
 // concat() uses the output format of each argument, and skips NULL.
 Expression make_concat(std::vector<Expression> arguments) {
   const Expression empty = make_constant(Value(std::string()), TypeId::text);
@@ -265,9 +288,12 @@ std::string_view resolve_concatenation(Expression& left, Expression& right) {
   if (right.type.is_array()) return is_array_or_unknown(left.type) ? "array_cat" : "array_prepend";
   const TypeId other = (left.type.id == TypeId::unknown ? right : left).type.id;
   const bool has_own_operator =
-      (other == TypeId::jsonb || other == TypeId::bytea) &&
+      (other == TypeId::jsonb || other == TypeId::bytea || Type(other).is_bit_string()) &&
       (left.type.id == TypeId::unknown || right.type.id == TypeId::unknown);
-  if (!has_own_operator && (is_string_or_unknown(left.type) || is_string_or_unknown(right.type))) {
+  const auto is_text = [](Type type) {
+    return is_string_or_unknown(type) || type.id == TypeId::citext;
+  };
+  if (!has_own_operator && (is_text(left.type) || is_text(right.type))) {
     for (Expression* operand : {&left, &right}) {
       *operand = make_cast(std::move(*operand), TypeId::text, CastContext::assignment);
     }
@@ -321,6 +347,12 @@ Expression make_call(std::string_view name, std::vector<Expression> arguments) {
     throw_error(error_code::too_many_arguments, "cannot pass more than {} arguments to a function",
                 max_argument_count);
   }
+  std::string caseless_name;
+  // An untyped operand takes the type of a citext pattern.
+  if (arguments.size() >= 2 &&
+      (arguments[0].type.id == TypeId::citext ||
+       (arguments[0].type.id == TypeId::unknown && arguments[1].type.id == TypeId::citext)))
+    name = caseless_name = resolve_caseless_call(name, arguments);
   if (arguments.size() == 2) {
     for (const auto& [operator_name, kind] : comparison_operators) {
       if (name == operator_name) return make_comparison(kind, name, std::move(arguments));

@@ -24,8 +24,9 @@ constexpr std::array data_commands = {"select"sv, "update"sv, "insert"sv,
                                       "delete"sv, "call"sv,   "with"sv};
 constexpr std::array control_commands = {"begin"sv, "commit"sv, "end"sv, "start"sv, "rollback"sv};
 // Words whose parenthesized arguments are type modifiers.
-constexpr std::array modified_types = {"varchar"sv, "char"sv,    "character"sv, "varying"sv,
-                                       "numeric"sv, "decimal"sv, "timestamp"sv, "timestamptz"sv};
+constexpr std::array modified_types = {"varchar"sv,   "char"sv,       "character"sv, "varying"sv,
+                                       "bit"sv,       "varbit"sv,     "numeric"sv,   "decimal"sv,
+                                       "timestamp"sv, "timestamptz"sv};
 // The last words of the types that commonly precede a string, which then is no expression.
 constexpr std::array literal_prefixes = {"interval"sv,  "date"sv,        "time"sv,
                                          "timestamp"sv, "timestamptz"sv, "zone"sv};

@@ -32,12 +32,14 @@ std::string consume_identifier(std::string_view& text) {
 
 }  // namespace
 
-std::pair<std::string, std::string> parse_qualified_name(std::string_view text) {
+std::pair<std::string, std::string> parse_qualified_name(std::string_view text,
+                                                         std::string* database) {
   std::string schema;
   std::string name = consume_identifier(text);
   // The name of the database may come first.
   for (int count = 0; count < 2 && !name.empty() && text.starts_with('.'); ++count) {
     text.remove_prefix(1);
+    if (database != nullptr) *database = schema;
     schema = std::exchange(name, consume_identifier(text));
   }
   if (name.empty() || !text.empty()) throw Error(error_code::invalid_name, "invalid name syntax");

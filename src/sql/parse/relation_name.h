@@ -14,8 +14,9 @@ struct QualifiedName {
 };
 
 // Returns the schema and the name in `text`, a function's argument such as 'public."Orders"'.
-// Throws Error.
-std::pair<std::string, std::string> parse_qualified_name(std::string_view text);
+// `database`, unless null, gets the first of three names. Throws Error.
+std::pair<std::string, std::string> parse_qualified_name(std::string_view text,
+                                                         std::string* database = nullptr);
 
 // Returns the identifiers of a list such as '"$user", public', or nullopt if it is malformed.
 std::optional<std::vector<std::string>> parse_identifier_list(std::string_view text);

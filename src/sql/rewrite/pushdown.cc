@@ -33,7 +33,8 @@ bool has_distinguishable_equals(Type type) {
   if (type.is_array()) return has_distinguishable_equals(type.get_element());
   if (type.id == TypeId::numeric || type.id == TypeId::character) return !type.has_modifier();
   return type.id == TypeId::real || type.id == TypeId::double_precision ||
-         type.id == TypeId::interval || type.id == TypeId::jsonb || type.id == TypeId::numrange;
+         type.id == TypeId::interval || type.id == TypeId::jsonb || type.id == TypeId::numrange ||
+         type.id == TypeId::citext;
 }
 
 // True if `expression` may have different results for rows whose columns are equal.

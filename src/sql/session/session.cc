@@ -582,8 +582,7 @@ const std::shared_ptr<const Catalog>& Session::apply_search_path(
                     source, setting, {role_name, engine_.administrator_name})};
     if (temporary_objects) {
       Catalog catalog = attach_temporary_objects(*resolved.catalog, *temporary_objects);
-      if (routine_scope_->role)
-        catalog.set_search_path(make_definer_path(catalog.get_search_path()));
+      if (is_for_definer) catalog.set_search_path(make_definer_path(catalog.get_search_path()));
       resolved.catalog = std::make_shared<const Catalog>(std::move(catalog));
     }
   }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "sql/bind/bind_context.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/overloads.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/types/time_unit.h"
@@ -88,6 +89,8 @@ std::uint32_t CatalogSnapshot::get_type_oid(const PgQuery__TypeName& type_name) 
   if (const auto type = make_bind_context(budget).find_user_type(type_name)) {
     return get_oid(NameKind::type, type->name) + (is_array ? 1 : 0);
   }
+  if (names_citext(*catalog_, get_qualified_name(names)))
+    return Type(is_array ? TypeId::citext_array : TypeId::citext).get_oid();
   if (const std::optional<TypeId> id = find_type_by_name(name))
     return Type(is_array ? get_array_type(*id) : *id).get_oid();
   if (name.starts_with('_') && !is_array) {
@@ -103,8 +106,11 @@ std::uint32_t CatalogSnapshot::get_type_oid(const PgQuery__TypeName& type_name) 
 std::string CatalogSnapshot::format_type_name(std::uint32_t oid, std::int32_t modifier) const {
   if (const std::optional<TypeId> id = find_type_by_oid(oid)) {
     const TypeId element = Type(*id).is_array() ? get_element_type(*id) : *id;
+    if (element == TypeId::citext)
+      return format_citext_name(*catalog_) + (element == *id ? "" : "[]");
     const bool has_modifier =
-        element == TypeId::character || element == TypeId::varchar || element == TypeId::numeric ||
+        Type(element).is_bit_string() || element == TypeId::character ||
+        element == TypeId::varchar || element == TypeId::numeric ||
         (element != TypeId::date && get_type_info(element).category == TypeCategory::datetime) ||
         (element == TypeId::interval &&
          find_interval_field(Type(element, modifier).get_field_mask()));

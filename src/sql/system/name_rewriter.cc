@@ -150,8 +150,14 @@ class NameRewriter {
     for (const auto* reference :
          list_messages<PgQuery__ColumnRef>(root, pg_query__column_ref__descriptor))
       rewrite_reference(*reference);
-    for (const auto* type : list_messages<PgQuery__TypeName>(root, pg_query__type_name__descriptor))
-      replace_object(NameKind::type, {type->names, type->n_names}, type->location, bindings.types);
+    for (const auto* type :
+         list_messages<PgQuery__TypeName>(root, pg_query__type_name__descriptor)) {
+      const NodeList names(type->names, type->n_names);
+      if (names.size() == 1 && type->location >= 0 &&
+          names_citext(catalog_, get_qualified_name(names)))
+        replace_name(type->location, format_citext_name(catalog_));
+      replace_object(NameKind::type, names, type->location, bindings.types);
+    }
     for (const auto* call :
          list_messages<PgQuery__FuncCall>(root, pg_query__func_call__descriptor)) {
       const NodeList names(call->funcname, call->n_funcname);

@@ -38,8 +38,8 @@ std::uint32_t find_type_oid(const CatalogSnapshot& snapshot, const std::string& 
 // Returns 0 if `text` names no object.
 std::uint32_t find_oid(const CatalogSnapshot& snapshot, TypeId type, const std::string& text) {
   if (type == TypeId::regtype) return find_type_oid(snapshot, text);
-  const auto [schema, name] =
-      parse_qualified_name(type == TypeId::regprocedure ? text.substr(0, text.rfind('(')) : text);
+  const auto [schema, name] = snapshot.get_catalog().parse_local_name(
+      type == TypeId::regprocedure ? text.substr(0, text.rfind('(')) : text);
   if (type == TypeId::regnamespace) return snapshot.get_schema_oid(name);
   if (schema.empty() || schema == "pg_catalog") {
     for (const SystemTable& table : get_system_tables()) {

@@ -39,9 +39,8 @@ Value get_type_name(const CatalogSnapshot& snapshot, const Row& arguments) {
   const std::uint32_t oid = get_oid_argument(arguments);
   if (arguments[1].is_null()) return Value(snapshot.format_type_name(oid));
   const auto modifier = static_cast<std::int32_t>(arguments[1].get_integer());
-  // "character" would mean character(1).
-  return Value(TypeId{oid} == TypeId::character && modifier < 0
-                   ? "bpchar"
+  return Value((TypeId{oid} == TypeId::character || TypeId{oid} == TypeId::bit) && modifier < 0
+                   ? format_exact_type(TypeId{oid})
                    : snapshot.format_type_name(oid, modifier));
 }
 

@@ -117,10 +117,11 @@ constexpr auto views = std::to_array<SystemView>({
         column_default,
       CASE WHEN NOT attnotnull AND d.typnotnull IS NOT TRUE
         THEN 'YES' ELSE 'NO' END::varchar AS is_nullable,
-      CASE WHEN t.typelem <> 0 THEN 'ARRAY' WHEN t.typnamespace = 11 THEN format_type(t.oid,
-        NULL) ELSE 'USER-DEFINED' END::varchar AS data_type,
+      CASE WHEN t.typelem <> 0 THEN 'ARRAY' WHEN t.typnamespace = 11 AND t.typname <> 'citext'
+        THEN format_type(t.oid, NULL) ELSE 'USER-DEFINED' END::varchar AS data_type,
       CASE WHEN t.typname IN ('bpchar', 'varchar') THEN nullif(greatest(a.atttypmod,
-        d.typtypmod), -1) - 4 END AS character_maximum_length,
+        d.typtypmod), -1) - 4 WHEN t.typname IN ('bit', 'varbit') THEN nullif(greatest(a.atttypmod,
+        d.typtypmod), -1) END AS character_maximum_length,
       CASE WHEN t.typname IN ('bpchar', 'varchar', 'text') THEN coalesce(4 *
         (nullif(greatest(a.atttypmod, d.typtypmod), -1) - 4), 1073741824) END AS
         character_octet_length,

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "sql/catalog/expression_text.h"
+#include "sql/catalog/extensions.h"
 #include "sql/system/stored_text.h"
 #include "sql/system/system_rows.h"
 #include "sql/types/enum_type.h"
@@ -32,7 +33,9 @@ void add_type(std::uint32_t oid, std::string_view name, std::uint32_t schema_oid
        {"typlen", info.size},
        {"typbyval", info.size > 0 && info.size <= 8},
        {"typtype", info.category == TypeCategory::pseudo || type.id == TypeId::unknown ? 'p' : 'b'},
-       {"typcategory", type.is_object_reference() ? 'N' : static_cast<char>(info.category)},
+       {"typcategory", type.is_object_reference()  ? 'N'
+                       : type.id == TypeId::citext ? 'S'
+                                                   : static_cast<char>(info.category)},
        {"typisdefined", true},
        {"typdelim", ','},
        {"typinput", is_plain_array ? make_object_reference(array_input_oid, "array_in")
@@ -61,7 +64,8 @@ void set_domain_fields(const CatalogSnapshot& snapshot, const CatalogObject& obj
 std::uint32_t get_collation_oid(Type type) {
   const TypeId id = type.is_array() ? get_element_type(type.id) : type.id;
   if (id == TypeId::name) return system_oid::c_collation;
-  return id == TypeId::text || id == TypeId::varchar || id == TypeId::character
+  return id == TypeId::text || id == TypeId::varchar || id == TypeId::character ||
+                 id == TypeId::citext
              ? system_oid::default_collation
              : 0;
 }
@@ -77,6 +81,9 @@ void list_types(const CatalogSnapshot& snapshot, SystemRows& rows) {
     // void is one of `pseudo_types`.
     if (info.id == TypeId::void_type || info.id == TypeId::opaque_text) continue;
     const Type type = info.id;
+    if (get_scalar_type(info.id) == TypeId::citext &&
+        !snapshot.get_catalog().get_extensions().contains(std::string(citext_extension)))
+      continue;
     add_type(type.get_oid(), info.catalog_name, system_oid::catalog_schema, type, rows);
     if (type.is_range())
       rows.set_fields(

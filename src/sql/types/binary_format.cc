@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "base/error.h"
 #include "sql/types/array_format.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime.h"
@@ -123,6 +124,12 @@ Value parse_value(std::string_view bytes, TypeId type) {
       if (load_big_endian(bytes) > microseconds_per_day)
         throw Error(error_code::datetime_field_overflow, "time out of range");
       return Value(load_big_endian(bytes));
+    case TypeId::bit:
+    case TypeId::varbit:
+      return parse_binary_bit_string(bytes);
+    case TypeId::citext:
+      validate_utf8(bytes);
+      return make_caseless_string(bytes);
     case TypeId::cidr:
     case TypeId::inet:
       return parse_binary_address(bytes, type);
@@ -188,6 +195,9 @@ void append_binary(std::string& output, const Value& value, Type type) {
       append_big_endian(output, value.get_interval().microseconds, 8);
       append_big_endian(output, value.get_interval().days, 4);
       return append_big_endian(output, value.get_interval().months, 4);
+    case ValueKind::caseless_string:
+      output += value.get_original_string();
+      return;
     case ValueKind::jsonb:
       (output += jsonb_format_version) += value.get_jsonb();
       return;
@@ -197,6 +207,7 @@ void append_binary(std::string& output, const Value& value, Type type) {
     default:
       if (type.is_object_reference())
         return append_big_endian(output, get_referenced_oid(value), oid_size);
+      if (type.is_bit_string()) return append_binary_bit_string(output, value.get_string());
       if (type.id == TypeId::cidr || type.id == TypeId::inet)
         return append_binary_address(output, value, type.id);
       if (type.id == TypeId::single_byte_char) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/bytea_text.h"
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
@@ -69,6 +70,12 @@ constexpr auto cast_rules = std::to_array<CastRule>({
     {TypeId::timestamp, TypeId::time, CastContext::assignment},
     {TypeId::timestamptz, TypeId::time, CastContext::assignment},
     {TypeId::cidr, TypeId::inet, CastContext::implicit},
+    {TypeId::bit, TypeId::varbit, CastContext::implicit},
+    {TypeId::varbit, TypeId::bit, CastContext::implicit},
+    {TypeId::bit, TypeId::integer, CastContext::explicit_cast},
+    {TypeId::bit, TypeId::bigint, CastContext::explicit_cast},
+    {TypeId::integer, TypeId::bit, CastContext::explicit_cast},
+    {TypeId::bigint, TypeId::bit, CastContext::explicit_cast},
     {TypeId::inet, TypeId::cidr, CastContext::assignment},
     {TypeId::json, TypeId::jsonb, CastContext::assignment},
     {TypeId::jsonb, TypeId::json, CastContext::assignment},
@@ -93,6 +100,11 @@ std::optional<CastContext> find_required_context(TypeId from, TypeId to) {
   if (has_rank(from) && has_rank(to) && get_category(from) == get_category(to)) {
     return get_rank(from) <= get_rank(to) ? CastContext::implicit : CastContext::assignment;
   }
+  // As any other string, it can be assigned a value of every type.
+  if (to == TypeId::citext) return CastContext::assignment;
+  if (from == TypeId::citext && (to == TypeId::text || to == TypeId::varchar))
+    return CastContext::implicit;
+  if (from == TypeId::citext && !is_string(to)) return CastContext::explicit_cast;
   if (is_string(to))
     return is_string(from) && to != TypeId::single_byte_char ? CastContext::implicit
                                                              : CastContext::assignment;
@@ -179,6 +191,14 @@ std::string format_byte(const std::string& byte) {
 
 Value convert_value(const Value& value, TypeId from, TypeId to, const Environment& environment) {
   if (from == to) return value;
+  if (to == TypeId::citext)
+    return make_caseless_string(convert_value(value, from, TypeId::text, environment).get_string());
+  if (from == TypeId::citext)
+    return convert_value(Value(std::string(value.get_original_string())), TypeId::text, to,
+                         environment);
+  if (Type(from).is_bit_string() && !is_string(to))
+    return Type(to).is_bit_string() ? value
+                                    : Value(convert_bits_to_integer(value.get_string(), to));
   if (Type(from).is_object_reference() && !is_string(to)) {
     return convert_value(Value(get_referenced_oid(value)), TypeId::oid, to, environment);
   }
@@ -322,6 +342,8 @@ Value cast_value(const Value& value, Type from, Type to, CastContext context,
     const std::size_t length = count_characters(value.get_string());
     return Value(value.get_string(), std::max<std::size_t>(from.get_max_length(), length) - length);
   }
+  if (from.is_integer() && to.id == TypeId::bit)
+    return convert_integer_to_bits(value.get_integer(), std::max(to.modifier, 1));
   if (!needs_fitting(to)) return convert_value(value, from.id, to.id, environment);
   return apply_modifier(convert_value(value, from.id, to.id, environment), to, context);
 }
@@ -334,7 +356,8 @@ Value apply_modifier(Value value, Type type, CastContext context) {
         return apply_modifier(std::move(element), type.get_element(), context);
       });
     case ValueKind::string:
-      return fit_string(value, type, context);
+      return type.is_bit_string() ? fit_bit_string(value.get_string(), type, context)
+                                  : fit_string(value, type, context);
     case ValueKind::numeric:
       return Value(fit_numeric(value.get_numeric(), type));
     case ValueKind::interval: {
@@ -348,6 +371,9 @@ Value apply_modifier(Value value, Type type, CastContext context) {
 }
 
 Type find_common_type(std::span<const Type> types, std::string_view construct) {
+  const auto get_kind = [](TypeId id) {
+    return id == TypeId::citext ? TypeCategory::string : get_category(id);
+  };
   Type common;
   bool is_uniform = true;
   const bool has_oid = std::ranges::count(types, TypeId::oid, &Type::id) != 0;
@@ -355,7 +381,7 @@ Type find_common_type(std::span<const Type> types, std::string_view construct) {
     is_uniform = is_uniform && type == types.front();
     if (has_oid && type.is_object_reference()) type = TypeId::oid;
     if (type.id == TypeId::unknown) continue;
-    if (common.id != TypeId::unknown && get_category(type.id) != get_category(common.id)) {
+    if (common.id != TypeId::unknown && get_kind(type.id) != get_kind(common.id)) {
       throw_error(error_code::datatype_mismatch, "{} types {} and {} cannot be matched", construct,
                   format_type(common.id), format_type(type.id));
     }

@@ -21,6 +21,7 @@ constexpr unsigned char key_double_tag = 0xa0;
 constexpr unsigned char numeric_zero_tag = 0xb1;  // Plus the sign, which an infinity counts twice.
 constexpr unsigned char numeric_nan_tag = 0xb4;
 constexpr unsigned char string_tag = 0xc0;
+constexpr unsigned char key_caseless_tag = 0xc1;  // Its lower case follows, as a string.
 constexpr unsigned char key_interval_tag = 0xd0;
 constexpr unsigned char key_array_tag = 0xe0;
 constexpr unsigned char key_jsonb_tag = 0xe1;  // Its sort value follows.
@@ -163,6 +164,10 @@ void append_key_value(std::string& key, const Value& value) {
     case ValueKind::string:
       kv::QueryMeter::count_value(value.get_string().size());
       return append_key_string(key, value.get_string());
+    case ValueKind::caseless_string:
+      kv::QueryMeter::count_value(value.get_heap_bytes());
+      key.push_back(static_cast<char>(key_caseless_tag));
+      return append_key_string(key, value.get_lower_case_string());
     case ValueKind::interval:
       return append_key_interval(key, value.get_interval());
     case ValueKind::jsonb:
@@ -215,6 +220,9 @@ Value consume_key_value(std::string_view& key) {
       return Value(Numeric::make_nan());
     case string_tag:
       return Value(consume_string(key));
+    case key_caseless_tag:
+      if (consume_byte(key) != string_tag) throw_malformed_encoding();
+      return make_caseless_string(consume_string(key));
     case key_jsonb_tag:
       return Value(Jsonb{format_json_sort_value(consume_key_value(key))});
     case key_array_tag:

@@ -19,6 +19,7 @@ constexpr unsigned char long_string_tag = 13;
 constexpr unsigned char padded_string_tag = 14;  // The count of trailing spaces precedes the rest.
 constexpr unsigned char jsonb_tag = 15;
 constexpr unsigned char array_tag = 16;
+constexpr unsigned char caseless_tag = 17;         // Both of its forms follow.
 constexpr unsigned char short_string_tag = 0x40;   // Plus the size.
 constexpr unsigned char small_integer_tag = 0x80;  // Plus the value.
 
@@ -131,6 +132,8 @@ Value consume_non_integer(std::string_view& input, unsigned char tag, int depth)
                             consume_integer(input)});
     case long_string_tag:
       return Value(std::string(consume_bytes(input)));
+    case caseless_tag:
+      return Value(CaselessString{std::string(consume_bytes(input))});
     case jsonb_tag:
       return Value(Jsonb{std::string(consume_bytes(input))});
     case array_tag:
@@ -193,6 +196,9 @@ void append_value(std::string& output, const Value& value) {
       append_tag(output, padded_string_tag);
       append_varint(output, value.get_padding());
       return append_bytes(output, value.get_string());
+    case ValueKind::caseless_string:
+      append_tag(output, caseless_tag);
+      return append_bytes(output, value.get_caseless_forms());
     case ValueKind::jsonb:
       append_tag(output, jsonb_tag);
       return append_bytes(output, value.get_jsonb());

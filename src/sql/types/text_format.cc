@@ -13,6 +13,7 @@
 #include "base/ascii.h"
 #include "base/error.h"
 #include "sql/types/array_format.h"
+#include "sql/types/bit_string.h"
 #include "sql/types/bytea_text.h"
 #include "sql/types/cast.h"
 #include "sql/types/datetime_text.h"
@@ -118,6 +119,11 @@ std::optional<Value> parse_value(std::string_view text, Type full_type,
     case TypeId::interval:
       return to_value(parse_interval(
           trimmed, find_interval_field(full_type.get_field_mask()).value_or(TimeUnit::second)));
+    case TypeId::bit:
+    case TypeId::varbit:
+      return parse_bit_string(text);
+    case TypeId::citext:
+      return make_caseless_string(text);
     case TypeId::cidr:
     case TypeId::inet:
       return parse_text_address(text, type);
@@ -238,6 +244,9 @@ void append_text(std::string& output, const Value& value, Type type, const TimeZ
     case TypeId::cidr:
     case TypeId::inet:
       output += NetworkAddress::decode_value(value).format_address(type.id == TypeId::cidr);
+      return;
+    case TypeId::citext:
+      output += value.get_original_string();
       return;
     case TypeId::uuid:
       return append_uuid(output, value.get_string());

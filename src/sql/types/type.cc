@@ -88,6 +88,12 @@ constexpr auto type_infos = std::to_array<TypeInfo>({
     describe_array(TypeId::cidr_array, "cidr[]", "_cidr", TypeId::cidr),
     {TypeId::inet, "inet", "inet", -1, TypeCategory::network},
     describe_array(TypeId::inet_array, "inet[]", "_inet", TypeId::inet),
+    {TypeId::bit, "bit", "bit", -1, TypeCategory::bit_string},
+    describe_array(TypeId::bit_array, "bit[]", "_bit", TypeId::bit),
+    {TypeId::varbit, "bit varying", "varbit", -1, TypeCategory::bit_string},
+    describe_array(TypeId::varbit_array, "bit varying[]", "_varbit", TypeId::varbit),
+    {TypeId::citext, "citext", "citext", -1, TypeCategory::caseless_string},
+    describe_array(TypeId::citext_array, "citext[]", "_citext", TypeId::citext),
     describe_range(TypeId::int4range, "int4range", TypeId::integer),
     describe_array(TypeId::int4range_array, "int4range[]", "_int4range", TypeId::int4range),
     describe_range(TypeId::numrange, "numrange", TypeId::numeric),
@@ -197,7 +203,8 @@ std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
 std::optional<TypeId> find_type_by_name(std::string_view name) {
   if (name == "xid8") return TypeId::bigint;
   for (const TypeInfo& info : type_infos) {
-    if (info.category == TypeCategory::pseudo) continue;
+    if (info.category == TypeCategory::pseudo || get_scalar_type(info.id) == TypeId::citext)
+      continue;
     if (info.name == name || info.catalog_name == name) return info.id;
   }
   return std::nullopt;
@@ -217,6 +224,10 @@ Type make_type(TypeId id, std::span<const int> modifiers) {
     case TypeId::varchar:
       check_modifier("string length", modifiers[0], 1, max_string_length);
       return {id, modifiers[0] + 4};
+    case TypeId::bit:
+    case TypeId::varbit:
+      check_modifier("bit string length", modifiers[0], 1, max_string_length);
+      return {id, modifiers[0]};
     case TypeId::numeric: {
       const int scale = modifiers.size() == 2 ? modifiers[1] : 0;
       check_modifier("NUMERIC precision", modifiers[0], 1, max_numeric_precision);
@@ -247,6 +258,9 @@ std::string format_type(Type type) {
   if (!type.has_modifier()) return std::string(name);
   if (type.is_array()) return format_type(type.get_element()) + "[]";
   switch (type.id) {
+    case TypeId::bit:
+    case TypeId::varbit:
+      return fmt::format("{}({})", name, type.modifier);
     case TypeId::numeric:
       return fmt::format("numeric({},{})", type.get_precision(), type.get_scale());
     case TypeId::time:
@@ -258,6 +272,13 @@ std::string format_type(Type type) {
     default:
       return fmt::format("{}({})", name, type.get_max_length());
   }
+}
+
+std::string format_exact_type(Type type) {
+  const Type element = type.is_array() ? type.get_element() : type;
+  if (element != Type(TypeId::character) && element != Type(TypeId::bit)) return format_type(type);
+  return std::string(element.id == TypeId::bit ? "\"bit\"" : "bpchar") +
+         (type.is_array() ? "[]" : "");
 }
 
 }  // namespace interlock::sql

@@ -42,6 +42,10 @@ enum class TypeId : std::uint32_t {
   tstzrange = 3910,
   daterange = 3912,
   int8range = 3926,
+  // Cluster version 5. A bit string is a string of the digits 0 and 1.
+  bit = 1560,
+  varbit = 1562,
+  citext = 4002,  // Of the extension with that name. PostgreSQL has no fixed OID for it.
   // Those of the catalog. No table has them. See object_reference.h.
   int2vector = 22,
   oidvector = 30,
@@ -107,12 +111,18 @@ enum class TypeId : std::uint32_t {
   tstzrange_array = 3911,
   daterange_array = 3913,
   int8range_array = 3927,
+  bit_array = 1561,
+  varbit_array = 1563,
+  citext_array = 4003,
 };
 
 // PostgreSQL's typcategory.
 enum class TypeCategory : char {
   array = 'A',
+  bit_string = 'V',
   boolean = 'B',
+  // PostgreSQL counts citext as a string. Here the values of all strings compare as text does.
+  caseless_string = 'c',
   datetime = 'D',
   enumeration = 'E',
   network = 'I',
@@ -142,6 +152,7 @@ struct Type {
   bool is_integer() const {
     return id == TypeId::smallint || id == TypeId::integer || id == TypeId::bigint;
   }
+  bool is_bit_string() const { return id == TypeId::bit || id == TypeId::varbit; }
   bool is_range() const;
   bool is_array() const;
   // Requires is_array(). The modifier of an array is that of its elements.
@@ -178,7 +189,8 @@ TypeId get_scalar_type(TypeId type);
 // Returns an array type itself. Throws Error if `element` has no array type.
 TypeId get_array_type(TypeId element);
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
-// Accepts the SQL names and catalog names of types. xid8 stands for bigint.
+// Accepts the SQL names and catalog names of types. xid8 stands for bigint. It omits citext, whose
+// name needs its extension.
 std::optional<TypeId> find_type_by_name(std::string_view name);
 // Returns the type that stands for `id` in stored definitions and in operations for sites. Its
 // values have the same representation.
@@ -189,5 +201,7 @@ Type make_type(TypeId id, std::span<const int> modifiers);
 
 // Returns the name as format_type() prints it, such as "character varying(20)".
 std::string format_type(Type type);
+// The same for SQL text, in which "character" and "bit" would mean a length of 1.
+std::string format_exact_type(Type type);
 
 }  // namespace interlock::sql

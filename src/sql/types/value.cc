@@ -11,6 +11,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/json.h"
 #include "sql/types/jsonb_document.h"
+#include "sql/types/utf8.h"
 
 namespace interlock::sql {
 
@@ -77,12 +78,27 @@ Value::Value(Array value) : Value() {
   kv::QueryMeter::count_value(array_->elements.size() * sizeof(Value));
 }
 
+Value::Value(CaselessString value) : Value(std::move(value.forms)) {
+  kind_ = ValueKind::caseless_string;
+}
+
+Value make_caseless_string(std::string_view text) {
+  return Value(CaselessString{(convert_to_lower_case(text) + '\0').append(text)});
+}
+
+std::string_view Value::get_lower_case_string() const { return get_caseless_forms().c_str(); }
+
+std::string_view Value::get_original_string() const {
+  return std::string_view(get_caseless_forms()).substr(get_caseless_forms().find('\0') + 1);
+}
+
 void Value::clear() noexcept {
   padding_ = 0;
   switch (std::exchange(kind_, ValueKind::null)) {
     case ValueKind::numeric:
       return std::destroy_at(&numeric_);
     case ValueKind::string:
+    case ValueKind::caseless_string:
       return std::destroy_at(&string_);
     case ValueKind::jsonb:
       return std::destroy_at(&document_);
@@ -104,6 +120,9 @@ void Value::copy_content(const Value& other) {
   switch (other.kind_) {
     case ValueKind::numeric:
       std::construct_at(&copy.numeric_, other.numeric_);
+      break;
+    case ValueKind::caseless_string:
+      std::construct_at(&copy.string_, other.string_);
       break;
     case ValueKind::interval:
       std::construct_at(&copy.interval_, other.interval_);
@@ -131,6 +150,7 @@ void Value::take_content(Value& other) noexcept {
       std::construct_at(&numeric_, std::move(other.numeric_));
       break;
     case ValueKind::string:
+    case ValueKind::caseless_string:
       std::construct_at(&string_, std::move(other.string_));
       break;
     case ValueKind::interval:
@@ -180,7 +200,8 @@ void Value::set_element(std::size_t offset, Value element) {
 std::size_t Value::measure_content() const {
   switch (get_kind()) {
     case ValueKind::string:
-      return get_string().size();
+    case ValueKind::caseless_string:
+      return string_.size();
     case ValueKind::jsonb:
       return get_jsonb().size();
     case ValueKind::numeric:
@@ -247,6 +268,9 @@ int compare_values(const Value& left, const Value& right) {
       return left.get_numeric().compare(right.get_numeric());
     case ValueKind::string:
       return left.get_string().compare(right.get_string());
+    case ValueKind::caseless_string:
+      kv::QueryMeter::count_value(left.get_heap_bytes());
+      return left.get_lower_case_string().compare(right.get_lower_case_string());
     case ValueKind::interval:
       return compare_scalars(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));
@@ -273,6 +297,8 @@ bool are_identical(const Value& left, const Value& right) {
       return left.get_interval().months == right.get_interval().months &&
              left.get_interval().days == right.get_interval().days &&
              compare_values(left, right) == 0;
+    case ValueKind::caseless_string:
+      return left.get_caseless_forms() == right.get_caseless_forms();
     case ValueKind::jsonb:
       return &left.get_document() == &right.get_document() || left.get_jsonb() == right.get_jsonb();
     case ValueKind::array:

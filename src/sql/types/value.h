@@ -27,10 +27,25 @@ struct Jsonb {
   std::string text;
 };
 
+// The lower case of a citext, a byte 0, and then its original text.
+struct CaselessString {
+  std::string forms;
+};
+
 struct Array;
 class JsonbDocument;
 
-enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb, array };
+enum class ValueKind {
+  null,
+  integer,
+  floating,
+  numeric,
+  string,
+  interval,
+  jsonb,
+  array,
+  caseless_string
+};
 
 // A SQL value without its type. The kinds represent these types:
 //   integer   boolean (0 or 1), smallint, integer, bigint, date (days from 2000-01-01), timestamp
@@ -38,7 +53,8 @@ enum class ValueKind { null, integer, floating, numeric, string, interval, jsonb
 //             oid, xid
 //   floating  real, double precision
 //   string    text, varchar, unknown, char (without trailing spaces), uuid (16 bytes),
-//             name, "char", bytea, json, void (empty)
+//             name, "char", bytea, json, void (empty), bit, varbit
+//   caseless_string  citext, which compares and is a key in lower case
 //
 // The trailing spaces of a char take no part in comparisons and keys. A char(n) has them from its
 // type. A char without a length, such as the result of CASE, keeps their count in get_padding().
@@ -57,6 +73,7 @@ class Value {
   explicit Value(std::string value, std::uint32_t padding = 0);
   explicit Value(Jsonb value);
   explicit Value(Array value);
+  explicit Value(CaselessString value);
 
   Value(const Value& other) : Value() { *this = other; }
   Value(Value&& other) noexcept : Value() { *this = std::move(other); }
@@ -82,6 +99,11 @@ class Value {
   double get_double() const { return expect_kind(ValueKind::floating).double_; }
   const Numeric& get_numeric() const { return expect_kind(ValueKind::numeric).numeric_; }
   const std::string& get_string() const { return expect_kind(ValueKind::string).string_; }
+  const std::string& get_caseless_forms() const {
+    return expect_kind(ValueKind::caseless_string).string_;
+  }
+  std::string_view get_lower_case_string() const;
+  std::string_view get_original_string() const;
   const Interval& get_interval() const { return expect_kind(ValueKind::interval).interval_; }
   const std::string& get_jsonb() const;
   const JsonbDocument& get_document() const { return *expect_kind(ValueKind::jsonb).document_; }
@@ -137,6 +159,8 @@ class Value {
 };
 
 using Row = std::vector<Value>;
+
+Value make_caseless_string(std::string_view text);
 
 // Returns an estimate of the memory that a Row with these values uses.
 std::size_t estimate_row_bytes(std::span<const Value> row);

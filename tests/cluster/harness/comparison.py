@@ -9,6 +9,7 @@ from support import BY_SITE
 
 SCRIPT_DIRECTORY = REPOSITORY / "tests" / "cluster" / "sql" / "statements"
 FIRST_USER_OID = 16384  # The servers number their enums differently.
+CITEXT_OIDS = (4002, 4003)  # PostgreSQL numbers an extension's types as it does enums.
 # The text for Interlock, and then that for PostgreSQL.
 SERVER_VARIANTS = re.compile(r"/\*INTERLOCK (.*?)\|(.*?)\*/")
 
@@ -33,6 +34,10 @@ def has_defined_order(statement):
     return "ORDER BY" in statement or statement.startswith("INSERT") and "GROUP BY" not in statement
 
 
+def normalize_type_oid(oid):
+    return FIRST_USER_OID if oid in CITEXT_OIDS else min(oid, FIRST_USER_OID)
+
+
 def describe_result(result, is_ordered):
     if result.status == psycopg.pq.ExecStatus.FATAL_ERROR:
         fields = psycopg.pq.DiagnosticField
@@ -40,7 +45,7 @@ def describe_result(result, is_ordered):
     columns = range(result.nfields)
     rows = [[result.get_value(row, column) for column in columns] for row in range(result.ntuples)]
     return (result.command_status,
-            [(result.fname(column), min(result.ftype(column), FIRST_USER_OID))
+            [(result.fname(column), normalize_type_oid(result.ftype(column)))
              for column in columns],
             rows if is_ordered else sorted(rows, key=repr))
 

@@ -14,8 +14,8 @@ CLEANUP = [f"DROP TABLE {', '.join(TABLES)} CASCADE",
 
 
 class SchemaGenerator:
-    def __init__(self, seed, is_temporary=False):
-        self.is_temporary = is_temporary
+    def __init__(self, seed, is_temporary=False, note_type="text"):
+        self.is_temporary, self.note_type = is_temporary, note_type
         self.random = random.Random(seed)
         self.name_count = 0
         self.placements = {}  # By table, at its creation.
@@ -46,10 +46,10 @@ class SchemaGenerator:
         self.placements[table] = self.choose(*PLACEMENTS)
         if self.is_temporary:
             self.placements[table] = "mirrored = false"
-        yield (f"CREATE {self.is_temporary * 'TEMP '}TABLE {table} (site integer NOT NULL, id integer NOT NULL, "
-               "parent_id integer, code integer UNIQUE, "
+        yield (f"CREATE {self.is_temporary * 'TEMP '}TABLE {table} (site integer NOT NULL, "
+               "id integer NOT NULL, parent_id integer, code integer UNIQUE, "
                f"amount {self.choose('integer', 'bigint', 'numeric(8, 2)', 'numeric')} "
-               "NOT NULL DEFAULT 5 CHECK (amount >= 0), note text, "
+               f"NOT NULL DEFAULT 5 CHECK (amount >= 0), note {self.note_type}, "
                + self.choose("", "", "total numeric GENERATED ALWAYS AS (amount + id) STORED, ",
                              "tag integer GENERATED ALWAYS AS (-id) STORED UNIQUE, ")
                + self.choose("PRIMARY KEY (id)", "PRIMARY KEY (site, id), UNIQUE (id)",
@@ -193,6 +193,23 @@ class SchemaGenerator:
             f"INSERT INTO {other} ({COLUMNS}) SELECT {COLUMNS} FROM {name} ORDER BY id "
             + self.draw_conflict_clause(other),
             self.choose(f"TABLE {name}", f"TABLE {name}", f"DROP TABLE {name}")]
+
+    def draw_typed_statement(self):
+        """Returns a statement for tables whose `note` is a citext, and that have `flags`."""
+        table, other = self.choose(*TABLES), self.choose(*TABLES)
+        note = f"'{self.choose('n', 'N')}{self.draw_id()}'"
+        flags = f"B'{self.random.getrandbits(4):04b}'"
+        condition = self.choose(f"note = {note}", f"note > {note}", f"note = {note}::text",
+                                f"note LIKE {note} || '%'", f"flags & {flags} = {flags}",
+                                f"flags < {flags}", f"note IN (SELECT note FROM {other})")
+        return self.choose(
+            f"SELECT id, note, flags FROM {table} WHERE {condition}",
+            f"SELECT count(*), count(DISTINCT flags) FROM {table} GROUP BY note",
+            f"SELECT a.note, b.note FROM {table} a JOIN {other} b USING (note)",
+            f"UPDATE {table} SET flags = flags # id::bit(4), note = upper(note) WHERE {condition}",
+            f"UPDATE {table} SET note = {note} WHERE {self.draw_key_condition()}",
+            f"CREATE {self.choose('', 'UNIQUE')} INDEX ON {table} "
+            + self.choose("(note)", "(flags, note DESC)"))
 
     def draw_transaction(self):
         def draw_step():

@@ -146,6 +146,12 @@ def test_objects_roles_and_dumps_are_separate(start_cluster):
     connections = create_databases(cluster, "first", "second")
     assert_own_objects(cluster, *connections, site=2)
     initial, first, second = connections.values()
+    for connection in connections.values():
+        for name in connections:
+            for call in (f"nextval('{name}.public.slots_id_seq')",
+                         f"to_regclass('{name}.public.slots')"):
+                assert try_statement(connection, f"SELECT {call}") == (
+                    SUCCESS if connection is connections[name] else "0A000")
     initial.execute("CREATE USER clerk PASSWORD 'secret'")
     first.execute("GRANT SELECT ON labels TO clerk; "
                   "ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT SELECT ON TABLES TO PUBLIC")

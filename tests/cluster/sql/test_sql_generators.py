@@ -177,6 +177,30 @@ def test_generated_temporary_tables_have_the_results_of_postgresql(comparison):
     assert write_count > 5 * count
 
 
+def test_generated_citext_and_bit_columns_have_the_results_of_postgresql(comparison):
+    """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
+    count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 5))
+    generator = schema_generator.SchemaGenerator(
+        int(os.environ.get("INTERLOCK_GENERATOR_SEED", 1)), note_type="citext")
+    comparison.unordered_error_class = b"23"
+    comparison.tolerated_errors = (b"0A000 ON CONFLICT DO UPDATE with a BEFORE UPDATE trigger",)
+    comparison.run("CREATE EXTENSION citext")
+    row_count = 0
+    for index in range(count):
+        statements = generator.draw_schema() + [
+            f"ALTER TABLE {table} ADD flags bit(4) DEFAULT B'0110'"
+            for table in schema_generator.TABLES]
+        for _ in range(30):
+            statements += generator.draw_transaction()
+            statements += [generator.draw_typed_statement() for _ in range(3)]
+        for statement in statements + schema_generator.CLEANUP:
+            result = comparison.run(statement, is_simple=index % 2 == 0)
+            row_count += len(result) == 3 and len(result[2])
+    comparison.run("DROP EXTENSION citext")
+    comparison.assert_no_differences()
+    assert row_count > 50 * count
+
+
 def test_generated_schemas_have_the_results_of_postgresql(comparison):
     """For a long run, set INTERLOCK_GENERATOR_COUNT and INTERLOCK_GENERATOR_SEED."""
     count = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 12))

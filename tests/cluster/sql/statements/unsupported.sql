@@ -3,7 +3,6 @@ SELECT 1 INTO t => SELECT INTO;
 SELECT id FROM slots TABLESAMPLE SYSTEM (1) => TABLESAMPLE;
 SELECT '1'::macaddr => macaddr;
 SELECT 'a' COLLATE "de-x-icu" => collation;
-SELECT B'01' => bit string;
 INSERT INTO slots (site, id) VALUES (1, 1) ON CONFLICT (site, id) DO UPDATE SET site = 2 => site column;
 DELETE FROM slots WHERE CURRENT OF c => CURRENT OF;
 MERGE INTO slots USING routes ON true WHEN MATCHED THEN DELETE => MERGE;
