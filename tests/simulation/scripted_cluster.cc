@@ -33,6 +33,16 @@ Scenario make_survival_scenario(SiteId site_count, Duration min_round_trip) {
   return scenario;
 }
 
+void add_standby_nodes(Scenario& scenario) {
+  scenario.has_standby = true;
+  scenario.region_count = scenario.node_counts.size();
+  for (kv::RegionId region = 1; NodeId & node_count : scenario.node_counts) {
+    auto& regions = scenario.node_regions.emplace_back(node_count.get_value(), region);
+    regions.push_back(region++ % scenario.region_count + 1);
+    node_count = regions.size();
+  }
+}
+
 ScriptedCluster::ScriptedCluster(std::uint64_t seed, Scenario scenario, TraceLevel trace_level)
     : context_(seed, trace_level), scenario_(std::move(scenario)), cluster_(context_, scenario_) {
   while (!cluster_.has_converged()) context_.loop.run_for(100ms);

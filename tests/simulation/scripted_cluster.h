@@ -15,6 +15,9 @@ Scenario make_healthy_scenario(SiteId site_count, NodeId nodes_per_site, Duratio
 // Likewise, with each site's three voters in its own region and the next two.
 Scenario make_survival_scenario(SiteId site_count, Duration min_round_trip);
 
+// Gives each site of a healthy `scenario` a standby node in the next site's region.
+void add_standby_nodes(Scenario& scenario);
+
 // A healthy cluster, for faults that the caller chooses.
 class ScriptedCluster {
  public:

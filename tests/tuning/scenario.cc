@@ -59,6 +59,7 @@ Setters bind_settings(Scenario& scenario) {
       {"scale", bind_number(scenario.scale)},
       {"cpu_scale", bind_number(scenario.cpu_scale)},
       {"mirrored", bind_number(scenario.is_mirrored)},
+      {"standby", bind_number(scenario.has_standby)},
       {"round_trip_ms", bind_number(scenario.min_round_trip_ms)},
       {"seconds", bind_number(scenario.duration_s)},
       {"warmup", bind_number(scenario.warmup_s)},

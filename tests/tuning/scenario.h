@@ -34,6 +34,7 @@ struct Scenario {
   // reduces the cost of a run. Reported rates are divided by it.
   double scale = 1;
   double cpu_scale = 1;           // Multiplies the CPU time of every round.
+  bool has_standby = false;       // Survival "standby". Read only at the start.
   bool is_mirrored = false;       // Of all tables. Read only at the start.
   double min_round_trip_ms = 80;  // The longest is 1.5 times this.
   int duration_s = 60;

@@ -30,6 +30,7 @@ simulation::Scenario make_cluster_scenario(const Scenario& scenario) {
   for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
     cluster.site_tuners[index + 1] = scenario.sites[index].tuner;
   }
+  if (scenario.has_standby) simulation::add_standby_nodes(cluster);
   cluster.contention = scenario.contention;
   cluster.has_mirrors = scenario.is_mirrored;
   cluster.checks_invariants = false;
