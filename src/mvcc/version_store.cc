@@ -44,18 +44,39 @@ void VersionStore::prefetch_prepares(std::span<const TransactionId> ids) const {
 std::shared_ptr<const WriteSet> VersionStore::take_prepare(TransactionId id) {
   auto prepare = prepares_.extract(id);
   CHECK(!prepare.empty());
-  prepare.mapped()->decision_entry.store(entry_count_ + 1, std::memory_order_relaxed);
-  undecided_votes_.erase(undecided_votes_.find(prepare.mapped()->vote));
-  const auto prepared = prepare_batches_.find(prepare.mapped()->prepare_entry);
-  if (--prepared->second.undecided_count == 0) prepare_batches_.erase(prepared);
   return std::move(prepare.mapped());
 }
 
-void VersionStore::abort_prepared(TransactionId id) { take_prepare(id); }
+void VersionStore::record_decision(const WriteSet& prepare) {
+  prepare.decision_entry.store(entry_count_ + 1, std::memory_order_relaxed);
+  undecided_votes_.erase(undecided_votes_.find(prepare.vote));
+  const auto prepared = prepare_batches_.find(prepare.prepare_entry);
+  if (--prepared->second.undecided_count == 0) prepare_batches_.erase(prepared);
+}
+
+void VersionStore::abort_prepared(TransactionId id) { record_decision(*take_prepare(id)); }
+
+void VersionStore::mark_provisional(TransactionId id, LogicalTime timestamp,
+                                    LogIndex intent_index) {
+  provisional_commits_[id] = {take_prepare(id), timestamp, intent_index};
+}
+
+void VersionStore::confirm_commits(LogIndex witnessed_index) {
+  absl::erase_if(provisional_commits_, [&](const auto& entry) {
+    if (entry.second.intent_index > witnessed_index) return false;
+    record_decision(*entry.second.prepare);
+    return true;
+  });
+}
 
 void VersionStore::commit_prepared(TransactionId id, LogicalTime timestamp,
-                                   std::string_view counter_writes) {
+                                   std::string_view counter_writes, LogIndex intent_index) {
   std::shared_ptr<const WriteSet> writes = take_prepare(id);
+  if (intent_index == 0) {
+    record_decision(*writes);
+  } else {
+    provisional_commits_[id] = {writes, timestamp, intent_index};
+  }
   entry_writes_ += counter_writes;
   const kv::SealedWrites& sealed = writes->sealed;
   if (sealed.writes.size() >= large_batch_bytes)
@@ -145,6 +166,9 @@ void VersionStore::publish_view() {
   view->log_index_ = log_index_;
   view->closed_timestamp_ = closed_timestamp_;
   if (!undecided_votes_.empty()) view->min_undecided_vote_ = *undecided_votes_.begin();
+  for (const auto& [id, commit] : provisional_commits_)
+    view->max_final_timestamp_ =
+        std::min<LogicalTime>(view->max_final_timestamp_, commit.timestamp - 1);
   view->max_timestamp_ = max_timestamp_;
   view->clock_sample_ = clock_sample_;
   view_.store(std::move(view));
@@ -207,6 +231,7 @@ void VersionStore::discard_history(LogicalTime timestamp) {
 void VersionStore::reset(LogicalTime timestamp) {
   has_started_ = false;
   prepares_.clear();
+  provisional_commits_.clear();
   prepare_batches_.clear();
   entry_prepares_.clear();
   undecided_votes_.clear();

@@ -40,6 +40,14 @@ struct VersionStoreOptions {
 class VersionStore {
  public:
   using PrepareMap = absl::flat_hash_map<TransactionId, std::shared_ptr<const WriteSet>>;
+  // A commit that a takeover may still lose. Its rows are applied, but its prepare remains a
+  // conflict for every snapshot. See docs/standby.md.
+  struct ProvisionalCommit {
+    std::shared_ptr<const WriteSet> prepare;
+    LogicalTime timestamp = 0;
+    LogIndex intent_index = 0;
+  };
+  using ProvisionalCommitMap = absl::btree_map<TransactionId, ProvisionalCommit>;
 
   // Every view and snapshot shares `store_owner`.
   explicit VersionStore(kv::WritableRows& rows, const VersionStoreOptions& options = {},
@@ -50,7 +58,13 @@ class VersionStore {
   void add_prepare(TransactionId id, LogicalTime vote, kv::SealedWrites sealed);
   void abort_prepared(TransactionId id);
   // `counter_writes` is a write batch with the rows of the transaction's reservations.
-  void commit_prepared(TransactionId id, LogicalTime timestamp, std::string_view counter_writes);
+  // The commit is provisional unless `intent_index` is 0.
+  void commit_prepared(TransactionId id, LogicalTime timestamp, std::string_view counter_writes,
+                       LogIndex intent_index = 0);
+  // Turns a prepare into a provisional commit, whose rows the store has already.
+  void mark_provisional(TransactionId id, LogicalTime timestamp, LogIndex intent_index);
+  // Makes the provisional commits with an intent up to `witnessed_index` final.
+  void confirm_commits(LogIndex witnessed_index);
   // For a commit record. Its timestamp exceeds that of every commit logged before it, so the rows
   // of its reservations in `writes` need no deltas.
   void commit_writes(TransactionId id, LogicalTime timestamp, std::string writes);
@@ -90,6 +104,11 @@ class VersionStore {
   const PrepareMap& get_prepares() const { return prepares_; }
   // Loads the prepares of `ids` into the processor's cache, before their decisions are applied.
   void prefetch_prepares(std::span<const TransactionId> ids) const;
+  const ProvisionalCommitMap& get_provisional_commits() const { return provisional_commits_; }
+  // True while a snapshot may report the prepare of `id` as a conflict.
+  bool is_undecided(TransactionId id) const {
+    return prepares_.contains(id) || provisional_commits_.contains(id);
+  }
 
   // The caller knows that point.timestamp is closed, and that every transaction with a vote up to
   // point.observed_clock is applied. Returns null if the versions that it needs are gone.
@@ -122,8 +141,9 @@ class VersionStore {
     std::size_t undecided_count = 0;
   };
 
-  // Counts a prepare as decided by the current entry.
   std::shared_ptr<const WriteSet> take_prepare(TransactionId id);
+  // Counts `prepare` as decided by the current entry.
+  void record_decision(const WriteSet& prepare);
   void apply_entry_writes();
   void add_small_commit(const Version& version, const KeyHashes& keys);
   void add_large_commit(std::shared_ptr<const WriteSet> writes, LogicalTime timestamp);
@@ -140,6 +160,7 @@ class VersionStore {
   const VersionStoreOptions options_;
   const std::shared_ptr<const void> store_owner_;
   PrepareMap prepares_;
+  ProvisionalCommitMap provisional_commits_;
   absl::btree_map<std::uint64_t, PrepareBatch> prepare_batches_;  // By entry.
   absl::btree_multiset<LogicalTime> undecided_votes_;
   std::uint64_t entry_count_ = 0;

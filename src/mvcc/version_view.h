@@ -29,6 +29,8 @@ class VersionView {
   LogicalTime get_last_decided_timestamp() const {
     return std::max<LogicalTime>(min_undecided_vote_, 1) - 1;
   }
+  // No provisional commit has a timestamp up to this.
+  LogicalTime get_max_final_timestamp() const { return max_final_timestamp_; }
   // No applied commit has a later timestamp.
   LogicalTime get_max_timestamp() const { return max_timestamp_; }
   // The last entry of the source site's log that it reflects.
@@ -68,6 +70,7 @@ class VersionView {
   LogIndex log_index_ = 0;
   LogicalTime closed_timestamp_ = 0;
   LogicalTime min_undecided_vote_ = UINT64_MAX;
+  LogicalTime max_final_timestamp_ = UINT64_MAX;
   LogicalTime max_timestamp_ = 0;
   ClockSample clock_sample_;
 };

@@ -50,4 +50,16 @@ std::optional<proto::RoundReply> CommitReplyCache::find_reply(NodeId node, Trans
   return reply;
 }
 
+void CommitReplyCache::hold_reply(LogIndex intent_index, const proto::GatewayAddress& gateway,
+                                  proto::GatewayReply reply) {
+  held_replies_.emplace(intent_index, HeldReply{gateway, std::move(reply)});
+}
+
+void CommitReplyCache::release_replies(LogIndex witnessed_index, Sender send_reply) {
+  while (!held_replies_.empty() && held_replies_.begin()->first <= witnessed_index) {
+    const auto held = held_replies_.extract(held_replies_.begin());
+    send_reply(held.mapped().gateway, std::move(held.mapped().reply));
+  }
+}
+
 }  // namespace interlock::site

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -26,6 +27,14 @@ class CommitReplyCache {
   void evict_replies(absl::FunctionRef<LogIndex(NodeId)> get_commit_index, TimePoint now);
   std::optional<proto::RoundReply> find_reply(NodeId node, TransactionId id) const;
 
+  // The reply to a provisional commit waits here until the entry at `intent_index` is witnessed.
+  void hold_reply(LogIndex intent_index, const proto::GatewayAddress& gateway,
+                  proto::GatewayReply reply);
+  using Sender = absl::FunctionRef<void(const proto::GatewayAddress&, proto::GatewayReply)>;
+  void release_replies(LogIndex witnessed_index, Sender send_reply);
+  // Call it when the log is replaced, because the indexes may then name other entries.
+  void drop_held_replies() { held_replies_.clear(); }
+
  private:
   struct Entry {
     TransactionId id;
@@ -41,7 +50,13 @@ class CommitReplyCache {
     void pop_entry();
   };
 
+  struct HeldReply {
+    proto::GatewayAddress gateway;
+    proto::GatewayReply reply;
+  };
+
   absl::btree_map<NodeId, Queue> queues_;
+  std::multimap<LogIndex, HeldReply> held_replies_;
 };
 
 }  // namespace interlock::site

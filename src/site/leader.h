@@ -69,6 +69,7 @@ class Leader {
   bool has_region_lease() const { return log_.has_region_lease(); }
   // True during the first round trips of a primary's term.
   bool is_awaiting_witness() const { return streamer_ && !streamer_->has_been_witnessed(); }
+  LogIndex get_final_index() const { return log_.get_final_index(); }
   // Returns why the site would not survive the loss of its region, or nothing.
   std::string find_standby_problem() const;
   void on_entry_applied(LogIndex index, std::size_t record_count);

@@ -37,6 +37,9 @@ void LeaderLog::append_record(proto::Record record, std::function<void()> on_app
   if (record.has_prepare() || record.has_decision() || record.has_commit() ||
       record.has_barrier() || record.has_recovery())
     entry_summary_.has_transaction_record = true;
+  const LogIndex intent_index = record.commit().intent_index();
+  entry_summary_.intent_index = std::max(entry_summary_.intent_index, intent_index);
+  proposed_intent_index_ = std::max(proposed_intent_index_, intent_index);
   unapplied_bytes_ += byte_count;
   if (!record.commit().writes().empty()) {
     unapplied_commits_.emplace_back(get_next_record_number(), record.commit().timestamp());
@@ -66,6 +69,24 @@ void LeaderLog::append_witnessed_record(proto::Record record, std::function<void
 void LeaderLog::run_when_witnessed(std::function<void()> on_witnessed) {
   if (streamer_ != nullptr) return streamer_->wait_for_witness(std::move(on_witnessed));
   if (!needs_witness()) on_witnessed();
+}
+
+LogIndex LeaderLog::get_final_index() const {
+  if (streamer_ != nullptr) return streamer_->get_witnessed_index();
+  return needs_witness() ? 0 : UINT64_MAX;
+}
+
+void LeaderLog::run_when_final(LogIndex index, std::function<void()> on_final) {
+  if (index <= get_final_index()) return on_final();
+  if (streamer_ != nullptr) streamer_->wait_for_index(index, std::move(on_final));
+}
+
+void LeaderLog::confirm_provisional_commits() {
+  if (confirmed_index_ >= std::min(proposed_intent_index_, get_final_index())) return;
+  confirmed_index_ = get_final_index();
+  proto::Record record;
+  record.mutable_standby()->set_witnessed_index(confirmed_index_);
+  append_record(std::move(record), nullptr);
 }
 
 void LeaderLog::run_with_region_lease(std::function<void()> on_lease) {
@@ -135,6 +156,7 @@ void LeaderLog::complete_entry(LogIndex index, std::size_t record_count) {
   unapplied_entries_.pop_front();
   unapplied_bytes_ -= summary.byte_count;
   if (summary.has_cross_site_record) ticks_.record_applied_entry();
+  applied_intent_index_ = std::max(applied_intent_index_, summary.intent_index);
   if (summary.has_transaction_record) last_transaction_index_ = index;
   if (streamer_ != nullptr)
     streamer_->record_applied_entry(index, state_.get_clock_bound(), summary.has_own_record);

@@ -35,6 +35,9 @@ class LeaderLog final : public txn::SiteLog {
   void append_record(proto::Record record, std::function<void()> on_applied) override;
   bool needs_witness() const override { return stream_role_ != StreamRole::none; }
   void append_witnessed_record(proto::Record record, std::function<void()> on_witnessed) override;
+  LogIndex get_final_index() const override;
+  void run_when_final(LogIndex index, std::function<void()> on_final) override;
+  LogIndex get_applied_index() const override { return applied_index_; }
   bool has_intent(TransactionId id) const override {
     return state_.get_standby().get_intents().contains(id);
   }
@@ -82,6 +85,12 @@ class LeaderLog final : public txn::SiteLog {
   void run_with_region_lease(std::function<void()> on_lease);
   // Call it when the region lease may have been renewed.
   void run_lease_waiters();
+  // Tells the replicas which provisional commits have become final. Call it after a receipt.
+  void confirm_provisional_commits();
+  // Returns the index of the last intent whose commit is applied and may be provisional, or 0.
+  LogIndex get_provisional_index() const {
+    return applied_intent_index_ > get_final_index() ? applied_intent_index_ : LogIndex();
+  }
   // `entries` are those of the record's segment.
   void append_witness_record(proto::Record record, std::string entries,
                              std::function<void()> on_applied);
@@ -111,7 +120,6 @@ class LeaderLog final : public txn::SiteLog {
   void propose_records(LogicalTime closed_timestamp = 0);
 
   std::uint64_t get_applied_count() const { return applied_count_; }
-  LogIndex get_applied_index() const { return applied_index_; }
   // Run the callbacks of an entry's records, and of the requests through `sequence`.
   void complete_entry(LogIndex index, std::size_t record_count);
   void complete_confirmations(std::uint64_t sequence);
@@ -123,6 +131,7 @@ class LeaderLog final : public txn::SiteLog {
     bool has_urgent_record = false;
     bool has_own_record = false;  // One that is no witness record.
     bool has_transaction_record = false;
+    LogIndex intent_index = 0;  // The highest of its provisional commits.
   };
 
   raft::ReplicatedLog& raft_log_;
@@ -144,6 +153,10 @@ class LeaderLog final : public txn::SiteLog {
   std::uint64_t applied_count_ = 0;
   LogIndex applied_index_ = 0;
   LogIndex last_transaction_index_ = raft_log_.get_status().applied_index;
+  // The highest of the provisional commits. Those of earlier terms may have any applied index.
+  LogIndex proposed_intent_index_ = raft_log_.get_status().applied_index;
+  LogIndex applied_intent_index_ = proposed_intent_index_;
+  LogIndex confirmed_index_ = 0;  // In the last record of confirm_provisional_commits().
   std::deque<std::function<void()>> apply_callbacks_;  // One for each unapplied record.
   std::deque<std::pair<std::uint64_t, LogicalTime>> unapplied_commits_;  // With record numbers.
   std::deque<std::pair<std::uint64_t, std::function<void()>>> confirmation_callbacks_;

@@ -266,7 +266,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
     for (const proto::Record& record : entry.records()) {
       if (record.commit().has_gateway()) send_commit_reply(index, record.commit());
+      if (record.has_standby()) release_commit_replies(record.standby().witnessed_index());
     }
+    if (!state_.get_standby().is_streaming()) release_commit_replies(UINT64_MAX);
     if (leader_) leader_->on_entry_applied(index, entry.records_size());
   }
 
@@ -298,6 +300,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   std::function<std::string()> capture_state() override { return state_.capture_state(); }
   void restore_state(std::string_view state) override {
     state_.restore_state(state);
+    commit_replies_.drop_held_replies();
     state_.get_standby().record_restore(environment_.get_time());
     candidate_.record_restore();
     restore_term_ = raft_log_->get_status().term;
@@ -492,6 +495,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     }
     if (leader_) {
       leader_->receive_site_message(source.site, std::move(message), sender == Sender::new_leader);
+      release_commit_replies(leader_->get_final_index());
     }
   }
 
@@ -571,7 +575,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     if (!is_own_gateway)
       commit_replies_.add_reply(commit.gateway().node(), index, reply.round(),
                                 environment_.get_time());
-    if (leader_ || is_own_gateway) send_to_gateway(commit.gateway(), std::move(reply));
+    if (!leader_ && !is_own_gateway) return;
+    if (commit.intent_index() > (leader_ ? leader_->get_final_index() : LogIndex()))
+      return commit_replies_.hold_reply(commit.intent_index(), commit.gateway(), std::move(reply));
+    send_to_gateway(commit.gateway(), std::move(reply));
+  }
+
+  void release_commit_replies(LogIndex witnessed_index) {
+    commit_replies_.release_replies(witnessed_index,
+                                    std::bind_front(&ReplicaImpl::send_to_gateway, this));
   }
 
   void announce_term(Term term) {
@@ -592,6 +604,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   void send_to_gateway(const proto::GatewayAddress& gateway, proto::GatewayReply reply) {
     if (reply.status().status() == proto::TRANSACTION_COMMITTED) {
+      // A reply with the results must precede the status.
+      release_commit_replies(leader_ ? leader_->get_final_index() : LogIndex());
       if (auto round = commit_replies_.find_reply(gateway.node(),
                                                   TransactionId{reply.status().transaction_id()})) {
         *reply.mutable_round() = std::move(*round);

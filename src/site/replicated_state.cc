@@ -25,6 +25,19 @@ void parse_versioned(std::string_view bytes, std::string_view description, Messa
   }
 }
 
+// `record` is a PrepareRecord or a ProvisionalCommit.
+void save_prepare(const mvcc::WriteSet& prepare, auto& record) {
+  record.set_transaction_id(to_integer(prepare.id));
+  record.set_writes(prepare.sealed.writes);
+  record.set_locks(prepare.sealed.locks);
+  record.set_vote_time(prepare.vote);
+}
+
+void add_prepare(auto& record, mvcc::VersionStore& versions) {
+  versions.add_prepare(TransactionId{record.transaction_id()}, record.vote_time(),
+                       {std::move(*record.mutable_writes()), std::move(*record.mutable_locks())});
+}
+
 }  // namespace
 
 proto::EntryPayload* ReplicatedState::parse_entry(std::string_view payload,
@@ -62,11 +75,6 @@ const kv::SealedWrites* ReplicatedState::find_prepared_writes(TransactionId id) 
   return found == versions_.get_prepares().end() ? nullptr : &found->second->sealed;
 }
 
-void ReplicatedState::add_prepared(proto::PrepareRecord& record) {
-  versions_.add_prepare(TransactionId{record.transaction_id()}, record.vote_time(),
-                        {std::move(*record.mutable_writes()), std::move(*record.mutable_locks())});
-}
-
 // A commit of cluster version 1 logged no timestamp. It had one within this site's lease, so only
 // reads above the bound know that it precedes them.
 LogicalTime ReplicatedState::resolve_timestamp(LogicalTime timestamp) {
@@ -91,6 +99,8 @@ void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
         record.standby().has_witness() && segment != entry.mutable_witnessed_entries()->end();
     standby_.apply_record(record.standby(), has_segment ? std::move(*segment++) : "", now);
   }
+  // No standby can take over once the stream has ended.
+  if (!standby_.is_streaming()) versions_.confirm_commits(UINT64_MAX);
   for (const proto::HeardPosition& heard : entry.heard_positions()) {
     while (std::cmp_less(lineage_.sites_size(), heard.site())) lineage_.add_sites();
     lineage_.mutable_sites(static_cast<int>(heard.site() - 1))->MergeFrom(heard.position());
@@ -106,7 +116,7 @@ void ReplicatedState::apply_entry(proto::EntryPayload& entry, TimePoint now) {
 void ReplicatedState::apply_record(proto::Record& record) {
   switch (record.body_case()) {
     case proto::Record::kPrepare:
-      add_prepared(*record.mutable_prepare());
+      add_prepare(*record.mutable_prepare(), versions_);
       break;
     case proto::Record::kDecision: {
       proto::DecisionRecord& decision = *record.mutable_decision();
@@ -116,7 +126,7 @@ void ReplicatedState::apply_record(proto::Record& record) {
         if (const kv::SealedWrites* prepared = find_prepared_writes(id))
           notifications_.add_commit(prepared->writes);
         versions_.commit_prepared(id, resolve_timestamp(decision.timestamp()),
-                                  decision.counter_writes());
+                                  decision.counter_writes(), decision.intent_index());
         // The commit record of a transaction with an intent follows.
         if (cluster_version_ >= ClusterVersion::v5 && !standby_.get_intents().contains(id))
           recovery_.add_decision({decision.timestamp(), id});
@@ -162,6 +172,9 @@ void ReplicatedState::apply_record(proto::Record& record) {
       backup_id_ = record.backup_id();
       break;
     case proto::Record::kStandby:
+      if (record.standby().has_witnessed_index())
+        versions_.confirm_commits(record.standby().witnessed_index());
+      break;
     case proto::Record::kBarrier:
     case proto::Record::BODY_NOT_SET:
       break;
@@ -201,15 +214,16 @@ std::function<std::string()> ReplicatedState::capture_state() const {
   state.set_backup_id(backup_id_);
   outcomes_.save_state(state);
   return [base = std::move(state), prepares = std::move(prepares),
+          provisional_commits = versions_.get_provisional_commits(),
           save_standby = standby_.capture_state()] {
     proto::SiteState complete = base;
     if (save_standby) save_standby(*complete.mutable_standby());
-    for (const auto& prepared : prepares) {
-      proto::PrepareRecord& record = *complete.add_prepared();
-      record.set_transaction_id(to_integer(prepared->id));
-      record.set_writes(prepared->sealed.writes);
-      record.set_locks(prepared->sealed.locks);
-      record.set_vote_time(prepared->vote);
+    for (const auto& prepared : prepares) save_prepare(*prepared, *complete.add_prepared());
+    for (const auto& [id, commit] : provisional_commits) {
+      proto::ProvisionalCommit& saved = *complete.mutable_standby()->add_provisional_commits();
+      save_prepare(*commit.prepare, saved);
+      saved.set_timestamp(commit.timestamp);
+      saved.set_intent_index(commit.intent_index);
     }
     return serialize_message(complete);
   };
@@ -220,7 +234,12 @@ void ReplicatedState::restore_state(std::string_view serialized) {
   parse_versioned(serialized, "checkpoint", state);
   cluster_version_ = ClusterVersion{state.format_version()};
   versions_.reset(state.clock_bound());  // Every commit was within a lease.
-  for (proto::PrepareRecord& record : *state.mutable_prepared()) add_prepared(record);
+  for (proto::PrepareRecord& record : *state.mutable_prepared()) add_prepare(record, versions_);
+  for (proto::ProvisionalCommit& commit : *state.mutable_standby()->mutable_provisional_commits()) {
+    add_prepare(commit, versions_);
+    versions_.mark_provisional(TransactionId{commit.transaction_id()}, commit.timestamp(),
+                               commit.intent_index());
+  }
   unacknowledged_commits_.clear();
   for (const proto::UnacknowledgedCommit& commit : state.unacknowledged_commits()) {
     unacknowledged_commits_[TransactionId{commit.transaction_id()}] = {commit.prepared_sites(),

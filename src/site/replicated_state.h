@@ -67,7 +67,6 @@ class ReplicatedState {
   const proto::TunerState& get_tuner_state() const { return tuner_state_; }
 
  private:
-  void add_prepared(proto::PrepareRecord& record);
   void apply_record(proto::Record& record);
   void adopt_commits(const proto::Resolution& resolution);
   LogicalTime resolve_timestamp(LogicalTime timestamp);

@@ -61,6 +61,7 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   if (message.has_heartbeat()) receive_heartbeat(source, message);
   if (streamer_ && message.has_receipt()) {
     streamer_->receive_receipt(source, message.term(), message.receipt());
+    log_.confirm_provisional_commits();
     log_.run_lease_waiters();
   }
   // Its records must have the format that the segment needs.
@@ -92,6 +93,7 @@ bool Leader::add_witness_fields(NodeAddress destination, StreamKind stream_kind,
   witness_.stamp_message(site, message);
   if (!streamer_) return true;
   streamer_->stamp_message(message);
+  message.set_provisional_index(log_.get_provisional_index());
   if (stream_kind == StreamKind::bulk ||
       destination.node != context_.failure_detector.get_leader(site))
     return true;

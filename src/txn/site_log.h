@@ -38,6 +38,13 @@ class SiteLog {
     record.mutable_barrier();
     append_witnessed_record(std::move(record), std::move(on_witnessed));
   }
+  // Returns the index up to which this leader knows that no takeover can lose an entry.
+  virtual LogIndex get_final_index() const { return UINT64_MAX; }
+  // Runs `on_final` once get_final_index() has reached `index`, which must be applied. It does so
+  // in this call if that is true already.
+  virtual void run_when_final(LogIndex /*index*/, std::function<void()> on_final) { on_final(); }
+  // In a record's callback, it is the index of that record's entry.
+  virtual LogIndex get_applied_index() const { return 0; }
   virtual std::uint64_t get_next_record_number() const = 0;
   // Notes in some later entry that every participant has acknowledged the commit of `id`.
   virtual void append_acknowledgement(TransactionId id) = 0;

@@ -238,6 +238,11 @@ class Simulation {
 
   // Returns the response to the last batch that it sent.
   Task<Response> run_attempt(SqlClient& connection, const Booking& booking) {
+    // A standby node would add a round trip to each request.
+    if (scenario_.has_standby && !connection.is_connected()) {
+      if (simulation::Node* leader = cluster_.get_cluster().find_leader(connection.get_site()))
+        co_await connection.connect_to_node(*leader, simulation::Protocol::extended);
+    }
     if (!connection.is_connected()) co_await connection.connect(simulation::Protocol::extended);
     std::vector<std::string> first_values;
     Response response;

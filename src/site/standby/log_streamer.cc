@@ -55,7 +55,7 @@ void LogStreamer::wait_for_witness(std::function<void()> on_witnessed) {
   if (has_started() && witnessed_index_ >= applied_index_ && waiters_.empty())
     return on_witnessed();
   request_messages(applied_index_);
-  waiters_.emplace_back(applied_index_, std::move(on_witnessed));
+  wait_for_index(applied_index_, std::move(on_witnessed));
 }
 
 void LogStreamer::advance_window() {
@@ -180,9 +180,9 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
     witnessed_clock_bound_ = unwitnessed_bounds_.front().second;
     unwitnessed_bounds_.pop_front();
   }
-  while (has_been_witnessed() && !waiters_.empty() && waiters_.front().first <= witnessed_index_) {
-    const std::function<void()> on_witnessed = std::move(waiters_.front().second);
-    waiters_.pop_front();
+  while (has_been_witnessed() && !waiters_.empty() && waiters_.begin()->first <= witnessed_index_) {
+    const std::function<void()> on_witnessed = std::move(waiters_.begin()->second);
+    waiters_.erase(waiters_.begin());
     on_witnessed();
   }
 }

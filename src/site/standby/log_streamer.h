@@ -28,6 +28,10 @@ class LogStreamer {
   void record_applied_entry(LogIndex index, LogicalTime clock_bound, bool is_required);
   // Runs `on_witnessed` once the entries that are applied now are witnessed, perhaps in this call.
   void wait_for_witness(std::function<void()> on_witnessed);
+  // The same for an entry that `is_required`, and is not witnessed yet.
+  void wait_for_index(LogIndex index, std::function<void()> on_witnessed) {
+    waiters_.emplace(index, std::move(on_witnessed));
+  }
 
   // Names the entries that `message` depends on. It must not be sent before the first entry.
   void stamp_message(proto::SiteMessage& message) const;
@@ -99,7 +103,7 @@ class LogStreamer {
   std::deque<std::pair<LogIndex, LogicalTime>> unwitnessed_bounds_;
   LogicalTime witnessed_clock_bound_ = 0;
   TimePoint lease_end_time_;
-  std::deque<std::pair<LogIndex, std::function<void()>>> waiters_;
+  absl::btree_multimap<LogIndex, std::function<void()>> waiters_;
   absl::btree_map<SiteId, Peer> peers_;
   // The writes that were admitted at `admission_time_` may not be proposed yet.
   TimePoint admission_time_;

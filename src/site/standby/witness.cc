@@ -20,7 +20,8 @@ bool has_promise_of(const proto::WitnessedSite& site, std::uint64_t campaign_id)
 }
 
 // Whatever such a message makes durable follows its segment in this site's log, and any outcome
-// that it reveals is final. So it need not wait for the segment's commit, while locks are held.
+// that it reveals is final once this site has committed its `provisional_index`. So it need not
+// wait for the segment's commit, while locks are held.
 bool has_only_transaction_steps(const proto::SiteMessage& message) {
   return message.inquiries().empty() && message.calls().empty() && !message.has_recovery() &&
          message.unresolved_term() == 0 && !message.lists_earlier_commits() &&
@@ -118,11 +119,14 @@ void Witness::log_segment(SiteId site, proto::LogSegment segment) {
 }
 
 bool Witness::is_ready(SiteId site, const proto::SiteMessage& message) const {
-  const proto::WitnessedSite& logged = has_only_transaction_steps(message)
-                                           ? sources_[site]->proposed
-                                           : state_.get_site(site).summary;
-  return message.required_index() == 0 || (logged.leader_term() == message.term() &&
-                                           logged.position().index() >= message.required_index());
+  const auto has_entry = [&](const proto::WitnessedSite& logged, LogIndex index) {
+    return index == 0 ||
+           (logged.leader_term() == message.term() && logged.position().index() >= index);
+  };
+  const proto::WitnessedSite& committed = state_.get_site(site).summary;
+  return has_entry(committed, message.provisional_index()) &&
+         has_entry(has_only_transaction_steps(message) ? sources_[site]->proposed : committed,
+                   message.required_index());
 }
 
 void Witness::release_messages(SiteId site) {

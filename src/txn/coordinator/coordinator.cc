@@ -199,9 +199,10 @@ void Coordinator::resolve_status(TransactionId id,
                                  std::function<void(proto::TransactionStatus)> on_status) {
   context_.log.confirm_leadership([this, id, on_status = std::move(on_status)] {
     const Transaction* transaction = find_transaction(id);
-    if (transaction != nullptr && transaction->phase == Phase::committing) {
+    if (transaction != nullptr && transaction->phase >= Phase::committing) {
       // A follower may have applied the record, and acknowledged the commit, before this node.
-      return context_.log.append_barrier(std::bind_front(on_status, proto::TRANSACTION_COMMITTED));
+      return context_.log.wait_for_witness(
+          std::bind_front(on_status, proto::TRANSACTION_COMMITTED));
     }
     if (transaction != nullptr || ids_.is_future_id(id) || context_.log.has_intent(id)) {
       return on_status(proto::TRANSACTION_PENDING);
@@ -689,7 +690,10 @@ void Coordinator::try_finish_round(Transaction& transaction) {
     return send_result(transaction);
   transaction.phase = Phase::confirming;
   context_.log.confirm_leadership([this, id = transaction.id] {
-    if (Transaction* confirmed = find_transaction(id)) send_result(*confirmed);
+    context_.log.run_when_final(home_participant_.get_required_index(id), [this, id] {
+      Transaction* confirmed = find_transaction(id);
+      if (confirmed != nullptr && !confirmed->has_outcome()) send_result(*confirmed);
+    });
   });
 }
 
@@ -740,19 +744,27 @@ void Coordinator::propose_commit(Transaction& transaction) {
   proto::Record record;
   proto::CommitRecord& commit = *record.mutable_commit();
   const SiteMask prepared_sites = get_prepared_sites(transaction);
-  transaction.intent.reset();
+  const std::optional<Intent> intent = std::exchange(transaction.intent, std::nullopt);
+  const LogIndex intent_index =
+      intent && intent->index > context_.log.get_final_index() ? intent->index : LogIndex();
   if (const SiteState* home = transaction.find_site(context_.site); home && home->has_writes)
-    commit.set_writes(home_participant_.begin_home_commit(transaction.id, transaction.timestamp));
+    commit.set_writes(
+        home_participant_.begin_home_commit(transaction.id, transaction.timestamp, intent_index));
   commit.set_transaction_id(to_integer(transaction.id));
   commit.set_prepared_sites(prepared_sites);
   commit.set_timestamp(transaction.timestamp);
+  commit.set_intent_index(intent_index);
   *commit.mutable_gateway() = transaction.gateway;
   commit.set_round_number(transaction.request.round_number());
   commit.mutable_results()->Swap(&transaction.results);
-  context_.log.append_record(std::move(record), [this, &transaction, prepared_sites] {
+  context_.log.append_record(std::move(record), [this, &transaction, prepared_sites, intent_index] {
     for (const SiteState& site : transaction.sites) context_.record_vote(site.site, site.vote_time);
     delivery_.deliver_commit(transaction.id, prepared_sites, transaction.timestamp);
-    end_transaction(transaction, AttemptOutcome::committed);
+    release_sites(transaction, /*is_committed=*/true);
+    transaction.phase = Phase::provisional;
+    context_.log.run_when_final(intent_index, [this, &transaction] {
+      end_transaction(transaction, AttemptOutcome::committed);
+    });
   });
 }
 
@@ -847,12 +859,7 @@ void Coordinator::send_abort_reply(const proto::GatewayAddress& gateway, Transac
 
 // Releases every participant that CommitDelivery does not. The message carries this site's clock,
 // which is past the transaction's timestamp.
-void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outcome) {
-  const bool is_committed = outcome == AttemptOutcome::committed;
-  if (transaction.intent) {
-    CHECK(transaction.lacks_vote);
-    context_.log.append_record(make_intent_withdrawal(transaction.id), nullptr);
-  }
+void Coordinator::release_sites(const Transaction& transaction, bool is_committed) {
   for (const SiteState& site : transaction.sites) {
     if (site.round_number == 0) continue;
     const bool is_prepared = site.site != context_.site || context_.log.needs_witness();
@@ -868,6 +875,15 @@ void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outco
       decision.set_outcome(proto::OUTCOME_RELEASE);
     }
   }
+}
+
+void Coordinator::end_transaction(Transaction& transaction, AttemptOutcome outcome) {
+  const bool is_committed = outcome == AttemptOutcome::committed;
+  if (transaction.intent) {
+    CHECK(transaction.lacks_vote);
+    context_.log.append_record(make_intent_withdrawal(transaction.id), nullptr);
+  }
+  if (transaction.phase != Phase::provisional) release_sites(transaction, is_committed);
   if (!transaction.attempt.has_client) {
     // The statistics omit logins, catalog loads and the other transactions of the nodes themselves.
   } else if (is_committed) {

@@ -134,8 +134,9 @@ class Coordinator {
     idle,
     // The remaining phases have their outcome.
     withdrawing,  // It aborts once the withdrawal of its intent is witnessed.
-    witnessing,   // It commits once its intent is witnessed.
+    witnessing,   // It commits once its intent is applied, and in some cases witnessed.
     committing,   // The commit record is proposed.
+    provisional,  // That record is applied. The client waits until the intent is witnessed.
   };
 
   // As in proto::Intent.
@@ -143,7 +144,8 @@ class Coordinator {
     LogicalTime min_timestamp = 0;
     LogicalTime max_timestamp = 0;
     SiteMask prepared_sites = 0;
-    bool is_witnessed = false;
+    std::uint64_t record_number = 0;
+    LogIndex index = 0;         // 0 until it is applied.
     bool is_withdrawn = false;  // That record may not be witnessed yet.
   };
 
@@ -217,6 +219,8 @@ class Coordinator {
 
   // intents.cc. The two with a result return false, and do nothing, if they do not apply.
   void log_intent(Transaction& transaction);
+  void append_intent(Transaction& transaction, proto::Intent intent);
+  void commit_after_intent(Transaction& transaction);
   void withdraw_open_intents();
   bool try_commit_implicitly(Transaction& transaction);
   void log_final_intent(Transaction& transaction);
@@ -231,6 +235,7 @@ class Coordinator {
   void expect_retry(const Transaction& transaction, AbortCause cause);
   void send_abort_reply(const proto::GatewayAddress& gateway, TransactionId id,
                         const proto::Error& error, const proto::RoundReply& details = {});
+  void release_sites(const Transaction& transaction, bool is_committed);
   void end_transaction(Transaction& transaction, tuner::AttemptOutcome outcome);
 
   LeaderContext& context_;

@@ -13,10 +13,11 @@ void Coordinator::check_invariants() const {
     CHECK(get_home_site(id) == context_.site);
     CHECK(get_home_term(id) == context_.term);
     CHECK(!ids_.is_future_id(id));
-    // A transaction ends when its commit record is applied.
-    CHECK(context_.log.get_logged_status(id) != proto::TRANSACTION_COMMITTED);
-
     const Phase phase = transaction->phase;
+    // A transaction ends when its commit record is applied and final.
+    CHECK((context_.log.get_logged_status(id) == proto::TRANSACTION_COMMITTED) ==
+          (phase == Phase::provisional));
+    CHECK(phase != Phase::provisional || context_.log.needs_witness());
     CHECK((phase == Phase::queued) == (transaction->serial == 0));
     if (phase == Phase::queued) {
       CHECK(transaction->sites.empty());

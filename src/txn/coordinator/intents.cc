@@ -1,6 +1,6 @@
-// The coordinator's steps under survival "standby". It logs a commit record, or releases an aborted
-// transaction, only once a successor in another region would reach the same outcome from the
-// witnessed log. So no reader ever sees an outcome that a takeover changes. See docs/standby.md.
+// The coordinator's steps under survival "standby". An outcome is final once a successor in another
+// region would reach the same one from the witnessed log. An abort waits for that. A commit is
+// provisional until then, and no client sees it. See docs/standby.md.
 #include <algorithm>
 #include <utility>
 
@@ -49,15 +49,31 @@ void Coordinator::log_intent(Transaction& transaction) {
   }
   if (!may_write || intent.min_timestamp() > max_timestamp) return;
   intent.set_max_timestamp(max_timestamp);
-  transaction.intent = {intent.min_timestamp(), max_timestamp, intent.prepared_sites()};
-  context_.log.append_witnessed_record(make_intent_record(std::move(intent)),
-                                       [this, id = transaction.id] {
-                                         Transaction* witnessed = find_transaction(id);
-                                         if (witnessed == nullptr || !witnessed->intent) return;
-                                         witnessed->intent->is_witnessed = true;
-                                         if (witnessed->phase == Phase::witnessing)
-                                           propose_commit(*witnessed);
-                                       });
+  append_intent(transaction, std::move(intent));
+}
+
+void Coordinator::append_intent(Transaction& transaction, proto::Intent intent) {
+  const std::uint64_t record_number = context_.log.get_next_record_number();
+  transaction.intent = {intent.min_timestamp(), intent.max_timestamp(), intent.prepared_sites(),
+                        record_number};
+  context_.log.append_record(
+      make_intent_record(std::move(intent)), [this, id = transaction.id, record_number] {
+        Transaction* logged = find_transaction(id);
+        if (logged == nullptr || !logged->intent || logged->intent->record_number != record_number)
+          return;
+        logged->intent->index = context_.log.get_applied_index();
+        commit_after_intent(*logged);
+      });
+}
+
+// Every node acts on a change of the catalog when it applies it, so that is never provisional.
+void Coordinator::commit_after_intent(Transaction& transaction) {
+  const LogIndex intent_index = transaction.intent->index;
+  if (transaction.phase != Phase::witnessing || intent_index == 0) return;
+  if (!context_.catalog.is_changing() &&
+      home_participant_.allows_provisional_commit(transaction.id))
+    return propose_commit(transaction);
+  context_.log.run_when_final(intent_index, [this, &transaction] { propose_commit(transaction); });
 }
 
 // A successor could not tell whether the change's timestamp precedes those of the transactions.
@@ -85,7 +101,7 @@ bool Coordinator::try_commit_implicitly(Transaction& transaction) {
   transaction.timestamp = timestamp;
   context_.clock.move_past(timestamp, context_.now);
   transaction.phase = Phase::witnessing;
-  if (transaction.intent->is_witnessed) propose_commit(transaction);
+  commit_after_intent(transaction);
   return true;
 }
 
@@ -95,10 +111,8 @@ void Coordinator::log_final_intent(Transaction& transaction) {
   intent.set_prepared_sites(get_prepared_sites(transaction));
   intent.set_min_timestamp(transaction.timestamp);
   intent.set_is_final(true);
-  transaction.intent.reset();
   transaction.phase = Phase::witnessing;
-  context_.log.append_witnessed_record(make_intent_record(std::move(intent)),
-                                       [this, &transaction] { propose_commit(transaction); });
+  append_intent(transaction, std::move(intent));
 }
 
 bool Coordinator::try_withdraw_intent(Transaction& transaction,

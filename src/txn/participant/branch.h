@@ -165,6 +165,9 @@ struct Branch {
   TimePoint start_time;  // Of its first round. 0 if it was restored from the log.
   TimePoint first_caused_timeout_time = TimePoint::max();  // Of a waiter behind it.
 
+  // At the home site: it may have read provisional commits whose intents have up to this index.
+  LogIndex required_index = 0;
+
   LogicalTime lease = 0;  // The largest that was promised.
   bool has_lost_locks = false;
   bool has_downgraded_locks = false;

@@ -139,6 +139,7 @@ class View final : public kv::TransactionView {
   }
 
   void scan_rows_unlocked(const kv::KeyRange& range, kv::RowVisitor visitor) override {
+    workspace_.has_unlocked_reads = true;
     store_.scan_rows(range, kv::ScanOrder::ascending, visitor);
   }
 

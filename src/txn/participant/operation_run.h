@@ -56,7 +56,8 @@ struct Workspace {
   UndoLog undo_log;
   WriteHistory history;
   bool has_claimed_rows = false;  // The transaction has run an operation with SKIP LOCKED here.
-  KeySet skipped_keys;            // The running operation cannot claim these rows (lock_refusal.h).
+  mutable std::atomic<bool> has_unlocked_reads = false;  // In the current round.
+  KeySet skipped_keys;  // The running operation cannot claim these rows (lock_refusal.h).
   absl::btree_map<TransactionId, HeldLocks> skipped_locks;  // Nor the rows under these.
   std::optional<PendingRows> pending_rows;  // What it sees when it looks for rows to claim.
   KeySet refused_keys;                      // It cannot reserve these rows (reservations.h).

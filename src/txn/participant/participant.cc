@@ -52,7 +52,7 @@ Participant::Participant(LeaderContext& context, const kv::RowReader& store,
       executor_(executor),
       rows_(store),
       lock_table_(std::bind_front(&Participant::read_counter, this)),
-      rounds_(context, branches_, lock_table_, rows_, executor, *this),
+      rounds_(context, branches_, lock_table_, rows_, provisional_writes_, executor, *this),
       assigners_(context),
       duplicate_filters_(max_site_count + 1),
       recovery_terms_(max_site_count + 1),
@@ -184,6 +184,9 @@ void Participant::on_round_finished(Branch& branch) {
   const bool has_final_writes =
       round.request.prepare() && !round.result.has_error() && !branch.workspace->writes.empty();
   if (get_home_site(branch.id) == context_.site) {
+    // The detail of an error shows columns that are not locked.
+    if (round.result.has_error() || branch.workspace->has_unlocked_reads.exchange(false))
+      branch.required_index = provisional_writes_.get_max_index();
     if (has_final_writes && context_.log.needs_witness()) {
       // The coordinator's records follow the prepare in this log, so it need not wait for it.
       prepare_branch(branch);
@@ -403,7 +406,8 @@ bool Participant::set_recovery_term(SiteId home_site, Term term) {
   return true;
 }
 
-void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp) {
+void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp,
+                                  LogIndex intent_index) {
   const TransactionId id = branch.id;
   branch.state = State::decided;
   auto& decisions = recent_decisions_[get_home_site(id)];
@@ -414,6 +418,7 @@ void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime
   record.mutable_decision()->set_transaction_id(to_integer(id));
   record.mutable_decision()->set_is_committed(is_committed);
   record.mutable_decision()->set_timestamp(timestamp);
+  record.mutable_decision()->set_intent_index(intent_index);
   bool releases_early = true;
   if (is_committed) {
     const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
@@ -426,14 +431,40 @@ void Participant::decide_prepared(Branch& branch, bool is_committed, LogicalTime
     if (releases_early) rows_.add_writes(sealed->writes, context_.log.get_next_record_number());
   }
   branch.has_lost_locks = true;
-  context_.log.append_record(std::move(record), [this, id, is_committed] {
+  context_.log.append_record(std::move(record), [this, id, is_committed, intent_index] {
     context_.catalog.record_decision(id, is_committed);
+    if (intent_index > context_.log.get_final_index())
+      return release_provisionally(*find_branch(branches_, id), intent_index);
     end_branch(*find_branch(branches_, id));
     if (is_committed && get_home_site(id) != context_.site) acknowledge_commit(id);
   });
   // If this record is lost, the next leader restores the locks and learns the same decision, and
   // every record that depends on this one is lost with it.
   if (releases_early) rounds_.add_wakeups(lock_table_.release_locks(id));
+}
+
+// The next writers follow the commit in the log, so they are lost with it. Its reservations stay,
+// so that every other one holds with and without its deltas.
+void Participant::release_provisionally(Branch& branch, LogIndex intent_index) {
+  for (const lock::LockRequest& lock : lock_table_.get_held_locks(branch.id)) {
+    if (!lock.mode.assigns.empty()) provisional_writes_.add_lock(lock, intent_index);
+  }
+  rounds_.add_wakeups(lock_table_.restrict_locks(branch.id, {}));
+  context_.log.run_when_final(intent_index, [this, &branch] { end_branch(branch); });
+}
+
+bool Participant::allows_provisional_commit(TransactionId id) const {
+  const kv::SealedWrites* sealed = context_.log.find_prepared_writes(id);
+  return sealed == nullptr ||
+         (allows_early_release(sealed->writes) &&
+          std::ranges::all_of(lock_table_.get_held_locks(id), [](const lock::LockRequest& lock) {
+            return lock.end_key.empty() || lock.mode.assigns.empty();
+          }));
+}
+
+LogIndex Participant::get_required_index(TransactionId id) const {
+  const Branch* branch = find_branch(branches_, id);
+  return branch == nullptr ? LogIndex() : branch->required_index;
 }
 
 void Participant::acknowledge_commit(TransactionId id) {
@@ -473,12 +504,13 @@ const std::string& Participant::commit_updates(const Branch& branch, const kv::S
   return batch;
 }
 
-std::string Participant::begin_home_commit(TransactionId id, LogicalTime timestamp) {
+std::string Participant::begin_home_commit(TransactionId id, LogicalTime timestamp,
+                                           LogIndex intent_index) {
   prefetch_commits({&id, 1});
   Branch* branch = find_branch(branches_, id);
   if (branch != nullptr && branch->state == State::prepared) {
     branch->has_committed = true;
-    decide_prepared(*branch, true, timestamp);
+    decide_prepared(*branch, true, timestamp, intent_index);
     return {};
   }
   CHECK(branch != nullptr && branch->state == State::idle && !branch->workspace);
@@ -517,6 +549,7 @@ std::optional<proto::Decision> Participant::find_decision(TransactionId id) cons
 
 void Participant::sweep_timeouts() {
   oversized_row_key_.reset();
+  provisional_writes_.remove_final_keys(context_.log.get_final_index());
   std::vector<Branch*> expired_branches;
   for (const auto& [id, branch] : branches_) {
     const SiteId home_site = get_home_site(id);

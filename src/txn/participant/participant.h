@@ -62,7 +62,12 @@ class Participant final : private RoundExecutor::Listener {
 
   // Returns the writes of a transaction of this site, which must go into the next record, its
   // commit record. If they are prepared, it appends their decision and returns none.
-  std::string begin_home_commit(TransactionId id, LogicalTime timestamp);
+  // `intent_index` is as in proto::CommitRecord.
+  std::string begin_home_commit(TransactionId id, LogicalTime timestamp, LogIndex intent_index);
+  // For a transaction of this site whose intent is applied.
+  bool allows_provisional_commit(TransactionId id) const;
+  // Returns the index that must be final before a client of this site gets the results of `id`.
+  LogIndex get_required_index(TransactionId id) const;
   // The row store now holds the writes of the records through `record_number`.
   void on_records_applied(std::uint64_t record_number) {
     rows_.remove_applied_writes(record_number);
@@ -103,7 +108,9 @@ class Participant final : private RoundExecutor::Listener {
   void send_lease_reply(const proto::LeaseRequest& request);
   LogicalTime extend_lease(Branch& branch);
 
-  void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp);
+  void decide_prepared(Branch& branch, bool is_committed, LogicalTime timestamp,
+                       LogIndex intent_index = 0);
+  void release_provisionally(Branch& branch, LogIndex intent_index);
   void acknowledge_commit(TransactionId id);
   const std::string& commit_updates(const Branch& branch, const kv::SealedWrites& sealed,
                                     LogicalTime timestamp);
@@ -118,6 +125,7 @@ class Participant final : private RoundExecutor::Listener {
   CommittedRows rows_;
   lock::LockTable lock_table_;
   BranchMap branches_;
+  ProvisionalWrites provisional_writes_;
   RoundExecutor rounds_;
   AssignerTracker assigners_;
   std::string scratch_row_;

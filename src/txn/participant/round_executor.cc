@@ -64,11 +64,13 @@ Error RoundExecutor::make_capacity_error(SiteId site, std::string_view kind,
 
 RoundExecutor::RoundExecutor(LeaderContext& context, const BranchMap& branches,
                              lock::LockTable& lock_table, const CommittedRows& rows,
+                             const ProvisionalWrites& provisional_writes,
                              kv::OperationExecutor& executor, Listener& listener)
     : context_(context),
       branches_(branches),
       lock_table_(lock_table),
       rows_(rows),
+      provisional_writes_(provisional_writes),
       executor_(executor),
       listener_(listener),
       prefetcher_(context, branches, lock_table, rows.get_store(),
@@ -535,6 +537,13 @@ void RoundExecutor::finish_lock_step(Branch& branch, LockStatus status) {
   RoundProgress& round = *branch.round;
   const LockStep& step = round.steps[round.next_step++];
   const lock::LockRequest& request = step.request;
+  // Another site commits the intents before it handles the reply.
+  if (get_home_site(branch.id) == context_.site) {
+    lock::LockRequest granted = request;
+    if (step.reservation != nullptr) granted.mode |= step.reservation->reservation.get_access();
+    branch.required_index =
+        std::max(branch.required_index, provisional_writes_.find_required_index(granted));
+  }
   if (step.reservation != nullptr) {
     step.reservation->is_granted = status == LockStatus::granted;
     return;

@@ -17,6 +17,7 @@
 #include "txn/participant/branch.h"
 #include "txn/participant/committed_rows.h"
 #include "txn/participant/lock_waits.h"
+#include "txn/participant/provisional_writes.h"
 #include "txn/participant/row_prefetcher.h"
 #include "txn/participant/upgrade_predictor.h"
 
@@ -39,7 +40,8 @@ class RoundExecutor {
   };
 
   RoundExecutor(LeaderContext& context, const BranchMap& branches, lock::LockTable& lock_table,
-                const CommittedRows& rows, kv::OperationExecutor& executor, Listener& listener);
+                const CommittedRows& rows, const ProvisionalWrites& provisional_writes,
+                kv::OperationExecutor& executor, Listener& listener);
 
   // May call the listener before it returns.
   void start_round(Branch& branch, proto::Execute request);
@@ -138,6 +140,7 @@ class RoundExecutor {
   const BranchMap& branches_;
   lock::LockTable& lock_table_;
   const CommittedRows& rows_;
+  const ProvisionalWrites& provisional_writes_;
   kv::OperationExecutor& executor_;
   Listener& listener_;
   RowPrefetcher prefetcher_;

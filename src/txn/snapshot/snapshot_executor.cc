@@ -86,7 +86,7 @@ void SnapshotExecutor::receive_read(const ReadOrigin& origin, Request request) {
 }
 
 bool SnapshotExecutor::is_blocked(Read& read) const {
-  while (!read.blockers.empty() && !versions_.get_prepares().contains(read.blockers.back().id)) {
+  while (!read.blockers.empty() && !versions_.is_undecided(read.blockers.back().id)) {
     read.blockers.pop_back();
   }
   return !read.blockers.empty();
@@ -223,7 +223,7 @@ bool SnapshotExecutor::fail_if_in_doubt(Read& read) {
   const SiteMask silent_sites = ~failure_detector_.get_sites(SiteHealth::healthy);
   for (const auto& [id, key] : read.blockers) {
     const SiteId home_site = get_home_site(id);
-    if ((silent_sites & get_site_bit(home_site)) == 0 || !versions_.get_prepares().contains(id)) {
+    if ((silent_sites & get_site_bit(home_site)) == 0 || !versions_.is_undecided(id)) {
       continue;
     }
     // A blocker without a key only kept the snapshot from settling, and the next run skips it.

@@ -224,11 +224,10 @@ class LocalView final : public kv::TransactionView {
     require_snapshot(span);
     std::vector<const mvcc::Change*> changes = source_.snapshot->find_conflicts(span);
     charge_work(row_access_work + pending_change_work * changes.size());
-    const LogicalTime timestamp = source_.snapshot->get_read_point().timestamp;
     std::erase_if(changes, [&](const mvcc::Change* change) {
       if (change->write.kind == kv::WriteKind::erase_range) throw_refusal(Refusal::pending_change);
       return !options_.includes_later_changes &&
-             std::max(change->version->vote, change->version->timestamp) > timestamp;
+             std::max(change->version->vote, change->version->timestamp) > source_.timestamp;
     });
     return changes;
   }

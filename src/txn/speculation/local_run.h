@@ -23,6 +23,7 @@ struct RowSource {
   bool is_home_site = false;  // The snapshot has the other key spaces too.
   const proto::LockReport* locks = nullptr;
   std::uint64_t max_statement_number = 0;  // Of the own writes that the rows of `locks` include.
+  LogicalTime timestamp = 0;  // At which results must be true. At least that of `snapshot`.
 };
 
 // What the runs for one round share.

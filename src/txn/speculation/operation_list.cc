@@ -178,7 +178,8 @@ void OperationList::mark_proven(LogicalTime timestamp) {
 
 OperationList::Replayed OperationList::replay_on_snapshot(const Candidate& candidate,
                                                           RowSource snapshot, RunContext& context) {
-  CHECK(snapshot.snapshot->get_read_point().timestamp == candidate.timestamp);
+  CHECK(snapshot.snapshot->get_read_point().timestamp <= candidate.timestamp);
+  snapshot.timestamp = candidate.timestamp;
   snapshot.locks = &report_;
   if (!snapshot_replay_ || replay_timestamp_ != candidate.timestamp) {
     snapshot_replay_.emplace(0, dropped_written_tables_);

@@ -104,12 +104,17 @@ class Speculation::Search {
                                [this](auto* list) { return replay_on_copy(*list).replay; });
   }
 
+  // A result must not depend on a provisional commit, so those stay pending changes.
+  LogicalTime get_base_timestamp(const mirror::SiteView& view) const {
+    return std::min(candidate_.timestamp, view.versions->get_max_final_timestamp());
+  }
+
   // Tells whether the site's copy can be read at the candidate, and notes if it soon could.
   bool is_ready(const OperationList& list, bool must_be_fresh) {
     const LocalCopy& copy = copies_.get_copy(list.get_site());
     if (!copy.is_current) return false;
     if (copy.closed_timestamp >= candidate_.timestamp && (copy.is_fresh || !must_be_fresh)) {
-      return candidate_.timestamp >= copy.view->versions->get_oldest_timestamp();
+      return get_base_timestamp(*copy.view) >= copy.view->versions->get_oldest_timestamp();
     }
     if (!wait_) {
       wait_ = {.kind = Kind::must_wait, .site = copy.site, .seen_view = copy.view};
@@ -130,7 +135,7 @@ class Speculation::Search {
   // The source of the result is valid until the next call.
   OperationList::Replayed replay_on_copy(OperationList& list) {
     const mirror::SiteView& view = *copies_.get_copy(list.get_site()).view;
-    const mvcc::ReadPoint point{candidate_.timestamp, UINT64_MAX};
+    const mvcc::ReadPoint point{get_base_timestamp(view), UINT64_MAX};
     std::optional<mvcc::Snapshot::Sources> sources = view.versions->find_sources(point);
     CHECK(sources.has_value());
     snapshot_.emplace(point, std::move(*sources), context_.executor);
