@@ -69,7 +69,7 @@ bool starts_with(const std::vector<std::string>& results, const std::vector<std:
 }  // namespace
 
 ColumnClients::ColumnClients(Context& context, const Scenario& scenario, Cluster& cluster)
-    : context_(context), scenario_(scenario), mix_(draw_mix(context.random)) {
+    : context_(context), scenario_(scenario), cluster_(cluster), mix_(draw_mix(context.random)) {
   const auto draw_site = [&] {
     return SiteId(1 + context.random.draw_below(scenario.get_site_count()));
   };
@@ -233,6 +233,7 @@ Task<bool> ColumnClients::read_table(SqlClient& client, bool allows_staleness) {
 }
 
 Task<> ColumnClients::read_final_state() {
+  resolve_provisional_commits();
   while (true) {
     const bool has_read = co_await read_table(readers_.front(), /*allows_staleness=*/false);
     if (has_read) break;
@@ -240,15 +241,38 @@ Task<> ColumnClients::read_final_state() {
   }
 }
 
+ColumnClients::Transaction* ColumnClients::find_labeled_transaction(const std::string& bytes) {
+  const std::size_t offset = bytes.find(commit_label);
+  if (offset == std::string::npos) return nullptr;
+  return &transactions_.at(std::stoul(bytes.substr(offset + commit_label.size())));
+}
+
 void ColumnClients::record_commit(const proto::CommitRecord& commit) {
-  const std::size_t offset = commit.writes().find(commit_label);
-  if (offset == std::string::npos) return;
-  Transaction& transaction =
-      transactions_.at(std::stoul(commit.writes().substr(offset + commit_label.size())));
-  if (transaction.stamp && transaction.stamp->timestamp != commit.timestamp())
+  Transaction* transaction = find_labeled_transaction(commit.writes());
+  if (transaction == nullptr) return;
+  const kv::CommitStamp stamp{commit.timestamp(), TransactionId{commit.transaction_id()}};
+  if (commit.intent_index() == 0) return record_stamp(*transaction, stamp);
+  transaction->provisional_stamp = stamp;
+}
+
+void ColumnClients::record_stamp(Transaction& transaction, kv::CommitStamp stamp) {
+  if (transaction.stamp && transaction.stamp->timestamp != stamp.timestamp)
     throw Violation("changed timestamp: a takeover has moved {}",
                     describe_transaction(transaction));
-  transaction.stamp = kv::CommitStamp{commit.timestamp(), TransactionId{commit.transaction_id()}};
+  transaction.stamp = stamp;
+}
+
+// A provisional commit counts if its home site still has its label. A successor may have committed
+// it again, and with another timestamp only if no client has seen the first.
+void ColumnClients::resolve_provisional_commits() {
+  for (const SiteId site : cluster_.get_topology().get_sites()) {
+    for (const auto& [key, row] : cluster_.find_leader(site)->process->get_rows()) {
+      Transaction* transaction = find_labeled_transaction(row);
+      if (transaction != nullptr && transaction->provisional_stamp &&
+          (!transaction->stamp || transaction->acknowledgement_time != TimePoint::max()))
+        record_stamp(*transaction, *transaction->provisional_stamp);
+    }
+  }
 }
 
 void ColumnClients::check_history() const {

@@ -43,6 +43,7 @@ class ColumnClients {
     TimePoint acknowledgement_time = TimePoint::max();
     bool is_aborted = false;  // The client has been told so.
     std::optional<kv::CommitStamp> stamp;
+    std::optional<kv::CommitStamp> provisional_stamp;  // A takeover may lose that commit.
   };
 
   struct TableRead {
@@ -64,7 +65,10 @@ class ColumnClients {
   Task<bool> run_transaction(SqlClient& client, std::vector<columns::Operation> operations);
   Task<> read_snapshots(SqlClient& client, TimePoint end_time);
   Task<bool> read_table(SqlClient& client, bool allows_staleness);
+  Transaction* find_labeled_transaction(const std::string& bytes);
   void record_commit(const proto::CommitRecord& commit);
+  static void record_stamp(Transaction& transaction, kv::CommitStamp stamp);
+  void resolve_provisional_commits();
 
   Replay replay_commits() const;
   static void check_real_time_order(const Replay& replay);
@@ -73,6 +77,7 @@ class ColumnClients {
 
   Context& context_;
   const Scenario& scenario_;
+  Cluster& cluster_;
   Mix mix_;
   std::vector<columns::Key> keys_;
   columns::State initial_state_;

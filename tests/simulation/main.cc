@@ -20,6 +20,7 @@
 #include "simulation/simulation.h"
 #include "simulation/site_loss.h"
 #include "simulation/site_simulation.h"
+#include "simulation/standby_races.h"
 
 namespace interlock::simulation {
 namespace {
@@ -32,6 +33,7 @@ struct RunnerOptions : SimulationOptions {
   std::uint64_t max_failure_count = 20;
   bool runs_races = false;
   bool runs_node_races = false;
+  bool runs_standby_races = false;
   bool runs_overload = false;
   bool runs_site_loss = false;
   bool forces_recoveries = false;
@@ -86,12 +88,13 @@ class SeedRunner {
     setrlimit(RLIMIT_CPU, &cpu_limit);
     std::setvbuf(stdout, nullptr, _IOLBF, 0);
     const SimulationResult result =
-        options_.runs_races          ? run_scripted_race(seed)
-        : options_.runs_node_races   ? run_node_race(seed, options_.trace_level)
-        : options_.runs_overload     ? run_overload_script(seed)
-        : options_.runs_site_loss    ? run_site_loss(seed, options_)
-        : options_.forces_recoveries ? run_recovery_simulation(seed, options_)
-        : options_.retires_sites     ? run_site_simulation(seed, options_)
+        options_.runs_races           ? run_scripted_race(seed)
+        : options_.runs_node_races    ? run_node_race(seed, options_.trace_level)
+        : options_.runs_standby_races ? run_standby_race(seed, options_.trace_level)
+        : options_.runs_overload      ? run_overload_script(seed)
+        : options_.runs_site_loss     ? run_site_loss(seed, options_)
+        : options_.forces_recoveries  ? run_recovery_simulation(seed, options_)
+        : options_.retires_sites      ? run_site_simulation(seed, options_)
         : options_.runs_generated_transactions
             ? run_generated_transactions(seed, options_.trace_level)
             : run_simulation(seed, options_);
@@ -157,6 +160,8 @@ int main(int argument_count, char** arguments) {
                        "Spread each site's voters over three regions, and add faults of regions");
   application.add_flag("--standby", options.has_standby,
                        "Give each site a standby in another region, and add faults of regions");
+  application.add_flag("--standby-races", options.runs_standby_races,
+                       "Run scripted races with provisional commits instead of random faults");
   application.add_flag("--node-races", options.runs_node_races,
                        "Run scripted races with changes of nodes instead of random faults");
   application.add_flag("--sequence-clients", options.has_sequence_clients,
