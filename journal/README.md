@@ -58,6 +58,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [A second review of the survival specification](survival_review.md)
 - [Voters in three regions](survival_voters.md)
 - [Building `standby`](standby.md)
+- [Provisional commits](provisional_commits.md)
 - [One stream for mirrors and witnesses](stream_format.md)
 
 ## Mirrors and storage

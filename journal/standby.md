@@ -75,5 +75,4 @@ Each of the three messages of a commit also waited for one more write of the rec
 **The two changes gained little.** With the same method, [b024d6a3](../docs/survival.md#figures) committed 11,862 to 12,450 bookings/s, a range that overlaps the one above, while `none` stayed the same.
 The mirrored case fell to between 9,424 and 9,952/s, also overlapping, so it shows no gain. That commit has other changes too, and neither change was measured by itself. The targets of 12,500/s and 12,000/s are still missed.
 
-**Not built: releasing home locks when the last vote arrives,** with the home part started at half of the round trip again. Only the reply would then wait for the intent's witness, about 25 ms later, and lock times would be those without survival.
-It needs the rows of that window hidden from every reader but a committing round, which is the gating that the first decision above avoids.
+[Provisional commits](provisional_commits.md) have since replaced the first decision above.

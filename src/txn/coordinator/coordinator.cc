@@ -439,11 +439,11 @@ void Coordinator::schedule_home_part(Transaction& transaction, Duration longest_
   if (home == nullptr || !needs_request(transaction, *home)) return log_intent(transaction);
   if (longest_round_trip < min_home_part_round_trip || !context_.contention.delays_home_part)
     return send_execute(transaction, *home);
-  // An intent follows the home part, and should be witnessed by the time that the votes return.
-  const int divisor = context_.log.needs_witness() && transaction.request.commit() ? 4 : 2;
+  const Duration delay = context_.log.needs_witness() && transaction.request.commit()
+                             ? choose_intent_delay(longest_round_trip)
+                             : longest_round_trip / 2;
   // The other sites read the requests at a tick too.
-  const TimePoint start_time =
-      find_next_multiple(context_.now + longest_round_trip / divisor, context_.tick_interval);
+  const TimePoint start_time = find_next_multiple(context_.now + delay, context_.tick_interval);
   home->is_reply_pending = true;
   if (home->part_index >= 0)
     home_participant_.load_rows(transaction.request.parts(home->part_index).part(), start_time);

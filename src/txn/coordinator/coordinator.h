@@ -218,6 +218,7 @@ class Coordinator {
   void send_result(Transaction& transaction);
 
   // intents.cc. The two with a result return false, and do nothing, if they do not apply.
+  Duration choose_intent_delay(Duration longest_round_trip) const;
   void log_intent(Transaction& transaction);
   void append_intent(Transaction& transaction, proto::Intent intent);
   void commit_after_intent(Transaction& transaction);

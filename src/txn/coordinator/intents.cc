@@ -23,6 +23,18 @@ proto::Record make_intent_withdrawal(TransactionId id) {
   return make_intent_record(std::move(intent));
 }
 
+// The intent follows the home part, and should be witnessed by the time that the votes return. An
+// earlier start holds the home locks longer. See journal/provisional_commits.md.
+Duration Coordinator::choose_intent_delay(Duration longest_round_trip) const {
+  Duration witness_round_trip = longest_round_trip;
+  for (const SiteId site : context_.get_sites()) {
+    const Duration round_trip = context_.round_trip_times.get_estimate(site);
+    if (round_trip > 0us) witness_round_trip = std::min(witness_round_trip, round_trip);
+  }
+  return std::clamp(longest_round_trip - witness_round_trip, longest_round_trip / 4,
+                    longest_round_trip / 2);
+}
+
 // The intent is witnessed while the votes travel, so that the commit takes one round trip.
 void Coordinator::log_intent(Transaction& transaction) {
   const proto::RoundRequest& round = transaction.request;
