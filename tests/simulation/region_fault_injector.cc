@@ -89,7 +89,9 @@ Task<> RegionFaultInjector::fail_back(TimePoint end_time) {
     for (const SiteId site : topology.get_sites()) {
       const Node* leader = cluster_.find_leader(site);
       const kv::RegionId region = scenario_.node_regions[site - 1].front();
-      if (leader == nullptr || topology.find_node(leader->machine.address)->region == region ||
+      // The leader may have been added since `topology` was copied.
+      if (leader == nullptr ||
+          cluster_.get_topology().find_node(leader->machine.address)->region == region ||
           context_.get_time() < next_move_times_[site])
         continue;
       const std::string query = fmt::format("SELECT interlock_move_site({}, {}, {})",
