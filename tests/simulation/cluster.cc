@@ -86,6 +86,13 @@ bool Cluster::has_been_leaving(NodeAddress address) const {
   });
 }
 
+bool Cluster::is_removed_standby(NodeAddress address) {
+  const kv::Topology& topology = get_topology();
+  const Node* leader = find_leader(address.site);
+  return scenario_.has_standby && topology.is_removed(address) && leader != nullptr &&
+         topology.are_in_different_regions(address, leader->machine.address);
+}
+
 std::vector<Node*> Cluster::get_site_nodes(SiteId site) {
   std::vector<Node*> nodes;
   for (auto& [address, node] : nodes_) {

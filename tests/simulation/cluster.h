@@ -45,6 +45,8 @@ class Cluster {
   }
   // If so, it may have closed its connections or handed over, even if the change was canceled.
   bool has_been_leaving(NodeAddress address) const;
+  // A real standby node refuses clients, so its removal does not wait for those of a simulated one.
+  bool is_removed_standby(NodeAddress address);
   // For a node whose disk is from an earlier configuration, with which it may form another group.
   void ignore_raft_state(NodeAddress address) { ignored_nodes_.insert(address); }
 

@@ -278,7 +278,8 @@ void TransactionClient::check_answer(TransactionNumber number, const Response& r
   if (response.error_code == error_code::query_canceled) {
     is_allowed = client_.has_requested_cancel();
   } else if (response.error_code == error_code::statement_completion_unknown) {
-    is_allowed = has_commit && has_home_fault;
+    is_allowed = has_commit && (has_home_fault ||
+                                cluster_.is_removed_standby(client_.get_node()->machine.address));
   } else if (is_unknown_outcome(response)) {
     is_allowed =
         has_interrupted_ || has_home_fault ||
