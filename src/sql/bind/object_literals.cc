@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "sql/catalog/overloads.h"
+#include "sql/catalog/temporary_objects.h"
 #include "sql/parse/lexer.h"
 #include "sql/parse/quoting.h"
 #include "sql/types/text_format.h"
@@ -155,10 +156,16 @@ std::vector<std::string> list_named_schemas(const SessionFunction& function,
 }
 
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
-                            bool must_exist) {
+                            bool is_new, bool is_definer) {
   for (const ObjectLiteral& literal : list_object_literals(node)) {
     const QualifiedName name{literal.schema, literal.name};
-    std::string stored_name = catalog.resolve_bound_name(literal.kind, name, bindings);
+    const SearchPath& path = bindings.search_path;
+    const bool is_unbound = is_new && literal.kind == NameKind::relation &&
+                            !bindings.relations.contains(get_binding_key(name, path));
+    std::string stored_name =
+        is_unbound
+            ? catalog.resolve_name(literal.kind, name, is_definer ? make_definer_path(path) : path)
+            : catalog.resolve_bound_name(literal.kind, name, bindings);
     if (catalog.has_object(literal.kind, stored_name)) {
       if (literal.kind == NameKind::relation) {
         bindings.relations[get_binding_key(name, bindings.search_path)].current_name =
@@ -176,7 +183,7 @@ void record_object_literals(const Node& node, const Catalog& catalog, NameBindin
                                 name.name.starts_with("interlock_");
     // A dump of release 0.3.0 has unqualified literals under an empty path, and must stay
     // restorable.
-    if (must_exist && literal.kind == NameKind::relation && !is_system_name &&
+    if (is_new && literal.kind == NameKind::relation && !is_system_name &&
         !bindings.search_path.empty())
       throw_error(error_code::undefined_table, "relation \"{}\" does not exist", stored_name);
   }

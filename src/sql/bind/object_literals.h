@@ -16,10 +16,11 @@
 // Every function throws Error.
 namespace interlock::sql {
 
-// Adds to `bindings` the objects that the literals in `node` name. With `must_exist`, an unknown
-// relation is an error.
+// Adds to `bindings` the objects that the literals in `node` name. With `is_new`, the text is
+// being defined: an unknown relation is an error, and pg_temp is searched. `is_definer` is true
+// within a SECURITY DEFINER routine.
 void record_object_literals(const Node& node, const Catalog& catalog, NameBindings& bindings,
-                            bool must_exist);
+                            bool is_new, bool is_definer = false);
 
 // Returns `parsed`, a single statement, with `format_name(kind, stored_name)` in each object
 // literal.

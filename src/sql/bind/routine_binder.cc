@@ -419,7 +419,8 @@ Routine bind_routine_definition(BindContext& context, const PgQuery__CreateFunct
     bindings.emplace().search_path = context.get_search_path();
     nested.recorded_bindings = &*bindings;
     nested.text_owner = context.text_owner;
-    record_object_literals(*node.sql_body, context.catalog, *bindings, true);
+    record_object_literals(*node.sql_body, context.catalog, *bindings, true,
+                           context.definer_role.has_value());
   } else {
     apply_search_path(nested, stored_name, signature);
   }

@@ -285,7 +285,7 @@ RoutineHeader bind_header(const BindContext& context, const PgQuery__CreateFunct
     if (signature.defaults[index] == nullptr) continue;
     bind_default_argument(nested, signature, index);
     record_object_literals(*signature.defaults[index], context.catalog, header.bindings,
-                           stored == nullptr);
+                           stored == nullptr, context.definer_role.has_value());
   }
   const auto record_enum = [&](Type type) {
     if (type.is_user_defined()) header.bindings.types.insert(get_enum_type(type.id).name);

@@ -155,7 +155,8 @@ bool update_default(SchemaContext& context, const Catalog& after, const Table& t
   if (!known) return false;
   NameBindings& bindings = *known;
   if (!std::exchange(bindings.is_complete, true) && column.default_bindings)
-    record_object_literals(*parse_stored_text(column.default_text).node, after, bindings, true);
+    record_object_literals(*parse_stored_text(column.default_text).node, after, bindings, true,
+                           context.get_bind_context().definer_role.has_value());
   if (const auto dropped = follow_change(context, bindings, after)) {
     report_cascade(context,
                    fmt::format("default value for column {} of table {}", column.name, table.name),

@@ -141,3 +141,25 @@ def test_objects_survive_a_failover_and_end_with_their_node(start_cluster):
 
     wait_until(has_erased_lost_objects, 200)
     assert count_rows(kept, "staged") == 1
+
+
+def test_closed_session_leaves_nothing_for_the_search_of_lost_sessions(start_cluster):
+    cluster = start_cluster(1)
+    # The search reports sessions in the order of their process ids.
+    closed, lost = sorted((cluster.connect(), cluster.connect()),
+                          key=lambda connection: connection.info.backend_pid)
+    closed_event, lost_event = (f'{ERASURE_EVENT} {connection.info.backend_pid}"'
+                                for connection in (closed, lost))
+    for connection in (closed, lost):
+        connection.execute("CREATE TEMP TABLE staged (id serial)")
+    query = f"SELECT count(*) FROM pg_stat_activity WHERE pid = {closed.info.backend_pid}"
+    closed.close()
+    wait_until(lambda: fetch_value(lost, query) == 0, 60)
+    for _ in range(100):  # Outlasts the cleanup, which takes two transactions of the same site.
+        lost.execute("INSERT INTO staged DEFAULT VALUES")
+    cluster.run_command("kill", site=1, node=1)
+    cluster.run_command("restart", site=1, node=1)
+    wait_until(lambda: all(node["is_serving"] for node in cluster.get_nodes()), 60)
+    cluster.execute("CREATE TEMP TABLE staged ()")
+    wait_until(lambda: lost_event in cluster.read_log(1, 1), 60)
+    assert closed_event not in cluster.read_log(1, 1)

@@ -22,7 +22,7 @@ def test_script_has_the_results_of_postgresql(comparison, name, is_simple, is_ca
                                   "row_count", "polymorphic_type", "write_completion",
                                   "row_by_row", "inlined_trigger", "statement_end", "unreached",
                                   "row_type", "generated_name", "unfetched", "exclusion",
-                                  "extension", "temporary", "citext",
+                                  "extension", "temporary", "temporary_literals", "citext",
                                   "dynamic_sql", "statement_trigger", "overload", "table_copy"])
 def test_session_script_has_the_results_of_postgresql(comparison, name, is_simple):
     comparison.run_script(f"{name}.sql", is_simple)

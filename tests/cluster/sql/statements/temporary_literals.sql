@@ -1,0 +1,22 @@
+-- A literal in a definition names the temporary relation that hides a permanent one.
+CREATE SEQUENCE numbers START 500;
+CREATE VIEW earlier AS SELECT nextval('numbers');
+CREATE TEMP SEQUENCE numbers;
+SELECT * FROM earlier;
+CREATE TEMP VIEW later AS SELECT nextval('numbers');
+SELECT * FROM later;
+CREATE FUNCTION pg_temp.draw_number(base bigint DEFAULT nextval('numbers')) RETURNS bigint RETURN base * 100 + nextval('numbers');
+SELECT pg_temp.draw_number();
+CREATE TEMP TABLE tickets (a bigint DEFAULT nextval('numbers') + 0, b bigint DEFAULT nextval('numbers'));
+INSERT INTO tickets DEFAULT VALUES RETURNING *;
+CREATE TABLE tickets (a integer);
+CREATE TEMP VIEW identities AS SELECT 'tickets'::regclass = 'pg_temp.tickets'::regclass AS is_temporary;
+SELECT * FROM identities;
+CREATE TEMP SEQUENCE others;
+CREATE TEMP VIEW counter AS SELECT nextval('others');
+SELECT * FROM counter;
+DROP SEQUENCE others;
+SELECT * FROM earlier;
+DISCARD TEMP;
+DROP SEQUENCE numbers CASCADE;
+DROP TABLE tickets;
