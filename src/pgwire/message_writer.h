@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 
+#include "base/big_endian.h"
 #include "base/error.h"
 
 namespace interlock::pgwire {
@@ -73,10 +75,11 @@ class MessageWriter {
   }
   MessageWriter& write_string(std::string_view text) { return write_bytes(text).write_byte('\0'); }
   MessageWriter& write_int16(std::int64_t value) {
-    return write_byte(static_cast<char>(value >> 8)).write_byte(static_cast<char>(value));
+    append_big_endian(output_, value, 2);
+    return *this;
   }
   MessageWriter& write_int32(std::int64_t value) {
-    store_uint32(reserve_length(), static_cast<std::size_t>(value));
+    append_big_endian(output_, value, 4);
     return *this;
   }
 
@@ -99,13 +102,12 @@ class MessageWriter {
   static constexpr std::size_t max_shared_field_offset = std::size_t{1} << 20;
 
   std::size_t reserve_length() {
-    output_.append(4, '\0');
+    append_big_endian(output_, 0, 4);
     return output_.size() - 4;
   }
   void store_uint32(std::size_t offset, std::size_t value) {
-    for (int index = 0; index < 4; ++index) {
-      output_[offset + index] = static_cast<char>(value >> (24 - 8 * index));
-    }
+    const std::uint32_t bytes = htobe32(static_cast<std::uint32_t>(value));
+    std::memcpy(&output_[offset], &bytes, sizeof(bytes));
   }
 
   std::string& output_;

@@ -35,7 +35,7 @@ class Arena {
   std::size_t get_byte_count() const { return byte_count_; }
 
  private:
-  static constexpr std::size_t min_block_bytes = 512;
+  static constexpr std::size_t min_block_bytes = 1024;
   static constexpr std::size_t max_block_bytes = std::size_t{256} << 10;
 
   std::vector<std::unique_ptr<char[]>> blocks_;  // NOLINT(modernize-avoid-c-arrays)
@@ -54,6 +54,7 @@ class KeyTable {
 
   Insertion insert_key(std::string_view key) {
     const std::size_t count = numbers_.size();
+    if (count == 0) numbers_.reserve(first_capacity);
     const auto entry = numbers_.lazy_emplace(Key(key), [&](const auto& construct) {
       construct(Key(key.size() <= Key::max_inline_size ? key : arena_.copy_bytes(key)),
                 static_cast<std::uint32_t>(count));
@@ -116,6 +117,8 @@ class KeyTable {
     std::array<char, max_inline_size> storage_{};  // The bytes, or their address.
     std::uint32_t size_;
   };
+  static constexpr std::size_t first_capacity = 14;  // A smaller table would be rehashed soon.
+
   using Map = absl::flat_hash_map<Key, std::uint32_t>;
 
   Arena arena_;

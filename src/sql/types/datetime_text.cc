@@ -180,8 +180,14 @@ std::optional<std::int64_t> find_special_value(std::string_view text, TypeId typ
 
 // Several times faster than fmt's padding.
 void append_padded(std::string& output, std::uint64_t number, int width) {
-  if (number >= 10 || width > 1) append_padded(output, number / 10, width - 1);
-  output += static_cast<char>('0' + number % 10);
+  if (width == 2 && number < 100) {
+    output += static_cast<char>('0' + number / 10);
+    output += static_cast<char>('0' + number % 10);
+    return;
+  }
+  const fmt::format_int digits(number);
+  for (auto size = static_cast<int>(digits.size()); size < width; ++size) output += '0';
+  output.append(digits.data(), digits.size());
 }
 
 void append_utc_offset(std::string& output, int offset) {

@@ -1,13 +1,10 @@
 #include "sql/types/json.h"
 
-#include <endian.h>
 #include <fmt/format.h>
 #include <unicode/utf16.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <cstring>
 #include <iterator>
 #include <map>
 #include <utility>
@@ -32,60 +29,34 @@ constexpr std::string_view escaped_characters = "\"\\\b\f\n\r\t/";
   throw std::move(error);
 }
 
-void check_json_depth(int depth) {
-  if (depth > max_json_depth) {
-    throw_error(error_code::statement_too_complex, "JSON nesting exceeds the limit of {} levels",
-                max_json_depth);
-  }
+[[noreturn]] void throw_json_depth_error() {
+  throw_error(error_code::statement_too_complex, "JSON nesting exceeds the limit of {} levels",
+              max_json_depth);
 }
 
-// Sets the high bit of the first byte of the little-endian `word` that equals `byte`, and possibly
-// those of later bytes.
-std::uint64_t match_byte(std::uint64_t word, char byte) {
-  constexpr std::uint64_t ones = 0x0101'0101'0101'0101;
-  word ^= ones * static_cast<unsigned char>(byte);
-  return (word - ones) & ~word & (ones << 7);
+inline void check_json_depth(int depth) {
+  if (depth > max_json_depth) throw_json_depth_error();
 }
 
-// Returns the offset after the string that starts at `offset`. Most strings are too short for a
-// call of memchr().
-inline std::size_t find_string_end(std::string_view text, std::size_t offset) {
-  for (++offset; offset < text.size();) {
-    if (std::uint64_t word = 0; offset + sizeof(word) <= text.size()) {
-      std::memcpy(&word, &text[offset], sizeof(word));
-      const std::uint64_t matches =
-          match_byte(le64toh(word), '"') | match_byte(le64toh(word), '\\');
-      if (matches == 0) {
-        offset += sizeof(word);
-        continue;
-      }
-      offset += std::countr_zero(matches) / 8;
-    }
-    if (text[offset] == '"') return offset + 1;
-    offset += text[offset] == '\\' ? 2 : 1;
-  }
-  return text.size();
-}
-
-// Returns the size of the value at the start of `text`, with any white space after it.
-std::size_t measure_json_value(std::string_view text) {
-  int depth = 0;
-  for (std::size_t offset = 0; offset < text.size();) {
-    const char byte = text[offset];
-    if (byte == '"') {
-      offset = find_string_end(text, offset);
-      continue;
-    }
-    if (byte == '[' || byte == '{') {
+// Returns the offset of the comma or the bracket after the value that `scanner` has reached.
+[[gnu::always_inline]] inline std::size_t find_member_end(JsonScanner& scanner) {
+  const std::string_view text = scanner.get_text();
+  std::size_t offset = 0;
+  for (int depth = 0; (offset = scanner.find_next_symbol()) < text.size();) {
+    const char symbol = text[offset];
+    if (symbol == ',') {
+      if (depth == 0) break;
+    } else if (symbol == '[' || symbol == '{') {
       check_json_depth(depth++);
-    } else if (byte == ']' || byte == '}') {
-      if (depth-- == 0) return offset;
-    } else if (byte == ',' && depth == 0) {
-      return offset;
+    } else if (symbol != ':' && depth-- == 0) {
+      break;
     }
-    ++offset;
   }
-  return text.size();
+  return offset;
+}
+
+bool needs_escape(char byte) {
+  return static_cast<unsigned char>(byte) < ' ' || byte == '"' || byte == '\\';
 }
 
 // Returns the content of the string `quoted`, or nullopt if it has an escape.
@@ -274,7 +245,9 @@ std::string_view get_json_kind_name(JsonKind kind) {
   return names[static_cast<std::size_t>(kind)];
 }
 
-JsonView::JsonView(std::string_view text) : text_(trim_whitespace(text)) {}
+JsonView::JsonView(std::string_view text)
+    : text_(!text.empty() && text.front() > ' ' && text.back() > ' ' ? text
+                                                                     : trim_whitespace(text)) {}
 
 JsonKind JsonView::get_kind() const {
   switch (text_.empty() ? 'n' : text_.front()) {
@@ -311,32 +284,42 @@ std::vector<JsonMember> JsonView::list_members() const {
 
 std::optional<JsonView> JsonView::find_jsonb_member(std::string_view key) const {
   if (get_kind() != JsonKind::object) return std::nullopt;
-  std::string quoted_key;
-  append_json_string(quoted_key, key);
-  for (JsonCursor cursor(*this); cursor.advance();) {
-    if (cursor.get_quoted_key() == quoted_key) return cursor.get_value();
+  std::string escaped_key;
+  if (std::ranges::any_of(key, needs_escape)) {
+    append_json_string(escaped_key, key);
+    key = std::string_view(escaped_key).substr(1, escaped_key.size() - 2);
+  }
+  // In normalized text, a colon directly follows its key, and one space precedes its value.
+  JsonScanner scanner(text_);
+  for (std::size_t begin = scanner.find_next_symbol() + 1; begin + 1 < text_.size();) {
+    const std::size_t colon_offset = scanner.find_next_symbol();
+    const std::size_t end = find_member_end(scanner);
+    if (colon_offset - begin == key.size() + 2 && text_.substr(begin + 1, key.size()) == key)
+      return JsonView(text_.substr(colon_offset + 2, end - colon_offset - 2));
+    begin = end + 2;
   }
   return std::nullopt;
 }
 
 JsonCursor::JsonCursor(JsonView container)
-    : rest_(container.is_container() ? container.get_text() : ""),
-      is_object_(container.get_kind() == JsonKind::object) {}
+    : scanner_(container.is_container() ? container.get_text() : ""),
+      is_object_(container.get_kind() == JsonKind::object) {
+  separator_offset_ = scanner_.find_next_symbol();
+}
 
-// `rest_` starts with the opening bracket, a comma or the closing bracket.
 bool JsonCursor::advance() {
-  if (rest_.size() < 2) return false;
-  rest_.remove_prefix(1);
-  while (rest_.size() > 1 && absl::ascii_isspace(rest_.front())) rest_.remove_prefix(1);
-  if (rest_.size() < 2) return false;
+  const std::string_view text = scanner_.get_text();
+  std::size_t begin = separator_offset_ + 1;
+  while (begin < text.size() && absl::ascii_isspace(text[begin])) ++begin;
+  if (begin + 1 >= text.size()) return false;  // Only the closing bracket remains.
   if (is_object_) {
-    std::size_t offset = find_string_end(rest_, 0);
-    quoted_key_ = rest_.substr(0, offset);
-    while (offset + 1 < rest_.size() && rest_[offset] != ':') ++offset;
-    rest_.remove_prefix(std::min(offset + 1, rest_.size()));
+    const std::size_t colon_offset = scanner_.find_next_symbol();
+    quoted_key_ = text.substr(begin, colon_offset - begin);
+    while (!quoted_key_.empty() && quoted_key_.back() != '"') quoted_key_.remove_suffix(1);
+    begin = std::min(colon_offset + 1, text.size());
   }
-  value_ = rest_.substr(0, measure_json_value(rest_));
-  rest_.remove_prefix(value_.size());
+  separator_offset_ = find_member_end(scanner_);
+  value_ = text.substr(begin, separator_offset_ - begin);
   return true;
 }
 
@@ -357,7 +340,7 @@ Jsonb parse_jsonb(std::string_view text) {
 void append_json_string(std::string& output, std::string_view content) {
   output += '"';
   for (const char byte : content) {
-    if (static_cast<unsigned char>(byte) >= ' ' && byte != '"' && byte != '\\') {
+    if (!needs_escape(byte)) {
       output += byte;
     } else if (const std::size_t index = escaped_characters.find(byte); index != content.npos) {
       output.append({'\\', escape_letters[index]});

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/types/json_scanner.h"
 #include "sql/types/value.h"
 
 // JSON as text. A json value keeps its text as written, and its operators return parts of that
@@ -53,7 +54,8 @@ class JsonCursor {
   JsonView get_value() const { return JsonView(value_); }
 
  private:
-  std::string_view rest_;
+  JsonScanner scanner_;
+  std::size_t separator_offset_;  // Of the bracket or comma before the next member.
   bool is_object_;
   std::string_view quoted_key_;
   std::string_view value_;

@@ -1,6 +1,10 @@
 #include "sql/types/row_encoding.h"
 
+#include <endian.h>
+
+#include <array>
 #include <bit>
+#include <cstring>
 
 #include "base/big_endian.h"
 #include "base/error.h"
@@ -31,8 +35,10 @@ void append_integer(std::string& output, std::int64_t value) {
   }
   const auto magnitude = static_cast<std::uint64_t>(value < 0 ? ~value : value);
   const std::size_t size = std::bit_width(magnitude) / 8 + 1;
-  append_tag(output, size);
-  append_big_endian(output, value, size);
+  const std::uint64_t bytes = htobe64(static_cast<std::uint64_t>(value) << (64 - 8 * size));
+  std::array<char, 1 + sizeof(bytes)> encoding{static_cast<char>(size)};
+  std::memcpy(&encoding[1], &bytes, sizeof(bytes));
+  output.append(encoding.data(), 1 + size);
 }
 
 void append_numeric(std::string& output, const Numeric& value) {
@@ -73,9 +79,13 @@ bool is_integer_tag(unsigned char tag) {
   return tag >= small_integer_tag || (tag != null_tag && tag <= max_integer_tag);
 }
 
-std::int64_t consume_integer(std::string_view& input, unsigned char tag) {
+inline std::int64_t consume_integer(std::string_view& input, unsigned char tag) {
   if (tag >= small_integer_tag) return tag - small_integer_tag;
-  return load_signed_big_endian(consume_prefix(input, tag));
+  std::uint64_t bytes = 0;
+  if (input.size() < sizeof(bytes)) return load_signed_big_endian(consume_prefix(input, tag));
+  std::memcpy(&bytes, input.data(), sizeof(bytes));
+  input.remove_prefix(tag);
+  return static_cast<std::int64_t>(be64toh(bytes)) >> (64 - 8 * tag);
 }
 
 std::int64_t consume_integer(std::string_view& input) {
@@ -148,6 +158,45 @@ Value consume_non_integer(std::string_view& input, unsigned char tag, int depth)
   throw_malformed_encoding();
 }
 
+// These two are not inline, so that integers and short strings need no large stack frame.
+[[gnu::noinline]] void assign_non_integer(std::string_view& input, unsigned char tag,
+                                          Value& value) {
+  if (tag == long_string_tag) return value.set_string(consume_bytes(input));
+  value = consume_non_integer(input, tag);
+}
+
+[[gnu::noinline]] void append_any_value(std::string& output, const Value& value) {
+  switch (value.get_kind()) {
+    case ValueKind::null:
+      return append_tag(output, null_tag);
+    case ValueKind::integer:
+      return append_integer(output, value.get_integer());
+    case ValueKind::floating:
+      append_tag(output, double_tag);
+      return append_big_endian(output, std::bit_cast<std::uint64_t>(value.get_double()), 8);
+    case ValueKind::numeric:
+      return append_numeric(output, value.get_numeric());
+    case ValueKind::string:
+      if (value.get_padding() == 0) return append_string(output, value.get_string());
+      append_tag(output, padded_string_tag);
+      append_varint(output, value.get_padding());
+      return append_bytes(output, value.get_string());
+    case ValueKind::caseless_string:
+      append_tag(output, caseless_tag);
+      return append_bytes(output, value.get_caseless_forms());
+    case ValueKind::jsonb:
+      append_tag(output, jsonb_tag);
+      return append_bytes(output, value.get_jsonb());
+    case ValueKind::array:
+      return append_array(output, value.get_array());
+    case ValueKind::interval:
+      append_tag(output, interval_tag);
+      append_integer(output, value.get_interval().months);
+      append_integer(output, value.get_interval().days);
+      return append_integer(output, value.get_interval().microseconds);
+  }
+}
+
 }  // namespace
 
 void throw_malformed_encoding() {
@@ -181,35 +230,10 @@ std::string_view consume_bytes(std::string_view& input) {
 }
 
 void append_value(std::string& output, const Value& value) {
-  switch (value.get_kind()) {
-    case ValueKind::null:
-      return append_tag(output, null_tag);
-    case ValueKind::integer:
-      return append_integer(output, value.get_integer());
-    case ValueKind::floating:
-      append_tag(output, double_tag);
-      return append_big_endian(output, std::bit_cast<std::uint64_t>(value.get_double()), 8);
-    case ValueKind::numeric:
-      return append_numeric(output, value.get_numeric());
-    case ValueKind::string:
-      if (value.get_padding() == 0) return append_string(output, value.get_string());
-      append_tag(output, padded_string_tag);
-      append_varint(output, value.get_padding());
-      return append_bytes(output, value.get_string());
-    case ValueKind::caseless_string:
-      append_tag(output, caseless_tag);
-      return append_bytes(output, value.get_caseless_forms());
-    case ValueKind::jsonb:
-      append_tag(output, jsonb_tag);
-      return append_bytes(output, value.get_jsonb());
-    case ValueKind::array:
-      return append_array(output, value.get_array());
-    case ValueKind::interval:
-      append_tag(output, interval_tag);
-      append_integer(output, value.get_interval().months);
-      append_integer(output, value.get_interval().days);
-      return append_integer(output, value.get_interval().microseconds);
-  }
+  if (value.get_kind() == ValueKind::integer) return append_integer(output, value.get_integer());
+  if (value.get_kind() == ValueKind::string && value.get_padding() == 0)
+    return append_string(output, value.get_string());
+  append_any_value(output, value);
 }
 
 void consume_value(std::string_view& input, Value& value) {
@@ -219,7 +243,7 @@ void consume_value(std::string_view& input, Value& value) {
   } else if (tag >= short_string_tag) {
     value.set_string(consume_prefix(input, tag - short_string_tag));
   } else {
-    value = consume_non_integer(input, tag);
+    assign_non_integer(input, tag, value);
   }
 }
 
