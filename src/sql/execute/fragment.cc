@@ -179,9 +179,15 @@ class Decoder {
 
 }  // namespace
 
+const LogicalNode& Fragment::get_paged_root() const {
+  const LogicalNode* node = &plan.root;
+  while (!write && node->get_if<Project>() != nullptr) node = &node->inputs.at(0);
+  return node->get_if<Sort>() != nullptr ? *node : plan.root;
+}
+
 const Scan* Fragment::find_first_scan() const {
   if (write) return nullptr;
-  const LogicalNode& root = plan.root;
+  const LogicalNode& root = get_paged_root();
   const bool is_pipeline = root.get_if<Group>() == nullptr && root.get_if<Sort>() == nullptr;
   const auto* scan =
       find_pipeline_source(is_pipeline ? root : root.inputs.at(0), true).get_if<Scan>();

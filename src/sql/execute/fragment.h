@@ -18,6 +18,9 @@ namespace interlock::sql {
 // starts at a Scan, the first scan, and may end in one Sort or Group. So the site can pause at a
 // key of that scan and keep no state: the gateway sorts or groups the pages again.
 struct Fragment {
+  // Returns the root, or the Sort below it. Since cluster version 5, Project nodes may follow the
+  // Sort if the fragment has a limit and no pages.
+  const LogicalNode& get_paged_root() const;
   // Returns null for a write.
   const logical::Scan* find_first_scan() const;
 

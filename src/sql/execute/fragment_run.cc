@@ -4,6 +4,7 @@
 
 #include "kv/transaction_service.h"
 #include "sql/catalog/keys.h"
+#include "sql/execute/cutoff_plan.h"
 #include "sql/execute/lock_recording_view.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/operators/row_operators.h"
@@ -17,7 +18,7 @@ class SiteCompiler final : public PlanCompiler {
   explicit SiteCompiler(const Fragment& fragment)
       : PlanCompiler(fragment.plan),
         fragment_(fragment),
-        root_(fragment.plan.root),
+        root_(fragment.get_paged_root()),
         first_scan_(fragment.find_first_scan()) {}
 
   OperatorPointer compile_root(ColumnId bound_column) {
@@ -31,7 +32,7 @@ class SiteCompiler final : public PlanCompiler {
       const bool is_sort = root_.get_if<logical::Sort>() != nullptr;
       const Demand demand{{columns.begin(), columns.end()}, bound_column, is_sort};
       if (!fragment_.given_method || !is_sort || find_unclaimed_scan(root_) != nullptr)
-        return compile(root_, demand);
+        return compile(fragment_.plan.root, demand);
       // The gateway has found no index in this order.
       return make_sort(compile(root_.inputs[0], make_input_demand(root_, {demand.columns})),
                        {root_.get_if<logical::Sort>()->keys, columns, bound_column, true});
@@ -45,6 +46,15 @@ class SiteCompiler final : public PlanCompiler {
   }
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override {
+    const ScopedValue current_node(current_node_, &node);
+    OperatorPointer rows = compile_unfiltered(node, demand);
+    if (cutoff_.joins.empty() || &node != cutoff_.joins.back()->inputs.data()) return rows;
+    return make_cutoff_filter(std::move(rows), select_output_columns(node, demand.columns),
+                              cutoff_.cutoff);
+  }
+
+ private:
+  OperatorPointer compile_unfiltered(const LogicalNode& node, const Demand& demand) {
     const logical::Scan* scan = find_unclaimed_scan(node);
     if (scan != nullptr && claimed_scans_.insert(scan).second)
       return compile_claim(node, *scan, demand);
@@ -53,7 +63,6 @@ class SiteCompiler final : public PlanCompiler {
     return make_table_scan(plan_scan(node, demand));
   }
 
- private:
   const logical::Scan* find_unclaimed_scan(const LogicalNode& node) const {
     return find_skipping_scan(
         node, [this](const logical::Scan& scan) { return claimed_scans_.contains(&scan); });
@@ -116,6 +125,8 @@ class SiteCompiler final : public PlanCompiler {
     const bool may_have_limit =
         root_.get_if<logical::Group>() == nullptr && root_.get_if<logical::Sort>() == nullptr;
     join.first_chunk_size = may_stop_early || may_have_limit ? 1 : 256;
+    if (std::ranges::count(cutoff_.joins, current_node_) != 0)
+      join.first_chunk_bound = cutoff_.cutoff->bound_column;
     join.max_chunk_size = 1024;
     join.first_scan_attempt = has_skipping_scan(fragment_.plan, root_) ? SIZE_MAX : 4096;
   }
@@ -126,13 +137,19 @@ class SiteCompiler final : public PlanCompiler {
                                  Probe) override {
     return input;
   }
-  bool ends_pages(const LogicalNode& sort) const override {
-    return &sort == &root_ && claimed_scans_.empty();
+  void configure_sort(const LogicalNode& sort, SortPlan& plan) override {
+    if (&sort != &root_) return;
+    plan.ends_pages = claimed_scans_.empty();
+    if (!plan.bound_column) return;
+    cutoff_ = plan_cutoff(fragment_.plan, sort, *plan.bound_column);
+    plan.cutoff = cutoff_.cutoff;
   }
 
   const Fragment& fragment_;
   const LogicalNode& root_;
   const logical::Scan* first_scan_;
+  const LogicalNode* current_node_ = nullptr;  // The innermost that is being compiled.
+  CutoffPlan cutoff_;
   absl::flat_hash_set<const logical::Scan*> claimed_scans_;  // By a node that is being compiled.
 };
 

@@ -301,8 +301,8 @@ OperatorPointer PlanCompiler::compile_sort(const LogicalNode& node, Demand deman
       return compile(input, ordered);
     }
   }
-  SortPlan plan{keys, select_output_columns(input, demand.columns), demand.row_bound,
-                ends_pages(node)};
+  SortPlan plan{keys, select_output_columns(input, demand.columns), demand.row_bound};
+  configure_sort(node, plan);
   demand.may_stop_early = false;
   return make_sort(compile(input, make_input_demand(node, std::move(demand))), std::move(plan));
 }

@@ -15,6 +15,8 @@
 
 namespace interlock::sql {
 
+struct SortPlan;
+
 // Immutable, so any number of executions may use it at once.
 struct CompiledPlan {
   OperatorPointer root;
@@ -89,7 +91,8 @@ class PlanCompiler {
 
   virtual bool has_coroutines() const { return false; }  // See Frame::resume_coroutine().
   virtual bool is_for_cursor() const { return false; }
-  virtual bool ends_pages(const LogicalNode& /*sort*/) const { return false; }
+  // Precedes the compilation of the input of `sort`.
+  virtual void configure_sort(const LogicalNode& /*sort*/, SortPlan& /*plan*/) {}
   // True if the statement may write between two rows of the node that is being compiled.
   virtual bool has_row_by_row_write() const { return false; }
 

@@ -10,6 +10,7 @@ namespace {
 
 // A sort with a limit discards the excess records after at least this many more.
 constexpr std::size_t min_excess_count = 256;
+constexpr std::size_t first_entry_capacity = 32;
 
 // Returns 8 bytes of `key` from `offset`, padded with zeros, as a number in their order.
 std::uint64_t load_prefix(std::string_view key, std::size_t offset) {
@@ -38,6 +39,7 @@ void append_sort_key(std::span<const SortKey> keys, std::span<const Value> value
 
 void ExternalSorter::add_record(std::string_view key, std::string_view payload) {
   frame_.charge_row(key.size() + payload.size());
+  if (entries_.empty()) entries_.reserve(first_entry_capacity);
   entries_.push_back({0, arena_.copy_bytes(key, payload).begin(),
                       static_cast<std::uint32_t>(key.size()),
                       static_cast<std::uint32_t>(payload.size())});

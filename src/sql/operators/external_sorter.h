@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <span>
 #include <string>
@@ -33,6 +32,10 @@ class ExternalSorter {
   // False if the limit certainly discards a record with `key`.
   bool accepts_key(std::string_view key) const { return !last_kept_key_ || key < *last_kept_key_; }
   void add_record(std::string_view key, std::string_view payload);
+  // Keeps accepts_key() nearly exact if it follows each record, for some more sorting.
+  void update_cutoff() {
+    if (entries_.size() / (last_kept_key_ ? 2 : 1) >= limit_) discard_excess_entries();
+  }
   // Call it once, after the last record. Returns false if `visitor` did.
   bool visit_sorted(Visitor visitor);
 
@@ -64,7 +67,7 @@ class ExternalSorter {
   std::optional<std::string> last_kept_key_;
   Arena arena_;
   std::vector<Entry> entries_;
-  std::deque<Spool> runs_;
+  std::vector<Spool> runs_;
 };
 
 }  // namespace interlock::sql

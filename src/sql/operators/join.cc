@@ -2,7 +2,7 @@
 
 #include <absl/hash/hash.h>
 
-#include <deque>
+#include <vector>
 
 #include "sql/operators/chunk_sizer.h"
 #include "sql/operators/external_sorter.h"
@@ -109,8 +109,8 @@ class JoinTable {
 
   // Returns the rows that remain after the last left row.
   bool finish(RowConsumer consumer) {
-    for (; !partitions_.empty(); partitions_.pop_front()) {
-      const Partition& partition = partitions_.front();
+    for (Partition& stored : partitions_) {
+      const Partition partition = std::move(stored);  // It is freed before the next is joined.
       JoinTable table(frame_, plan_, depth_ + 1);
       table.build([&](RowConsumer add_row) {
         return partition.right.replay_rows(plan_.right_columns, add_row);
@@ -130,6 +130,7 @@ class JoinTable {
 
  private:
   static constexpr std::uint32_t no_entry = ~std::uint32_t{0};
+  static constexpr std::size_t first_row_capacity = 16;
 
   struct Entry {
     std::string_view record;
@@ -162,6 +163,10 @@ class JoinTable {
   }
 
   void insert_row() {
+    if (rows_.empty()) {
+      rows_.reserve(first_row_capacity);
+      chains_.reserve(first_row_capacity);
+    }
     record_.clear();
     frame_.save_columns(plan_.right_columns, record_);
     const auto index = static_cast<std::uint32_t>(rows_.size());
@@ -179,6 +184,7 @@ class JoinTable {
   }
 
   void spill_rows() {
+    partitions_.reserve(partition_count);
     while (partitions_.size() < partition_count) partitions_.emplace_back(frame_);
     const std::vector<std::string_view> keys = keys_.list_keys();
     for (std::size_t number = 0; number < keys.size(); ++number) {
@@ -204,7 +210,7 @@ class JoinTable {
   Arena arena_;
   std::vector<Entry> rows_;
   std::vector<Chain> chains_;  // By key number.
-  std::deque<Partition> partitions_;
+  std::vector<Partition> partitions_;
   std::string key_;
   std::string record_;
 };
@@ -264,7 +270,8 @@ class LookupJoin final : public Operator {
     };
     ChunkSizer sizer(get_row_bound(frame, plan_.row_bound));
     Spool chunk(frame);
-    std::size_t chunk_size = plan_.first_chunk_size;
+    std::size_t chunk_size =
+        std::min(plan_.first_chunk_size, get_row_bound(frame, plan_.first_chunk_bound));
     std::size_t left_row_count = 0;
     std::size_t next_scan_attempt = plan_.first_scan_attempt;
     std::optional<JoinTable> whole_table;

@@ -42,6 +42,7 @@ struct JoinPlan {
   OperatorPointer right_by_key;
   std::shared_ptr<const KeyLookup> lookup;
   std::size_t first_chunk_size = 1;
+  std::optional<ColumnId> first_chunk_bound;  // A row bound that also limits the first chunk.
   std::size_t max_chunk_size = 1;
   // A ChunkSizer chooses the sizes after the first, for this Demand::row_bound.
   bool uses_chunk_sizer = false;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "sql/operators/external_sorter.h"
+#include "sql/operators/sort_cutoff.h"
 
 namespace interlock::sql {
 namespace {
@@ -129,6 +130,7 @@ class Sort final : public UnaryOperator {
  private:
   bool produce_rows(Frame& frame, RowConsumer consumer) const override {
     ExternalSorter sorter(frame, get_row_bound(frame, plan_.bound_column));
+    if (plan_.cutoff) plan_.cutoff->get_sorter(frame) = &sorter;
     const std::size_t max_bytes = plan_.ends_pages ? 4 * frame.page_bytes : 0;
     std::string key;
     std::string payload;
@@ -139,6 +141,7 @@ class Sort final : public UnaryOperator {
       payload.clear();
       frame.save_columns(plan_.columns, payload);
       sorter.add_record(key, payload);
+      if (plan_.cutoff) sorter.update_cutoff();
       frame.is_page_full |= max_bytes != 0 && sorter.get_byte_count() > max_bytes;
       return true;
     });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -20,11 +21,14 @@ const Operator* find_limit_input(const Operator& root);
 // Returns the number of rows that a Limit needs, or no_row_limit.
 std::uint64_t get_row_bound(const Frame& frame, std::optional<ColumnId> bound_column);
 
+struct SortCutoff;
+
 struct SortPlan {
   std::vector<SortKey> keys;
   ColumnIds columns;                     // Those that it returns.
   std::optional<ColumnId> bound_column;  // Of a Limit above it.
   bool ends_pages = false;               // The gateway sorts its rows again.
+  std::shared_ptr<const SortCutoff> cutoff;  // Null unless its input has a cutoff filter.
 };
 
 OperatorPointer make_sort(OperatorPointer input, SortPlan plan);

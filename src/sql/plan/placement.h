@@ -29,6 +29,9 @@ class GatewayCompiler final : public PlanCompiler {
                   bool is_for_cursor = false);
 
   OperatorPointer compile(const LogicalNode& node, const Demand& demand) override;
+  // For the plan's root: projections of `limit`, which is above a sort of a join. Returns null if
+  // that always needs an Execution. Defined in bounded_query.cc.
+  std::unique_ptr<const BoundedQuery> place_bounded_query(const LogicalNode& limit) const;
   ClusterVersion get_cluster_version() const { return version_; }
   // True if the operators so far need Execution::write_footprint.
   bool has_locked_row_check() const { return has_locked_row_check_; }

@@ -40,20 +40,26 @@ struct ExecutablePlan : CompiledPlan {
   bool is_staged = false;
   LateReads late_reads{};
   std::shared_ptr<const ScopeChanges> scope_changes;
-  const SingleRoundOperator* single_round = nullptr;  // Set if the plan needs no Execution.
-  std::optional<Expression> single_round_limit;       // A LIMIT above that, which has one row.
+  // If one of these is set, the plan may need no Execution.
+  const SingleRoundOperator* single_round = nullptr;
+  std::unique_ptr<const BoundedQuery> bounded_query;
+  std::optional<Expression> single_round_limit;  // Of either.
 };
 
 // Sets the members of `plan` for build_single_round(), if it needs no Execution.
-void find_single_round(const LogicalPlan& logical, ExecutablePlan& plan) {
+void find_single_round(const GatewayCompiler& compiler, ExecutablePlan& plan) {
   if (plan.reads_clock || plan.scope_changes) return;
+  const LogicalNode* node = &compiler.get_plan().root;
+  while (node->get_if<logical::Project>() != nullptr) node = node->inputs.data();
   const Operator* root = plan.root.get();
-  const auto* limit = logical.root.get_if<logical::Limit>();
-  if (limit != nullptr) {
+  if (const auto* limit = node->get_if<logical::Limit>()) {
     if (!plan.returns_rows || !limit->count || limit->offset || !limit->tie_columns.empty() ||
         has_subquery(*limit->count) || is_volatile(*limit->count)) {
       return;
     }
+    plan.single_round_limit = limit->count;
+    if (!plan.is_write && !plan.is_nested && !plan.is_staged)
+      plan.bounded_query = compiler.place_bounded_query(*node);
     root = find_limit_input(*root);
   }
   const auto* single_round = dynamic_cast<const SingleRoundOperator*>(root);
@@ -61,7 +67,6 @@ void find_single_round(const LogicalPlan& logical, ExecutablePlan& plan) {
   const ColumnIds* columns = single_round->get_row_columns();
   if (plan.returns_rows && (columns == nullptr || *columns != plan.result_columns)) return;
   plan.single_round = single_round;
-  if (limit != nullptr) plan.single_round_limit = limit->count;
 }
 
 // Sets the members of `plan` for `pauses_before_rows`.
@@ -97,8 +102,12 @@ void wait_for_first_fetch(const ExecutablePlan& plan, Execution& execution) {
   execution.send_page();
 }
 
+bool is_outdated(const ExecutablePlan& plan, const SiteReader& sites) {
+  return plan.only_site != 0 && sites.find_only_site() != plan.only_site;
+}
+
 void run_plan(const ExecutablePlan& plan, Execution& execution) {
-  if (plan.only_site != 0 && execution.sites.find_only_site() != plan.only_site)
+  if (is_outdated(plan, execution.sites))
     throw Error(error_code::stale_catalog, "a site was added after the statement was planned");
   if (plan.definition_check) {
     execution.definition_check = &*plan.definition_check;
@@ -158,7 +167,7 @@ class PlannedStatement final : public Statement {
   void build_single_round(StatementContext& context, std::span<Value> parameters,
                           SiteOperations& operations) const override {
     const ExecutablePlan& plan = *get_plan(context);
-    if (plan.single_round == nullptr) return;
+    if (plan.single_round == nullptr && !plan.bounded_query) return;
     Environment& environment = context.get_environment();
     environment.next_row_id_suffix = 0;
     const ScopedWorkLimit limit(1ms, environment, context.get_query_resources());
@@ -166,11 +175,18 @@ class PlannedStatement final : public Statement {
     const absl::Cleanup record_reads = [&] { context.record_site_reads(sites.take_reads()); };
     try {
       const EvaluationContext values{parameters, parameters, environment};
+      std::uint64_t row_limit = no_row_limit;
       if (plan.single_round_limit) {
         const Value count = evaluate_expression(*plan.single_round_limit, values);
         if (!count.is_null() && count.get_integer() < 1) return;
+        if (!count.is_null()) row_limit = count.get_integer();
       }
-      plan.single_round->build_operations(values, context.get_home_site(), sites, operations);
+      const SiteId home_site = context.get_home_site();
+      if (plan.single_round != nullptr) {
+        plan.single_round->build_operations(values, home_site, sites, operations);
+      } else if (!is_outdated(plan, sites)) {
+        plan.bounded_query->build_operations(values, row_limit, home_site, sites, operations);
+      }
       // Only an Execution sends the written rows to the other copies.
       const auto is_replicated = [](const SiteOperation& added) {
         return added.operation.get_summary().has_replicated_writes ||
@@ -307,7 +323,7 @@ class PlannedStatement final : public Statement {
     if (plan->pauses_before_rows) prepare_pauses(logical, summary, *plan);
     plan->reads_clock = summary.reads_clock;
     if (summary.observes_clock) plan->root = add_lock_wait(std::move(plan->root));
-    if (explain_mode_ == ExplainMode::none) find_single_round(logical, *plan);
+    if (explain_mode_ == ExplainMode::none) find_single_round(compiler, *plan);
     return plan;
   }
 

@@ -20,8 +20,6 @@ constexpr std::size_t max_round_bytes = std::size_t{16} << 20;
 constexpr std::size_t max_page_bytes = std::size_t{4} << 20;
 constexpr std::size_t min_page_bytes = std::size_t{64} << 10;
 constexpr std::size_t probe_page_bytes = std::size_t{8} << 10;
-// A read with a smaller limit has one page, so that COMMIT can join its round.
-constexpr std::uint64_t min_paged_row_count = 1000;
 
 // A bound such as `expires_at < clock_timestamp()` admits more keys by the time that the site has
 // its locks. So the spans cover this much more time, and twice as much if that was too little.
@@ -33,6 +31,16 @@ constexpr std::int64_t max_clock_lead_us = 2 * kv::transaction_timeout.count();
   proto::Error error;
   if (!parse_message(result.value_error(), error)) throw_malformed_encoding();
   throw kv::decode_error(error);
+}
+
+// True if a fragment whose first scan has `sites` needs no rows of other sites.
+bool has_required_sites(const SpansBySite& sites, std::span<const Expression> required_sites,
+                        const EvaluationContext& context) {
+  return !sites.empty() && std::ranges::all_of(required_sites, [&](const Expression& expression) {
+    const Value site = evaluate_expression(expression, context);
+    return sites.size() == 1 && site.get_kind() == ValueKind::integer &&
+           site.get_integer() == sites.front().site;
+  });
 }
 
 // Reads the result of each site page by page. A site keeps no state between pages.
@@ -128,7 +136,7 @@ class SiteRead : public Operator {
     state.page_bytes = plan_.may_stop_early && !plan_.row_bound ? min_page_bytes : max_page_bytes;
     state.page_bytes = limit_page_bytes(execution, state);
     if (execution.is_probing) state.page_bytes = probe_page_bytes;
-    if (!plan_.allows_paging || limit < min_paged_row_count) state.page_bytes = 0;
+    if (!plan_.allows_paging || limit < BoundedQuery::min_paged_row_count) state.page_bytes = 0;
     request_pages(execution, state, state.streams, true, max_clock_time);
   }
 
@@ -386,12 +394,7 @@ class FragmentRead final : public SiteRead {
   bool choose_sites(Execution& execution) const {
     SpansBySite& sites = execution.get_state<SpansBySite>(&required_sites_);
     sites = compute_spans(execution);
-    if (sites.empty()) return false;
-    return std::ranges::all_of(required_sites_, [&](const Expression& expression) {
-      const Value site = execution.evaluate(expression);
-      return sites.size() == 1 && site.get_kind() == ValueKind::integer &&
-             site.get_integer() == sites.front().site;
-    });
+    return has_required_sites(sites, required_sites_, execution.get_context());
   }
 
  private:
@@ -425,6 +428,19 @@ class FragmentRead final : public SiteRead {
 };
 
 }  // namespace
+
+void BoundedQuery::build_operations(const EvaluationContext& context, std::uint64_t limit,
+                                    SiteId home_site, const SiteReader& site_reader,
+                                    SiteOperations& operations) const {
+  if (limit >= min_paged_row_count) return;
+  SpanCollector collector(path_, context, &site_reader, home_site);
+  collector.add_spans();
+  const SpansBySite sites = collector.take_spans();
+  if (sites.size() != 1 || !has_required_sites(sites, required_sites_, context)) return;
+  const SiteId site = sites.front().site;
+  program_.build_operation({.parameters = context.parameters, .limit = limit}, site, {},
+                           context.environment, operations.emplace_back(site).operation);
+}
 
 void consume_result_row(Frame& frame, const ColumnIds& columns, std::string_view& data) {
   // A write without RETURNING has a row count but no data.

@@ -28,6 +28,25 @@ class SingleRoundOperator {
   virtual const ColumnIds* get_row_columns() const = 0;
 };
 
+// As SingleRoundOperator, for a query with a LIMIT whose rows one site may compute alone.
+class BoundedQuery {
+ public:
+  // A site returns fewer rows than this in one page, so that COMMIT can join its round.
+  static constexpr std::uint64_t min_paged_row_count = 1000;
+
+  // `fragment` returns the query's columns. The other arguments are as for make_fragment_read().
+  BoundedQuery(const Fragment& fragment, AccessPath path, std::vector<Expression> required_sites)
+      : program_(fragment), path_(std::move(path)), required_sites_(std::move(required_sites)) {}
+
+  void build_operations(const EvaluationContext& context, std::uint64_t limit, SiteId home_site,
+                        const SiteReader& site_reader, SiteOperations& operations) const;
+
+ private:
+  FragmentProgram program_;
+  AccessPath path_;
+  std::vector<Expression> required_sites_;
+};
+
 struct SiteReadPlan {
   AccessPath path;
   ColumnIds columns;  // The values of a result row go there.
