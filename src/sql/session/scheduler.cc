@@ -309,15 +309,19 @@ Task<> Scheduler::run_merged_round(bool should_commit) {
 
 proto::RoundResult* Scheduler::try_inline_round(kv::Round& round) {
   TransactionCatalog& catalog = session_.get_transaction_catalog();
-  if (!has_speculated_ || !transaction_ || round.commit || !round.may_speculate || cancel_reason_ ||
-      has_attempt_ended_ || !catalog.is_validated()) {
+  // Both kinds of results rely on the catalog's lease: speculated ones, and stale ones.
+  const bool may_be_local =
+      round.commit ? !has_sent_round_ && !is_commit_observable() &&
+                         session_.get_settings().get_max_staleness() != 0s
+                   : has_speculated_ && transaction_ && round.may_speculate;
+  if (!may_be_local || cancel_reason_ || has_attempt_ended_ || !catalog.is_validated())
     return nullptr;
-  }
   round.catalog_version = catalog.get_round_version();
   round.lock_timeout_us = session_.get_settings().get_lock_timeout().count();
   const RoundTraits traits = annotate_round(round);
-  proto::RoundResult* result = transaction_->try_inline_round(round);
+  proto::RoundResult* result = get_attempt().try_inline_round(round);
   if (result == nullptr) return nullptr;
+  has_sent_round_ = true;
   catalog.expire_confirmation();
   record_result(traits, result);
   return result;

@@ -96,8 +96,28 @@ void RoutedTransaction::wait_for_admission(kv::Round round, Callback on_result) 
                         });
 }
 
+// It does what run_round() would, for a single stale query of one site.
+proto::RoundResult* RoutedTransaction::try_inline_search(const kv::Round& round) {
+  if (!round.get_read_options().is_whole_transaction || round.parts.size() != 1 ||
+      !has_operations(round) || round.record_outcome || round.timeout_us != 0 ||
+      !is_exempt_search(round) || !router_.admit_inline_round()) {
+    return nullptr;
+  }
+  auto reader = std::make_unique<SnapshotReader>(router_, round_trips_);
+  if (!reader->try_stale_round(round, router_.inline_result)) {
+    is_search_long_ = reader->is_read_long();
+    return nullptr;
+  }
+  reader_ = std::move(reader);
+  mode_ = Mode::snapshot;
+  has_read_ = true;
+  if (session_id_ != 0) router_.environment.record_uncoordinated_commit();
+  return &router_.inline_result;
+}
+
 // It does what run_round() would, for a transaction that speculates and needs no timer.
 proto::RoundResult* RoutedTransaction::try_inline_round(kv::Round& round) {
+  if (mode_ == Mode::starting && activity_ == Activity::idle) return try_inline_search(round);
   if ((mode_ != Mode::writing && mode_ != Mode::reading) || activity_ != Activity::idle ||
       idle_deadline_ != TimePoint::max() || reader_ || error_ || is_read_exempt_ ||
       round.timeout_us != 0 || round.get_read_options().is_deferrable || !has_operations(round) ||
@@ -299,6 +319,7 @@ Task<> RoutedTransaction::choose_read_mode() {
   const bool is_last_statement = round_.commit || options.is_whole_transaction;
   if (options.max_staleness_us != 0 && allows_staleness_ && !expects_write()) {
     reader_ = std::make_unique<SnapshotReader>(router_, round_trips_);
+    if (is_search_long_) reader_->expect_long_read();
     co_await reader_->choose_stale_timestamp(round_, Duration(options.max_staleness_us));
     if (reader_->get_timestamp() == 0) reader_.reset();
   }

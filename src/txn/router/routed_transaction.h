@@ -68,6 +68,7 @@ class RoutedTransaction final : public kv::Transaction {
   bool expects_write() const;
 
   bool is_exempt_search(const kv::Round& round) const;
+  proto::RoundResult* try_inline_search(const kv::Round& round);
   void wait_for_admission(kv::Round round, Callback on_result);
   void start_round();
   Task<> run_client_round();
@@ -104,6 +105,7 @@ class RoutedTransaction final : public kv::Transaction {
   std::unique_ptr<SnapshotReader> reader_;
   bool has_read_ = false;  // The client has the result of a read.
   bool is_read_exempt_ = false;
+  bool is_search_long_ = false;  // try_inline_search() has exceeded its budget.
   // These tell a repeated statement why its last timestamp may have failed.
   bool needs_all_clocks_ = false;
   bool allows_staleness_ = true;

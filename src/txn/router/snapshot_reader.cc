@@ -14,10 +14,6 @@
 #include "txn/snapshot/snapshot_view.h"
 
 namespace interlock::txn {
-namespace {
-
-using Reply = proto::SnapshotReply;
-using Request = proto::SnapshotRead;
 
 // One part's run on a copy of this node. A worker thread may share it.
 struct LocalRead {
@@ -47,10 +43,15 @@ struct LocalRead {
   SnapshotRun run;
 };
 
+namespace {
+
+using Reply = proto::SnapshotReply;
+using Request = proto::SnapshotRead;
+
 // Runs a short read at once. For any other it returns the end of its run on a worker.
 std::unique_ptr<Future<bool>> start_local_read(const std::shared_ptr<LocalRead>& read,
                                                const kv::Part& part, Router& router) {
-  read->run_part(part, router.executor, true);
+  if (!read->run.needs_worker) read->run_part(part, router.executor, true);
   const SnapshotRun& run = read->run;
   if (!run.needs_worker || !run.blockers.empty() || run.required_timestamp != 0) return nullptr;
   auto finished = std::make_unique<Future<bool>>();
@@ -290,8 +291,41 @@ Task<bool> SnapshotReader::read_newest_home_rows(const kv::Round& round,
   co_return true;
 }
 
-// Removes the reads that it answers. Mirrors serve only stale reads, so that a report uses the
-// processors of all sites.
+// Mirrors serve only stale reads, so that a report uses the processors of all sites.
+std::shared_ptr<LocalRead> SnapshotReader::create_local_read(SiteId site) {
+  const bool is_home = site == router_.home_site;
+  const std::optional<LogicalTime> observed_clock = get_observed_clock(site);
+  if (!observed_clock || (!is_home && !is_stale_)) return nullptr;
+  const auto view = router_.mirrors.get_view(site);
+  if (!view || get_closed_timestamp(site, *view->versions) < std::max(timestamp_, *observed_clock))
+    return nullptr;
+  auto read = std::make_shared<LocalRead>(
+      view->versions->create_snapshot({timestamp_, *observed_clock, collected_sites_},
+                                      router_.executor),
+      is_home ? nullptr : view->status.ready_key_spaces);
+  if (!read->snapshot) return nullptr;
+  read->run.needs_worker = is_read_long_;
+  return read;
+}
+
+bool SnapshotReader::try_stale_round(const kv::Round& round, proto::RoundResult& result) {
+  max_staleness_ = Duration(round.get_read_options().max_staleness_us);
+  is_chosen_locally_ = true;
+  if (!choose_local_stale_timestamp(round)) return false;
+  fix_stale_timestamp(round);
+  const std::shared_ptr<LocalRead> read = create_local_read(round.parts[0].site);
+  if (!read) return false;
+  read->run_part(round.parts[0], router_.executor, true);
+  is_read_long_ = read->run.needs_worker;
+  if (!read->has_result() || read->run.result.has_error()) return false;
+  result.Clear();
+  *result.add_parts() = std::move(read->run.result);
+  if (precedes_catalog_change_) result.set_catalog_status(proto::CATALOG_SPECULATED);
+  has_result_ = true;
+  return true;
+}
+
+// Removes the reads that it answers.
 Task<> SnapshotReader::read_local_copies(const kv::Round& round, proto::RoundResult& result,
                                          std::vector<PartRead>& reads) {
   absl::InlinedVector<std::pair<int, std::shared_ptr<LocalRead>>, 1> local_reads;
@@ -301,19 +335,8 @@ Task<> SnapshotReader::read_local_copies(const kv::Round& round, proto::RoundRes
   };
   for (const PartRead& part_read : reads) {
     const kv::Part& part = round.parts[part_read.part_index];
-    const bool is_home = part.site == router_.home_site;
-    const std::optional<LogicalTime> observed_clock = get_observed_clock(part.site);
-    if (!observed_clock || (!is_home && !is_stale_)) continue;
-    const auto view = router_.mirrors.get_view(part.site);
-    if (!view ||
-        get_closed_timestamp(part.site, *view->versions) < std::max(timestamp_, *observed_clock)) {
-      continue;
-    }
-    const auto read = std::make_shared<LocalRead>(
-        view->versions->create_snapshot({timestamp_, *observed_clock, collected_sites_},
-                                        router_.executor),
-        is_home ? nullptr : view->status.ready_key_spaces);
-    if (!read->snapshot) continue;
+    const std::shared_ptr<LocalRead> read = create_local_read(part.site);
+    if (!read) continue;
     local_reads.emplace_back(part_read.part_index, read);
     if (auto finished = start_local_read(read, part, router_))
       worker_runs.push_back(std::move(finished));
