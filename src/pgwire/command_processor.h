@@ -92,6 +92,9 @@ class CommandProcessor final : private sql::SessionClient {
 
   struct Portal {
     const sql::StatementDescription& get_description() const { return plan->get_description(); }
+    bool is_plain_query() const {
+      return get_description().command == "SELECT" && !get_description().changes_rows;
+    }
 
     std::shared_ptr<PreparedStatement> prepared;
     // Its columns are those at Bind, for which `result_formats` is valid. Those of `prepared`
@@ -198,7 +201,7 @@ class CommandProcessor final : private sql::SessionClient {
   void run_with_batch_memory(absl::FunctionRef<void()> work);
   void release_batch_memory();
 
-  // Defined in extended_query.cc.
+  // Defined in extended_query.cc and portal_execution.cc.
   Task<> run_messages();
   Task<> await_messages(Task<> step);
   Task<> run_inline_messages(bool& is_last_step);

@@ -1,6 +1,7 @@
-// Prints the gateways' CPU time and allocations for one booking, from the client's bytes to the
-// requests for the replica, and back. The whole cluster is simulated on this thread, so the sites'
-// work evicts the gateways' caches, and rows are read from memory. Sockets and TLS are excluded.
+// Prints the gateways' CPU time and allocations for one booking or search, from the client's bytes
+// to the requests for the replica, and back. The whole cluster is simulated on this thread, so the
+// sites' work evicts the gateways' caches, and rows are read from memory. Sockets and TLS are
+// excluded.
 
 #include <fmt/format.h>
 
@@ -76,11 +77,15 @@ Task<> run_client(ScriptedCluster& cluster, SqlClient& client, std::string_view 
   co_await client.connect(protocol);
   Context& context = cluster.get_context();
   co_await context.sleep_for(context.draw_duration(0ms, 100ms));
+  const bool is_search = workload == "search";
+  if (is_search) co_await client.execute_query("SET interlock.max_staleness = '1s'");
   while (!progress.should_stop) {
+    if (is_search) co_await context.sleep_for(context.draw_duration(0ms, 20ms));
     const auto batches =
         draw_booking(workload, client.get_site(), cluster.get_site_count(), context.random);
     for (std::size_t index = 0; index < batches.size();) {
       const Response response = co_await client.execute_batch(batches[index++]);
+      CHECK(!is_search || response.results.at(0).rows.size() == 5);
       if (response.is_success()) continue;
       CHECK(response.error_code.starts_with("40"));
       co_await client.execute_query("ROLLBACK");
@@ -126,6 +131,7 @@ double measure_workload(std::string_view workload, const Options& options) {
 
   progress.should_stop = true;
   while (progress.running_client_count != 0) context.loop.run_for(10ms);
+  if (workload == "search") return allocations;
   const Response stored = cluster.run_query(owner, std::string(booking_count_query));
   CHECK(stored.results.at(0).rows.at(0).at(0) == std::to_string(progress.commit_count));
   return allocations;
@@ -167,8 +173,8 @@ int main(int argument_count, char** arguments) {
     options = parse_options(std::span(arguments, argument_count).subspan(1));
   } catch (const std::logic_error& error) {
     fmt::print(stderr,
-               "{}\nusage: gateway_benchmark [booking|statements|service|procedure]... [--simple] "
-               "[--sites N] [--clients N] [--bookings N] [--max-allocations N]\n",
+               "{}\nusage: gateway_benchmark [booking|statements|service|procedure|search]... "
+               "[--simple] [--sites N] [--clients N] [--bookings N] [--max-allocations N]\n",
                error.what());
     return 2;
   }

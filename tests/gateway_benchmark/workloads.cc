@@ -49,6 +49,17 @@ Statement make_call(std::vector<std::string> arguments, const std::vector<RowKey
       std::move(arguments)};
 }
 
+Statement make_search(const RowKey& slot) {
+  const int first_id = std::min(std::stoi(slot.id), rows_per_table - 19);
+  return {
+      "SELECT s.site, s.id, s.id * 7 % 20 AS fare, s.route, s.departs_at, s.available, "
+      "substr(w.serial_number, 2) FROM slots s JOIN wagons w ON w.site = s.site AND "
+      "w.id = s.id % $4 + 1 WHERE s.site = $1 AND s.id BETWEEN $2 AND $3 AND s.available > 0 "
+      "ORDER BY fare LIMIT 5",
+      {slot.site, std::to_string(first_id), std::to_string(first_id + 19),
+       std::to_string(rows_per_table)}};
+}
+
 }  // namespace
 
 std::vector<std::string> list_setup_statements(SiteId site_count, bool is_mirrored) {
@@ -74,6 +85,7 @@ std::vector<std::string> list_setup_statements(SiteId site_count, bool is_mirror
 std::vector<std::vector<Statement>> draw_booking(std::string_view workload, SiteId home_site,
                                                  SiteId site_count, Random& random) {
   const std::vector<RowKey> keys = draw_keys(home_site, site_count, random);
+  if (workload == "search") return {{make_search(keys[1])}};
   const std::size_t leg_count = 2 + random.draw_below(max_leg_count - 1);
   const std::string home = std::to_string(home_site);
   const std::string id = std::to_string(1 + (random.draw_bits() >> 2));

@@ -12,12 +12,12 @@
 namespace interlock::simulation {
 
 inline constexpr auto booking_workloads =
-    std::to_array<std::string_view>({"booking", "statements", "service", "procedure"});
+    std::to_array<std::string_view>({"booking", "statements", "service", "procedure", "search"});
 
 // Returns the statements that create and load the tables.
 std::vector<std::string> list_setup_statements(SiteId site_count, bool is_mirrored);
 
-// Returns the batches of one booking by a client of `home_site`.
+// Returns the batches of one booking, or of one search, by a client of `home_site`.
 std::vector<std::vector<Statement>> draw_booking(std::string_view workload, SiteId home_site,
                                                  SiteId site_count, Random& random);
 

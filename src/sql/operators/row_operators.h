@@ -25,9 +25,9 @@ struct SortCutoff;
 
 struct SortPlan {
   std::vector<SortKey> keys;
-  ColumnIds columns;                     // Those that it returns.
-  std::optional<ColumnId> bound_column;  // Of a Limit above it.
-  bool ends_pages = false;               // The gateway sorts its rows again.
+  ColumnIds columns;                         // Those that it returns.
+  std::optional<ColumnId> bound_column;      // Of a Limit above it.
+  bool ends_pages = false;                   // The gateway sorts its rows again.
   std::shared_ptr<const SortCutoff> cutoff;  // Null unless its input has a cutoff filter.
 };
 

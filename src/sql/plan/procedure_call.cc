@@ -1,27 +1,17 @@
+// The control flow of PL/pgSQL.
+
 #include "sql/plan/procedure_call.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
-
-#include <ranges>
 
 #include "base/check.h"
-#include "sql/expression/builtin_function.h"
-#include "sql/operators/spool.h"
-#include "sql/plan/execution.h"
-#include "sql/plan/late_plan.h"
-#include "sql/plan/routine_cursor.h"
+#include "sql/plan/procedure_run.h"
 #include "sql/plan/written_keys.h"
 
 namespace interlock::sql {
 namespace {
 
 using procedure::Step;
-using procedure::StepKind;
-using procedure::Variable;
-using ClockSteps = absl::flat_hash_set<const Step*>;
 
 constexpr std::size_t max_dry_iteration_count = 1000;
 
@@ -33,17 +23,6 @@ constexpr auto error_members = std::to_array<std::string Error::*>(
 Task<> hide_row(StatementContext& context, Error& error) {
   context.hide_row(error);
   co_return;
-}
-
-Error make_no_row_error() { return {error_code::no_data_found, "query returned no rows"}; }
-
-Error make_second_row_error(const Step& query) {
-  return {query.sets_status ? error_code::too_many_rows : error_code::cardinality_violation,
-          "query returned more than one row"};
-}
-
-bool is_variable(const Expression& expression, Variable variable) {
-  return expression.kind == ExpressionKind::parameter && expression.index == variable;
 }
 
 bool handles_error(const Step& handler, const Error& error) {
@@ -59,662 +38,375 @@ Task<> send_message(StatementContext& context, bool is_warning, std::string mess
   return context.drain_notices();
 }
 
-struct CompiledProcedure {
-  logical::Call call;
-  std::vector<ProcedureStatement> statements;
-  bool is_whole_statement = false;
-  ClockSteps clock_steps;
-};
-
 // `root` is the result of make_procedure_call().
 const CompiledProcedure& get_compiled_procedure(const Operator& root);
 
-// One execution of a procedure: a routine, or one of its late statements.
-class ProcedureRun {
- public:
-  ProcedureRun(Frame& frame, const CompiledProcedure& compiled)
-      : execution_(Execution::from(frame)),
-        call_(compiled.call),
-        procedure_(*call_.procedure),
-        statements_(compiled.statements),
-        clock_steps_(compiled.clock_steps),
-        is_whole_statement_(compiled.is_whole_statement),
-        rows_(frame) {}
+}  // namespace
 
-  // Runs all steps, but leaves the last statements pending. Returns what finish_call() then does.
-  Continuation start_call() {
-    pending_.clear();
-    cursors_.clear();
-    rows_.clear();
-    last_assignment_ = nullptr;
-    protected_depth_ = 0;
-    execution_.begin_routine(call_);
-    for (const Variable variable : procedure_.variables) execution_.values[variable] = Value();
-    if (std::optional<Error> error = catch_error([&] { run_steps(procedure_.block.body); })) {
-      // An error of an earlier statement, which has only been queued, takes precedence.
-      if (!execution_.needs_rollback()) execution_.wait_for_queue();
-      throw std::move(*error);
-    }
-    for (const auto& [variable, cursor] : cursors_) {
-      if (!cursor.late_plan) cursor.rows->close();
-    }
-    last_work_ = last_assignment_ != nullptr ? classify_work(last_assignment_->values)
-                                             : Continuation::cannot_fail;
-    return last_work_;
+Continuation ProcedureRun::start_call() {
+  pending_.clear();
+  cursors_.clear();
+  rows_.clear();
+  last_assignment_ = nullptr;
+  protected_depth_ = 0;
+  execution_.begin_routine(call_);
+  for (const Variable variable : procedure_.variables) execution_.values[variable] = Value();
+  if (std::optional<Error> error = catch_error([&] { run_steps(procedure_.block.body); })) {
+    // An error of an earlier statement, which has only been queued, takes precedence.
+    if (!execution_.needs_rollback()) execution_.wait_for_queue();
+    throw std::move(*error);
   }
+  for (const auto& [variable, cursor] : cursors_) {
+    if (!cursor.late_plan) cursor.rows->close();
+  }
+  last_work_ = last_assignment_ != nullptr ? classify_work(last_assignment_->values)
+                                           : Continuation::cannot_fail;
+  return last_work_;
+}
 
-  bool finish_call(RowConsumer consumer) {
-    {
-      const auto scope = add_later_work(execution_, last_work_);
-      if (last_assignment_ != nullptr) {
-        wait_for_locks_before(*last_assignment_);
-        assign_values(*last_assignment_);
+bool ProcedureRun::finish_call(RowConsumer consumer) {
+  {
+    const auto scope = add_later_work(execution_, last_work_);
+    if (last_assignment_ != nullptr) {
+      wait_for_locks_before(*last_assignment_);
+      assign_values(*last_assignment_);
+    }
+    if (!call_.returns_set)
+      std::ranges::for_each(call_.result_columns,
+                            std::bind_front(&ProcedureRun::wait_for_variable, this));
+  }
+  pending_.clear();
+  return call_.returns_set ? rows_.replay_rows(call_.result_columns, consumer) : consumer();
+}
+
+// The fiber may change threads when it waits, which it must not do inside a catch clause.
+std::optional<Error> ProcedureRun::catch_error(absl::FunctionRef<void()> action) {
+  try {
+    action();
+    return std::nullopt;
+  } catch (Error& error) {
+    return std::move(error);
+  }
+}
+
+// Returns the step that jumps out of `steps`, or nullptr.
+const Step* ProcedureRun::run_steps(std::span<const Step> steps) {
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    execution_.charge_row();
+    if (execution_.is_dry_run) note_unknown_values(steps[index]);
+    if (steps[index].kind != StepKind::finish) wait_for_locks_before(steps[index]);
+    if (steps[index].kind == StepKind::query) {
+      start_query(steps[index], index + 1 < steps.size() ? &steps[index + 1] : nullptr);
+    } else if (const Step* jump = run_step(steps[index])) {
+      return jump;
+    }
+  }
+  return nullptr;
+}
+
+const Step* ProcedureRun::run_step(const Step& step) {
+  switch (step.kind) {
+    case StepKind::assign:
+      assign_values(step);
+      return nullptr;
+    case StepKind::branch:
+      if (execution_.is_dry_run && uses_unknown_value(step)) return run_both_branches(step);
+      return run_steps(evaluate(step.values.front()).is_true() ? step.body : step.alternatives);
+    case StepKind::loop: {
+      const Step* jump = nullptr;
+      while (run_iteration(step, jump)) execution_.charge_row();
+      if (jump == nullptr || jump->kind != StepKind::finish) run_steps(step.alternatives);
+      return jump;
+    }
+    case StepKind::query_loop:
+      return run_query_loop(step);
+    case StepKind::open_cursor:
+    case StepKind::fetch_row:
+    case StepKind::close_cursor:
+      run_cursor_step(step);
+      return nullptr;
+    case StepKind::block: {
+      const Step* jump = step.alternatives.empty() ? run_steps(step.body) : run_protected(step);
+      return jump != nullptr && jump->label == step.label ? nullptr : jump;
+    }
+    case StepKind::finish:
+      last_assignment_ = protected_depth_ > 0 || late_plan_ ? nullptr : &step;
+      if (last_assignment_ == nullptr) {
+        wait_for_locks_before(step);
+        assign_values(step);
       }
-      if (!call_.returns_set)
-        std::ranges::for_each(call_.result_columns,
-                              std::bind_front(&ProcedureRun::wait_for_variable, this));
+      return &step;
+    case StepKind::bind_late:
+      return run_late_statement(step);
+    case StepKind::store_record: {
+      RecordValue record{step.layout, evaluate_values(step)};
+      routine_->records_[step.cursor] = std::move(record);
+      return nullptr;
     }
-    pending_.clear();
-    return call_.returns_set ? rows_.replay_rows(call_.result_columns, consumer) : consumer();
+    case StepKind::return_row: {
+      std::string record;
+      for (const Expression& value : step.values) append_value(record, evaluate(value));
+      routine_->rows_.add_record(record);
+      return nullptr;
+    }
+    case StepKind::commit:
+    case StepKind::rollback:
+      if (!execution_.is_dry_run) end_transaction(step.kind == StepKind::commit);
+      return nullptr;
+    case StepKind::exit:
+    case StepKind::next:
+      return &step;
+    default:
+      if (!execution_.is_dry_run) raise_message(step);
+      return nullptr;
   }
+}
 
- private:
-  // A statement whose operations are queued, and whose result can raise no error.
-  struct PendingQuery {
-    const Step* step = nullptr;
-    absl::InlinedVector<Variable, 6> targets;  // Those that no later step has set.
-    Row parameters;  // Their values when it started, once a later step has set one of them.
-  };
-
-  struct OpenCursor {
-    const Step* step = nullptr;
-    std::shared_ptr<LatePlan> late_plan;  // That of `step`, if any. Its end closes the cursor.
-    std::unique_ptr<RoutineCursor> rows;
-  };
-
-  // The fiber may change threads when it waits, which it must not do inside a catch clause.
-  std::optional<Error> catch_error(absl::FunctionRef<void()> action) {
-    try {
-      action();
-      return std::nullopt;
-    } catch (Error& error) {
-      return std::move(error);
-    }
-  }
-
-  // Returns the step that jumps out of `steps`, or nullptr.
-  const Step* run_steps(std::span<const Step> steps) {
-    for (std::size_t index = 0; index < steps.size(); ++index) {
-      execution_.charge_row();
-      if (execution_.is_dry_run) note_unknown_values(steps[index]);
-      if (steps[index].kind != StepKind::finish) wait_for_locks_before(steps[index]);
-      if (steps[index].kind == StepKind::query) {
-        start_query(steps[index], index + 1 < steps.size() ? &steps[index + 1] : nullptr);
-      } else if (const Step* jump = run_step(steps[index])) {
-        return jump;
-      }
-    }
+const Step* ProcedureRun::run_late_statement(const Step& step) {
+  if (execution_.is_dry_run) {
+    execution_.trace->mark_unknown_branch();
     return nullptr;
   }
-
-  const Step* run_step(const Step& step) {
-    switch (step.kind) {
-      case StepKind::assign:
-        assign_values(step);
-        return nullptr;
-      case StepKind::branch:
-        if (execution_.is_dry_run && uses_unknown_value(step)) return run_both_branches(step);
-        return run_steps(evaluate(step.values.front()).is_true() ? step.body : step.alternatives);
-      case StepKind::loop: {
-        const Step* jump = nullptr;
-        while (run_iteration(step, jump)) execution_.charge_row();
-        if (jump == nullptr || jump->kind != StepKind::finish) run_steps(step.alternatives);
-        return jump;
-      }
-      case StepKind::query_loop:
-        return run_query_loop(step);
-      case StepKind::open_cursor:
-      case StepKind::fetch_row:
-      case StepKind::close_cursor:
-        run_cursor_step(step);
-        return nullptr;
-      case StepKind::block: {
-        const Step* jump = step.alternatives.empty() ? run_steps(step.body) : run_protected(step);
-        return jump != nullptr && jump->label == step.label ? nullptr : jump;
-      }
-      case StepKind::finish:
-        last_assignment_ = protected_depth_ > 0 || late_plan_ ? nullptr : &step;
-        if (last_assignment_ == nullptr) {
-          wait_for_locks_before(step);
-          assign_values(step);
-        }
-        return &step;
-      case StepKind::bind_late:
-        return run_late_statement(step);
-      case StepKind::store_record: {
-        RecordValue record{step.layout, evaluate_values(step)};
-        routine_->records_[step.cursor] = std::move(record);
-        return nullptr;
-      }
-      case StepKind::return_row: {
-        std::string record;
-        for (const Expression& value : step.values) append_value(record, evaluate(value));
-        routine_->rows_.add_record(record);
-        return nullptr;
-      }
-      case StepKind::commit:
-      case StepKind::rollback:
-        if (!execution_.is_dry_run) end_transaction(step.kind == StepKind::commit);
-        return nullptr;
-      case StepKind::exit:
-      case StepKind::next:
-        return &step;
-      default:
-        if (!execution_.is_dry_run) raise_message(step);
-        return nullptr;
-    }
+  refuse_if(!call_.is_volatile && execution_.cursor_state.change_count != 0,
+            "a STABLE function with EXECUTE in a cursor, after a write,");
+  finish_pending_queries();
+  if (execution_.scope_tracker) execution_.scope_tracker->forbid_repetition();
+  if (const std::optional<ParsedStatement>& utility = step.late_statement->utility) {
+    set_variable(procedure_.row_count, Value(run_utility_statement(execution_, *utility)));
+    return nullptr;
   }
+  const absl::Cleanup end_declarations = [this, first_id = execution_.values.size()] {
+    const auto is_local = [&](const auto& entry) { return entry.first >= first_id; };
+    absl::erase_if(routine_->cursors_, is_local);
+    absl::erase_if(routine_->records_, is_local);
+  };
+  const auto plan = std::make_shared<LatePlan>(
+      execution_, *step.late_statement, LateInput{routine_->records_, evaluate_values(step)});
+  ProcedureRun nested(execution_, get_compiled_procedure(plan->get_root()));
+  nested.routine_ = routine_;
+  nested.late_plan_ = plan;
+  nested.protected_depth_ = protected_depth_;
+  const Step* jump = nullptr;
+  plan->run_statement([&] {
+    jump = nested.run_steps(nested.procedure_.block.body);
+    nested.finish_pending_queries();
+  });
+  if (execution_.scope_tracker) execution_.scope_tracker->read_session();
+  if (jump == nullptr) return nullptr;
+  late_jump_ = std::make_unique<Step>(Step{.kind = jump->kind, .label = jump->label});
+  return late_jump_.get();
+}
 
-  const Step* run_late_statement(const Step& step) {
-    if (execution_.is_dry_run) {
-      execution_.trace->mark_unknown_branch();
-      return nullptr;
-    }
-    refuse_if(!call_.is_volatile && execution_.cursor_state.change_count != 0,
-              "a STABLE function with EXECUTE in a cursor, after a write,");
-    finish_pending_queries();
-    if (execution_.scope_tracker) execution_.scope_tracker->forbid_repetition();
-    if (const std::optional<ParsedStatement>& utility = step.late_statement->utility) {
-      set_variable(procedure_.row_count, Value(run_utility_statement(execution_, *utility)));
-      return nullptr;
-    }
-    const absl::Cleanup end_declarations = [this, first_id = execution_.values.size()] {
-      const auto is_local = [&](const auto& entry) { return entry.first >= first_id; };
-      absl::erase_if(routine_->cursors_, is_local);
-      absl::erase_if(routine_->records_, is_local);
-    };
-    const auto plan = std::make_shared<LatePlan>(
-        execution_, *step.late_statement, LateInput{routine_->records_, evaluate_values(step)});
-    ProcedureRun nested(execution_, get_compiled_procedure(plan->get_root()));
-    nested.routine_ = routine_;
-    nested.late_plan_ = plan;
-    nested.protected_depth_ = protected_depth_;
-    const Step* jump = nullptr;
-    plan->run_statement([&] {
-      jump = nested.run_steps(nested.procedure_.block.body);
-      nested.finish_pending_queries();
-    });
-    if (execution_.scope_tracker) execution_.scope_tracker->read_session();
-    if (jump == nullptr) return nullptr;
-    late_jump_ = std::make_unique<Step>(Step{.kind = jump->kind, .label = jump->label});
-    return late_jump_.get();
-  }
+Row ProcedureRun::evaluate_values(const Step& step) {
+  Row values;
+  for (const Expression& value : step.values) values.push_back(evaluate(value));
+  return values;
+}
 
-  Row evaluate_values(const Step& step) {
-    Row values;
-    for (const Expression& value : step.values) values.push_back(evaluate(value));
-    return values;
-  }
+void ProcedureRun::finish_pending_queries() {
+  while (!pending_.empty()) finish_pending(pending_.begin());
+}
 
-  void finish_pending_queries() {
-    while (!pending_.empty()) finish_pending(pending_.begin());
-  }
-
-  // Returns false if the loop ends. Then `jump` is what leaves the steps around it, if anything.
-  bool run_iteration(const Step& loop, const Step*& jump) {
-    const std::size_t previous_count = uncertain_jump_count_;
-    const Step* inner = run_steps(loop.body);
-    if (inner != nullptr && (inner->label != loop.label || inner->kind == StepKind::finish))
-      jump = inner;
-    const bool continues = jump == nullptr && (inner == nullptr || inner->kind == StepKind::next);
-    if (!continues || !execution_.is_dry_run) return continues;
-    if (uncertain_jump_count_ == previous_count && ++dry_iteration_count_ < max_dry_iteration_count)
-      return true;
-    execution_.trace->mark_unknown_loop();
-    return false;
-  }
-
-  // In the dry run of EXPLAIN, no statement has rows. Values that derive from them are unknown.
-  void note_unknown_values(const Step& step) {
-    if (step.kind == StepKind::assign && !uses_unknown_value(step)) return;
-    unknown_variables_.insert(step.targets.begin(), step.targets.end());
-    unknown_variables_.insert({procedure_.found, procedure_.row_count});
-  }
-
-  bool uses_unknown_value(const Step& step) const {
-    bool is_found = false;
-    for (const Expression& value : step.values) {
-      visit_nodes(value, [&](const Expression& node) {
-        is_found |=
-            node.kind == ExpressionKind::parameter && unknown_variables_.contains(node.index);
-      });
-    }
-    return is_found;
-  }
-
-  // The steps after `branch` run unless both of its sides jump.
-  const Step* run_both_branches(const Step& branch) {
-    wait_for_variables(branch.values.front());
-    const std::size_t previous_count = execution_.get_submitted_count();
-    const Step* first_jump = run_steps(branch.body);
-    const Step* second_jump = run_steps(branch.alternatives);
-    const bool may_jump = first_jump != nullptr || second_jump != nullptr;
-    if (may_jump) ++uncertain_jump_count_;
-    if (may_jump || execution_.get_submitted_count() != previous_count)
-      execution_.trace->mark_unknown_branch();
-    return first_jump != nullptr ? second_jump : nullptr;
-  }
-
-  const Step* run_protected(const Step& block) {
-    finish_pending_queries();
-    const std::uint64_t savepoint = execution_.add_savepoint();
-    KeyLog& key_log = KeyLog::get_instance(execution_);
-    const std::size_t log_size = key_log.get_size();
-    ++protected_depth_;
-    const Step* jump = nullptr;
-    std::optional<Error> error = catch_error([&] { jump = run_steps(block.body); });
-    --protected_depth_;
-    execution_.end_savepoint(savepoint, error.has_value());
-    if (!error) return jump;
-    key_log.truncate(log_size);
-    if (execution_.scope_tracker && execution_.scope_tracker->has_failed()) throw std::move(*error);
-    const auto handler = std::ranges::find_if(block.alternatives, [&](const Step& candidate) {
-      return handles_error(candidate, *error);
-    });
-    if (handler == block.alternatives.end()) throw std::move(*error);
-    if (!error->table_name.empty())
-      execution_.use_context([&](StatementContext& context) { return hide_row(context, *error); });
-    for (std::size_t index = 0; index < error_members.size(); ++index) {
-      execution_.values[block.targets[index]] = Value((*error).*error_members[index]);
-    }
-    return run_steps(handler->body);
-  }
-
-  void end_transaction(bool should_commit) {
-    if (protected_depth_ > 0) {
-      throw_error(error_code::invalid_transaction_termination,
-                  "cannot {} while a subtransaction is active",
-                  should_commit ? "commit" : "roll back");
-    }
-    if (!is_whole_statement_ || execution_.scope_tracker || procedure_.is_late || late_plan_) {
-      Error error(error_code::invalid_transaction_termination, "invalid transaction termination");
-      error.hint =
-          "Only the procedure or DO block that the client has called can end a transaction, and "
-          "only if it has no EXECUTE, and does not change the schema, its role or its search path.";
-      throw std::move(error);
-    }
-    if (writing_loop_depth_ > 0) {
-      throw Error(error_code::object_not_in_prerequisite_state,
-                  "cannot perform transaction commands inside a cursor loop that is not read-only");
-    }
-    finish_pending_queries();
-    for (RoutineCursor* rows : loop_cursors_) rows->compute_remaining_rows();
-    for (const auto& [variable, cursor] : cursors_) {
-      if (!cursor.late_plan) cursor.rows->close();
-    }
-    cursors_.clear();
-    execution_.restart_transaction(should_commit);
-  }
-
-  Error make_error(const Step& step) {
-    Error error("", "");
-    for (std::size_t index = 0; index < error_members.size(); ++index) {
-      const Value value = evaluate(step.values[index]);
-      if (value.is_null())
-        return {error_code::null_value_not_allowed, "RAISE statement option cannot be null"};
-      error.*error_members[index] = value.get_string();
-    }
-    const std::optional<std::string> code = procedure::find_sqlstate(error.code);
-    // The session would take stale_catalog for its own, and repeat the statement.
-    if (!code || code == error_code::stale_catalog) {
-      return {error_code::undefined_object,
-              fmt::format("unrecognized exception condition \"{}\"", error.code)};
-    }
-    error.code = *code;
-    error.is_raised = true;
-    return error;
-  }
-
-  void raise_message(const Step& step) {
-    if (step.kind == StepKind::raise_error) throw make_error(step);
-    std::string message = make_error(step).message;
-    // A schema change that starts again discards its notices.
-    if (!late_plan_ || step.kind == StepKind::send_warning) execution_.record_effect();
-    execution_.wait_for_queue();
-    execution_.use_context([&](StatementContext& context) {
-      return send_message(context, step.kind == StepKind::send_warning, message);
-    });
-  }
-
-  void wait_for_locks_before(const Step& step) {
-    if (clock_steps_.contains(&step)) execution_.wait_for_locks();
-  }
-
-  void wait_for_variables(const Expression& expression) {
-    if (pending_.empty()) return;
-    if (expression.kind == ExpressionKind::parameter) wait_for_variable(expression.index);
-    for (const Expression& argument : expression.arguments) wait_for_variables(argument);
-  }
-
-  Value evaluate(const Expression& expression) {
-    wait_for_variables(expression);
-    return execution_.evaluate(expression);
-  }
-
-  void assign_values(const Step& step) {
-    for (std::size_t index = 0; index < step.targets.size(); ++index) {
-      if (!update_in_place(step.targets[index], step.values[index]))
-        set_variable(step.targets[index], evaluate(step.values[index]));
-    }
-  }
-
-  // Assigns a[i] := x, a := a || x or s := s || x without copying the variable, so that a loop
-  // which builds a value takes linear time. Returns false for any other assignment.
-  bool update_in_place(Variable variable, const Expression& value) {
-    if (value.kind != ExpressionKind::call || value.arguments.size() < 2 ||
-        execution_.values[variable].get_kind() < ValueKind::string) {
-      return false;
-    }
-    wait_for_variables(value);
-    prepare_assignment(variable);
-    Value& target = execution_.values[variable];
-    if (target.get_kind() == ValueKind::string) {
-      std::string suffix;
-      if (!collect_suffix(variable, value, suffix)) return false;
-      if (target.is_null()) return true;
-      check_string_size(target.get_string().size() + suffix.size());
-      target.append_string(suffix);
-      return true;
-    }
-    if (!is_variable(value.arguments[0], variable) || target.get_kind() != ValueKind::array ||
-        target.get_array().dimensions.size() != 1) {
-      return false;
-    }
-    const auto [size, lower_bound] = target.get_array().dimensions.front();
-    std::int64_t offset = value.function->name == "array_append" ? size : -1;
-    if (value.function->name == array_assignment_name && value.arguments.size() == 3) {
-      const Value subscript = evaluate(value.arguments[2]);
-      if (!subscript.is_null()) offset = subscript.get_integer() - lower_bound;
-    }
-    if (offset < 0 || offset > size || lower_bound > 1) return false;
-    target.set_element(offset, *Operand(value.arguments[1], execution_.get_context()));
+// Returns false if the loop ends. Then `jump` is what leaves the steps around it, if anything.
+bool ProcedureRun::run_iteration(const Step& loop, const Step*& jump) {
+  const std::size_t previous_count = uncertain_jump_count_;
+  const Step* inner = run_steps(loop.body);
+  if (inner != nullptr && (inner->label != loop.label || inner->kind == StepKind::finish))
+    jump = inner;
+  const bool continues = jump == nullptr && (inner == nullptr || inner->kind == StepKind::next);
+  if (!continues || !execution_.is_dry_run) return continues;
+  if (uncertain_jump_count_ == previous_count && ++dry_iteration_count_ < max_dry_iteration_count)
     return true;
-  }
+  execution_.trace->mark_unknown_loop();
+  return false;
+}
 
-  // Returns false unless `value` is `variable` || a || b and so on. A NULL operand clears
-  // `variable`.
-  bool collect_suffix(Variable variable, const Expression& value, std::string& suffix) {
-    absl::InlinedVector<const Expression*, 4> operands;
-    const Expression* left = &value;
-    for (;
-         left->function != nullptr && left->function->name == "||" && left->type.id == TypeId::text;
-         left = left->arguments.data()) {
-      operands.push_back(&left->arguments[1]);
-    }
-    if (!is_variable(*left, variable)) return false;
-    bool has_null = false;
-    for (const Expression* operand : operands | std::views::reverse) {
-      const Operand part(*operand, execution_.get_context());
-      has_null |= part->is_null();
-      if (!has_null) suffix += part->get_string();
-      check_string_size(suffix.size());
-    }
-    if (has_null) execution_.values[variable] = Value();
-    return true;
-  }
+// In the dry run of EXPLAIN, no statement has rows. Values that derive from them are unknown.
+void ProcedureRun::note_unknown_values(const Step& step) {
+  if (step.kind == StepKind::assign && !uses_unknown_value(step)) return;
+  unknown_variables_.insert(step.targets.begin(), step.targets.end());
+  unknown_variables_.insert({procedure_.found, procedure_.row_count});
+}
 
-  // Precedes a change of `variable`. No pending statement may set it later, or see its new value.
-  void prepare_assignment(Variable variable) {
-    if (pending_.empty()) return;
-    std::erase_if(pending_, [&](PendingQuery& query) {
-      query.targets.erase(std::remove(query.targets.begin(), query.targets.end(), variable),
-                          query.targets.end());
-      return query.targets.empty();
-    });
-    save_parameters(variable);
-  }
-
-  void save_parameters(Variable changed_variable) {
-    for (PendingQuery& query : pending_) {
-      const ColumnIds& parameters = statements_[query.step->index].parameters;
-      if (!query.parameters.empty() || !std::ranges::binary_search(parameters, changed_variable))
-        continue;
-      query.parameters.reserve(parameters.size());
-      for (const ColumnId parameter : parameters)
-        query.parameters.push_back(execution_.values[parameter]);
-    }
-  }
-
-  void set_variable(Variable variable, Value value) {
-    prepare_assignment(variable);
-    execution_.values[variable] = std::move(value);
-  }
-
-  auto find_pending(Variable variable) {
-    return std::ranges::find_if(pending_, [&](const PendingQuery& query) {
-      return std::ranges::count(query.targets, variable) != 0;
+bool ProcedureRun::uses_unknown_value(const Step& step) const {
+  bool is_found = false;
+  for (const Expression& value : step.values) {
+    visit_nodes(value, [&](const Expression& node) {
+      is_found |= node.kind == ExpressionKind::parameter && unknown_variables_.contains(node.index);
     });
   }
+  return is_found;
+}
 
-  void wait_for_variable(Variable variable) {
-    if (const auto query = find_pending(variable); query != pending_.end()) finish_pending(query);
+// The steps after `branch` run unless both of its sides jump.
+const Step* ProcedureRun::run_both_branches(const Step& branch) {
+  wait_for_variables(branch.values.front());
+  const std::size_t previous_count = execution_.get_submitted_count();
+  const Step* first_jump = run_steps(branch.body);
+  const Step* second_jump = run_steps(branch.alternatives);
+  const bool may_jump = first_jump != nullptr || second_jump != nullptr;
+  if (may_jump) ++uncertain_jump_count_;
+  if (may_jump || execution_.get_submitted_count() != previous_count)
+    execution_.trace->mark_unknown_branch();
+  return first_jump != nullptr ? second_jump : nullptr;
+}
+
+const Step* ProcedureRun::run_protected(const Step& block) {
+  finish_pending_queries();
+  const std::uint64_t savepoint = execution_.add_savepoint();
+  KeyLog& key_log = KeyLog::get_instance(execution_);
+  const std::size_t log_size = key_log.get_size();
+  ++protected_depth_;
+  const Step* jump = nullptr;
+  std::optional<Error> error = catch_error([&] { jump = run_steps(block.body); });
+  --protected_depth_;
+  execution_.end_savepoint(savepoint, error.has_value());
+  if (!error) return jump;
+  key_log.truncate(log_size);
+  if (execution_.scope_tracker && execution_.scope_tracker->has_failed()) throw std::move(*error);
+  const auto handler = std::ranges::find_if(
+      block.alternatives, [&](const Step& candidate) { return handles_error(candidate, *error); });
+  if (handler == block.alternatives.end()) throw std::move(*error);
+  if (!error->table_name.empty())
+    execution_.use_context([&](StatementContext& context) { return hide_row(context, *error); });
+  for (std::size_t index = 0; index < error_members.size(); ++index) {
+    execution_.values[block.targets[index]] = Value((*error).*error_members[index]);
   }
+  return run_steps(handler->body);
+}
 
-  void prepare_statement(const Step& step) {
-    const ProcedureStatement& statement = statements_[step.index];
-    execution_.begin_routine_statement(call_.statements[step.index]);
-    for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
-    execution_.clear_subquery_results(statement.subqueries);
+void ProcedureRun::end_transaction(bool should_commit) {
+  if (protected_depth_ > 0) {
+    throw_error(error_code::invalid_transaction_termination,
+                "cannot {} while a subtransaction is active",
+                should_commit ? "commit" : "roll back");
   }
+  if (!is_whole_statement_ || execution_.scope_tracker || procedure_.is_late || late_plan_) {
+    Error error(error_code::invalid_transaction_termination, "invalid transaction termination");
+    error.hint =
+        "Only the procedure or DO block that the client has called can end a transaction, and "
+        "only if it has no EXECUTE, and does not change the schema, its role or its search path.";
+    throw std::move(error);
+  }
+  if (writing_loop_depth_ > 0) {
+    throw Error(error_code::object_not_in_prerequisite_state,
+                "cannot perform transaction commands inside a cursor loop that is not read-only");
+  }
+  finish_pending_queries();
+  for (RoutineCursor* rows : loop_cursors_) rows->compute_remaining_rows();
+  for (const auto& [variable, cursor] : cursors_) {
+    if (!cursor.late_plan) cursor.rows->close();
+  }
+  cursors_.clear();
+  execution_.restart_transaction(should_commit);
+}
 
-  // Returns what start() returns.
-  Continuation start_statement(const Step& step) {
-    const ProcedureStatement& statement = statements_[step.index];
+Error ProcedureRun::make_error(const Step& step) {
+  Error error("", "");
+  for (std::size_t index = 0; index < error_members.size(); ++index) {
+    const Value value = evaluate(step.values[index]);
+    if (value.is_null())
+      return {error_code::null_value_not_allowed, "RAISE statement option cannot be null"};
+    error.*error_members[index] = value.get_string();
+  }
+  const std::optional<std::string> code = procedure::find_sqlstate(error.code);
+  // The session would take stale_catalog for its own, and repeat the statement.
+  if (!code || code == error_code::stale_catalog) {
+    return {error_code::undefined_object,
+            fmt::format("unrecognized exception condition \"{}\"", error.code)};
+  }
+  error.code = *code;
+  error.is_raised = true;
+  return error;
+}
+
+void ProcedureRun::raise_message(const Step& step) {
+  if (step.kind == StepKind::raise_error) throw make_error(step);
+  std::string message = make_error(step).message;
+  // A schema change that starts again discards its notices.
+  if (!late_plan_ || step.kind == StepKind::send_warning) execution_.record_effect();
+  execution_.wait_for_queue();
+  execution_.use_context([&](StatementContext& context) {
+    return send_message(context, step.kind == StepKind::send_warning, message);
+  });
+}
+
+void ProcedureRun::wait_for_locks_before(const Step& step) {
+  if (clock_steps_.contains(&step)) execution_.wait_for_locks();
+}
+
+std::unique_ptr<RoutineCursor> ProcedureRun::open_cursor(const Step& step) {
+  const ProcedureStatement& statement = statements_[step.index];
+  auto cursor = std::make_unique<RoutineCursor>(execution_, statement, step.columns);
+  if (statement.is_lazy) {
     prepare_statement(step);
-    const Continuation work = statement.root->start(execution_);
-    execution_.wait_for_clock_samples();
-    if (statement.may_lock_rows) execution_.record_queued_locks();
-    return work;
+    cursor->defer_rows();
+  } else {
+    start_statement(step);
+    cursor->read_all_rows();
   }
+  finish_protected_statement();
+  return cursor;
+}
 
-  // Inside a block with handlers, no later step may run before an error is known.
-  void finish_protected_statement() {
-    if (protected_depth_ > 0) execution_.wait_for_queue();
-  }
-
-  void start_query(const Step& step, const Step* next_step) {
-    const ProcedureStatement& statement = statements_[step.index];
-    // An operator has one state, so an earlier run of the statement must end, unless this one
-    // replaces all that it sets.
-    for (const ColumnId parameter : statement.parameters) wait_for_variable(parameter);
-    PendingQuery query{&step, {step.targets.begin(), step.targets.end()}};
-    if (step.sets_status)
-      query.targets.insert(query.targets.end(), {procedure_.found, procedure_.row_count});
-    for (const Variable target : query.targets) prepare_assignment(target);
-
-    const std::size_t previous_count = execution_.get_submitted_count();
-    const bool can_wait =
-        start_statement(step) == Continuation::cannot_fail && protected_depth_ == 0;
-    kv::Operation* operation =
-        statement.is_counted_at_site ? execution_.find_only_operation(previous_count) : nullptr;
-    const bool is_checked = step.needs_row || step.refuses_second_row;
-    if (!can_wait || (operation == nullptr && (is_checked || !statement.is_write))) {
-      return finish_query(query);
-    }
-    bool has_no_row_error = false;
-    if (operation != nullptr) {
-      const std::optional<Error> no_row_error =
-          step.needs_row ? make_no_row_error() : find_guard_error(query, next_step);
-      has_no_row_error = no_row_error.has_value();
-      if (no_row_error) operation->set_no_row_error(*no_row_error);
-      if (step.refuses_second_row && !statement.has_limit_of_one)
-        operation->set_second_row_error(make_second_row_error(step));
-    }
-    pending_.push_back(std::move(query));
-    if (has_no_row_error) set_variable(procedure_.found, Value(true));
-  }
-
-  // Returns the error of `next_step` if that is IF NOT FOUND THEN RAISE, and it is known already.
-  std::optional<Error> find_guard_error(const PendingQuery& query, const Step* next_step) {
-    if (!query.step->sets_status || next_step == nullptr || next_step->kind != StepKind::branch ||
-        next_step->body.empty() || next_step->body.front().kind != StepKind::raise_error) {
-      return std::nullopt;
-    }
-    const Expression& condition = next_step->values.front();
-    bool is_known = condition.kind == ExpressionKind::logical_not &&
-                    is_variable(condition.arguments.front(), procedure_.found);
-    for (const Expression& value : next_step->body.front().values) {
-      visit_nodes(value, [&](const Expression& node) {
-        is_known &= node.kind != ExpressionKind::parameter ||
-                    (find_pending(node.index) == pending_.end() &&
-                     std::ranges::count(query.targets, node.index) == 0);
-      });
-    }
-    if (!is_known) return std::nullopt;
-    std::optional<Error> error;
-    const std::optional<Error> failure =
-        catch_error([&] { error = make_error(next_step->body.front()); });
-    return failure ? failure : error;
-  }
-
-  void finish_pending(std::vector<PendingQuery>::iterator position) {
-    PendingQuery query = std::move(*position);
-    pending_.erase(position);
-    finish_query(query);
-  }
-
-  void finish_query(PendingQuery& query) {
-    const Step& step = *query.step;
-    const ProcedureStatement& statement = statements_[step.index];
-    const auto swap_parameters = [&] {
-      for (std::size_t index = 0; index < query.parameters.size(); ++index) {
-        std::swap(execution_.values[statement.parameters[index]], query.parameters[index]);
-      }
-    };
-    absl::InlinedVector<Value, 4> values(step.columns.size());
-    std::int64_t row_count = 0;
-    swap_parameters();
-    statement.root->run(execution_, [&] {
-      for (std::size_t index = 0; row_count == 0 && index < values.size(); ++index) {
-        values[index] = execution_.values[step.columns[index]];
-      }
-      ++row_count;
-      return true;
-    });
-    swap_parameters();
-    finish_protected_statement();
-    if (row_count == 0 ? step.needs_row && !execution_.is_dry_run
-                       : row_count > 1 && step.refuses_second_row) {
-      if (step.sets_status) {  // A handler may read these.
-        set_variable(procedure_.found, Value(row_count > 0));
-        set_variable(procedure_.row_count, Value(row_count));
-      }
-      throw row_count == 0 ? make_no_row_error() : make_second_row_error(step);
-    }
-    for (const Variable target : query.targets) {
-      const std::size_t index = std::ranges::find(step.targets, target) - step.targets.begin();
-      save_parameters(target);
-      execution_.values[target] = index < values.size()        ? std::move(values[index])
-                                  : target == procedure_.found ? Value(row_count > 0)
-                                                               : Value(row_count);
-    }
-  }
-
-  std::unique_ptr<RoutineCursor> open_cursor(const Step& step) {
-    const ProcedureStatement& statement = statements_[step.index];
-    auto cursor = std::make_unique<RoutineCursor>(execution_, statement, step.columns);
-    if (statement.is_lazy) {
-      prepare_statement(step);
-      cursor->defer_rows();
-    } else {
-      start_statement(step);
-      cursor->read_all_rows();
-    }
-    finish_protected_statement();
-    return cursor;
-  }
-
-  void run_cursor_step(const Step& step) {
-    auto& cursors = routine_->cursors_;
-    const auto entry = cursors.find(step.cursor);
-    if (step.kind == StepKind::open_cursor) {
-      if (entry != cursors.end())
-        throw Error(error_code::duplicate_cursor, "the cursor is already open");
-      cursors.emplace(step.cursor, OpenCursor{&step, late_plan_, open_cursor(step)});
-    } else if (entry == cursors.end()) {
-      throw Error(error_code::invalid_cursor_name, "the cursor is not open");
-    } else if (step.kind == StepKind::close_cursor) {
-      if (!late_plan_) entry->second.rows->close();
-      cursors.erase(entry);
-    } else {
-      const OpenCursor& cursor = entry->second;
-      std::string_view record;
-      bool has_row = false;
-      const auto fetch_row = [&] { has_row = cursor.rows->fetch_row(record); };
-      late_plan_ ? cursor.late_plan->enter_plan(fetch_row) : fetch_row();
-      for (const Variable target : (late_plan_ ? step : *cursor.step).targets)
-        set_variable(target, has_row ? consume_value(record) : Value());
-      set_variable(procedure_.found, Value(has_row));
-      set_variable(procedure_.row_count, Value(has_row));
-    }
-  }
-
-  const Step* run_query_loop(const Step& loop) {
-    const std::size_t previous_count = execution_.get_submitted_count();
-    const ProcedureStatement& statement = statements_[loop.index];
-    const ScopedValue depth(writing_loop_depth_,
-                            writing_loop_depth_ + (statement.is_write || statement.locked_rows));
-    const std::unique_ptr<RoutineCursor> rows = open_cursor(loop);
-    loop_cursors_.push_back(rows.get());
-    const absl::Cleanup leave_loop = [this] { loop_cursors_.pop_back(); };
+void ProcedureRun::run_cursor_step(const Step& step) {
+  auto& cursors = routine_->cursors_;
+  const auto entry = cursors.find(step.cursor);
+  if (step.kind == StepKind::open_cursor) {
+    if (entry != cursors.end())
+      throw Error(error_code::duplicate_cursor, "the cursor is already open");
+    cursors.emplace(step.cursor, OpenCursor{&step, late_plan_, open_cursor(step)});
+  } else if (entry == cursors.end()) {
+    throw Error(error_code::invalid_cursor_name, "the cursor is not open");
+  } else if (step.kind == StepKind::close_cursor) {
+    if (!late_plan_) entry->second.rows->close();
+    cursors.erase(entry);
+  } else {
+    const OpenCursor& cursor = entry->second;
     std::string_view record;
-    const bool has_row = rows->fetch_row(record);
-    if (!has_row && !loop.keeps_targets) {
-      for (const Variable target : loop.targets) set_variable(target, Value());
-      run_steps(loop.alternatives);
-    }
-    const Step* jump = nullptr;
-    if (execution_.is_dry_run && execution_.get_submitted_count() != previous_count) {
-      run_steps(loop.body);
-      if (!loop.sets_status) execution_.trace->mark_unknown_loop();
-    }
-    std::int64_t row_count = 0;
-    for (bool continues = has_row; continues;) {
-      ++row_count;
-      for (const Variable target : loop.targets) set_variable(target, consume_value(record));
-      continues = run_iteration(loop, jump) && rows->fetch_row(record);
-    }
-    rows->close();
-    if (jump != nullptr && jump->kind == StepKind::finish) return jump;
+    bool has_row = false;
+    const auto fetch_row = [&] { has_row = cursor.rows->fetch_row(record); };
+    late_plan_ ? cursor.late_plan->enter_plan(fetch_row) : fetch_row();
+    for (const Variable target : (late_plan_ ? step : *cursor.step).targets)
+      set_variable(target, has_row ? consume_value(record) : Value());
     set_variable(procedure_.found, Value(has_row));
-    if (loop.sets_status) set_variable(procedure_.row_count, Value(row_count));
-    return jump;
+    set_variable(procedure_.row_count, Value(has_row));
   }
+}
 
-  Execution& execution_;
-  const logical::Call& call_;
-  const procedure::Procedure& procedure_;
-  std::span<const ProcedureStatement> statements_;
-  const ClockSteps& clock_steps_;
-  const bool is_whole_statement_;
-  std::vector<PendingQuery> pending_;
-  absl::flat_hash_map<Variable, OpenCursor> cursors_;
-  const Step* last_assignment_ = nullptr;  // Of RETURN. finish_call() runs it.
-  Continuation last_work_{};               // Of last_assignment_.
-  Spool rows_;                             // Of a routine that returns a set.
-  ProcedureRun* routine_ = this;           // It has the cursors, rows and records.
-  std::shared_ptr<LatePlan> late_plan_;    // Set for a late statement.
-  std::unique_ptr<Step> late_jump_;        // The last jump out of a late statement.
-  RecordValues records_;
-  int protected_depth_ = 0;                   // The number of enclosing blocks with handlers.
-  std::vector<RoutineCursor*> loop_cursors_;  // Of the enclosing loops.
-  int writing_loop_depth_ = 0;  // The number of enclosing loops whose queries write or lock.
+const Step* ProcedureRun::run_query_loop(const Step& loop) {
+  const std::size_t previous_count = execution_.get_submitted_count();
+  const ProcedureStatement& statement = statements_[loop.index];
+  const ScopedValue depth(writing_loop_depth_,
+                          writing_loop_depth_ + (statement.is_write || statement.locked_rows));
+  const std::unique_ptr<RoutineCursor> rows = open_cursor(loop);
+  loop_cursors_.push_back(rows.get());
+  const absl::Cleanup leave_loop = [this] { loop_cursors_.pop_back(); };
+  std::string_view record;
+  const bool has_row = rows->fetch_row(record);
+  if (!has_row && !loop.keeps_targets) {
+    for (const Variable target : loop.targets) set_variable(target, Value());
+    run_steps(loop.alternatives);
+  }
+  const Step* jump = nullptr;
+  if (execution_.is_dry_run && execution_.get_submitted_count() != previous_count) {
+    run_steps(loop.body);
+    if (!loop.sets_status) execution_.trace->mark_unknown_loop();
+  }
+  std::int64_t row_count = 0;
+  for (bool continues = has_row; continues;) {
+    ++row_count;
+    for (const Variable target : loop.targets) set_variable(target, consume_value(record));
+    continues = run_iteration(loop, jump) && rows->fetch_row(record);
+  }
+  rows->close();
+  if (jump != nullptr && jump->kind == StepKind::finish) return jump;
+  set_variable(procedure_.found, Value(has_row));
+  if (loop.sets_status) set_variable(procedure_.row_count, Value(row_count));
+  return jump;
+}
 
-  // Only for the dry run.
-  absl::flat_hash_set<Variable> unknown_variables_;
-  std::size_t uncertain_jump_count_ = 0;
-  std::size_t dry_iteration_count_ = 0;
-};
+namespace {
 
 class ProcedureCall final : public Operator {
  public:

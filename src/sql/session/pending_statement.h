@@ -49,6 +49,7 @@ class PendingStatement final : public StatementContext {
   Continuation get_continuation() const { return continuation_; }
   MergedRound::Range get_operation_range() const { return operation_range_; }
   TaskOrder get_task_order() const { return task_order_; }  // Requires State::awaiting_task.
+  bool may_write() const { return get_description().effect != StatementEffect::read; }
   bool counts_written_rows() const;  // It is an INSERT, an UPDATE or a DELETE.
   bool has_run_round() const { return round_count_ != 0; }
   bool is_suspended() const { return task_ && !task_.is_done(); }  // Requires State::succeeded.
