@@ -13,6 +13,8 @@ constexpr Duration position_resend_interval = 100ms;
 // A leader whose followers are in other regions answers after a round trip. A caller must not wait
 // for the previous request's too.
 constexpr Duration position_overlap_interval = 10ms;
+// An urgent caller does not wait for that interval while fewer requests than this are outstanding.
+constexpr std::size_t max_urgent_position_request_count = 4;
 constexpr Duration position_refresh_interval = 40ms;
 constexpr Duration max_recent_position_age = 250ms;
 constexpr Duration min_clock_sample_interval = 20ms;
@@ -127,13 +129,17 @@ void Router::resend_requests() {
 }
 
 TimePoint Router::get_position_request_time() const {
+  if (has_urgent_position_waiter_ && !next_position_waiters_.empty() &&
+      position_requests_.size() < max_urgent_position_request_count) {
+    return {};
+  }
   if (!position_requests_.empty()) {
     return position_send_time_ +
            (next_position_waiters_.empty() ? position_resend_interval : position_overlap_interval);
   }
   if (next_position_waiters_.empty()) return TimePoint::max();
   const Duration interval(position_ ? position_->tick_interval_us() : 0);
-  if (has_urgent_position_waiter_ || interval == 0us) return {};
+  if (interval == 0us) return {};
   // Halfway between two ticks, so that a function's commit is ready for the second.
   return find_next_multiple(position_send_time_ + interval / 2, interval) - interval / 2;
 }
