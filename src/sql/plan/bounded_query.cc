@@ -15,10 +15,11 @@ LogicalNode remove_limit(const LogicalNode& node, const LogicalNode& limit) {
   return make_logical_node(*node.get_if<logical::Project>(), remove_limit(node.inputs[0], limit));
 }
 
-// A gateway checks or completes the rows of the other scans.
+// A gateway checks or completes the rows of the other scans. Statement index 0 has a number only
+// in a cursor, or with LogicalPlan::reads_after_write.
 bool is_plain_scan(const logical::Scan* scan) {
   return !scan->is_for_update && !scan->is_for_share && scan->lock_wait == LockWait::wait &&
-         !scan->statement_index && !scan->omits_changed_rows;
+         scan->statement_index.value_or(0) == 0 && !scan->omits_changed_rows;
 }
 
 }  // namespace

@@ -35,6 +35,10 @@ def draw_query(generator):
     columns = "o.site, o.id, o.price, length(o.note)"
     if join_key.startswith("s.id"):
         columns += ", s.rating"
+    columns += generator.choice([
+        "", "", ", o.id, 7", ", o.id / (o.seller - 11)",
+        ", (SELECT count(*) FROM sellers t WHERE t.site = o.site AND t.region = o.seller)",
+        ", (SELECT rating FROM sellers t WHERE t.site = 2 AND t.id = o.seller)"])
     variant = generator.randrange(5)
     if variant == 0:
         source += " JOIN offers p ON p.site = o.site AND p.id = s.region * 60"
@@ -46,8 +50,8 @@ def draw_query(generator):
              for key in generator.sample(keys, generator.randint(1, 2))]
     return (f"SELECT {columns} FROM {source} WHERE {' AND '.join(conditions)} "
             f"ORDER BY {', '.join(order)}, o.id, o.site "
-            f"LIMIT {generator.choice([0, 1, 2, 5, 5, 20, 128, 129, 'NULL'])} "
-            f"OFFSET {generator.choice([0, 0, 0, 3])}")
+            f"LIMIT {generator.choice([0, 1, 2, 5, 5, 20, 128, 129, 1000, 'NULL'])} "
+            + generator.choice(["", "", "", "OFFSET 3"]))
 
 
 def create_tables(comparison, placement="/*PLACEMENT*/"):
