@@ -71,3 +71,47 @@ caches, and that each node orders the recent keys of all eight sites for its sca
 Each operator validated the whole document and decoded all its keys. A binary form with offsets would find a key in logarithmic time, but needs a second stored form,
 a cluster version, and a conversion for each result. The stored text is already valid and normalized, so a cursor now only looks for the ends of members, eight bytes at a time within strings.
 It compares keys as they are written, and stops at the match. Containment walks both objects once, because their keys have one order. The cost is still linear in the bytes before the key.
+
+## Less work for each search
+
+A search took 452,000 instructions in a real node, against 399,000 for a whole `statements` booking, and a booking has ten. So searches came first.
+Of its time, 47% was the site's plan: 20 lookups, and each row encoded and decoded three times, for five rows of output.
+
+| Change | Gain by itself |
+|---|---|
+| The site sorts the left rows first, and joins only those that can be among the first ([executor](../docs/executor.md#sorts-with-a-limit)) | With the next row, 452,000 to 287,000 instructions. Switched off alone: 56 against 47 µs |
+| Integers, timestamps and message lengths are written with one append; small tables and sorters reserve their first capacity | Not measured alone |
+| A stale query of one site is answered inside the call that commits it, without eleven coroutine frames and a timer | 63 to 47 µs, and 146 to 127 allocations |
+| The site also computes the outputs, so the gateway needs no `Execution`, fiber or second sort (`BoundedQuery`) | 127 to 101 allocations. It was 11% of a real node's search in the profile, and was not timed alone |
+
+Instructions are Callgrind's, for the SQL thread of a node without TLS. Times are medians of four runs of `gateway_benchmark search --sites 4 --clients 15` on a loaded machine, whose runs differ by up to 20%.
+
+With the first three, on an idle machine with 32 cores, in three alternating runs of 6 s after 8 s of warm-up. The load is 12,000 `statements --mirrored` bookings and 120,000 searches a second, on all 24 nodes:
+
+| | Before | After |
+|---|---|---|
+| Searches/s | 65,585, 66,923, 64,039 | 70,154, 73,145, 77,655 |
+| Bookings/s | 1,249, 2,889, 2,955 | 3,065, 3,927, 4,159 |
+| µs of the SQL threads for a search, if a booking takes 730 | 242, 217, 235 | 192, 184, 171 |
+
+The host was busy in the first pair. **The target is still missed:** the nodes take 23 cores, and the clients and the proxy most of the rest. A search costs over three times as much there as in `gateway_benchmark`.
+Each wakes one of 48 threads, which finds its caches cold.
+
+- **A wrong assumption.** `BoundedQuery` first refused every scan with a statement index, and so never ran: any scan that a cursor could read has index 0. All tests passed. Only equal allocation counts with it on and off showed that, so a test now limits them.
+- **Not built: ticks for searches.** They would share wake-ups, but add a millisecond on a node that has cores to spare, and a saturated thread batches by itself.
+- **Not built: a cache of results.** Its hit rate would be that of the benchmark's skew.
+
+**jsonb.** `JsonScanner` now classifies 64 bytes at a time. `jsonb_field_10000` went from 0.26 and 0.21 of PostgreSQL's rate to 0.41 and 0.32, with 1 and 8 clients (one run; the earlier figures are from another day).
+RocksDB's iterator takes 2,400 instructions a row, and copying each document and its member most of the rest, so a stored form with offsets would not reach 0.5 either.
+
+**Current reads** waited for their thread's previous position before it requested theirs, and then for the leader's previous confirmation. Now up to four requests overlap.
+With 64 clients, one run each of no overlap and of unbounded overlap:
+
+| Case | Queries/s | Ratio to PostgreSQL |
+|---|---|---|
+| `point_read` | 41,900 to 56,600 | 0.40 to 0.48 |
+| `range_read_10` | 37,500 to 51,900 | 0.50 to 0.66 |
+| `index_lookup_10` | 21,800 to 31,100 | 0.25 to 0.31 |
+| `index_join_10` | 19,900 to 26,200 | 0.29 to 0.31 |
+
+PostgreSQL's own rates were 6 to 20% higher in the second run, so the ratios show the gain better.

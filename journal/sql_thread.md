@@ -40,6 +40,24 @@ It learns that for each first statement, so another application on the same node
   Callgrind's model has a miss in the first-level instruction cache for every 17 to 21 instructions, and no function above 4%. That asks for less code on the path, which no local change gives.
 - **That system calls could be saved.** A round trip already has one `recv()` and one `send()`.
 
+## The thread by cause
+
+Shares of `perf` samples with call graphs, at 1,000 bookings/s for each of three sites on a loaded machine.
+
+| Cause | `statements` | `service` | `procedure` |
+|---|---|---|---|
+| `send()`, with the client's wake-up | 18% | 25% | 6% |
+| `epoll_wait()` and the thread's own wake-ups | 12% | 12% | 9% |
+| TLS | 5% | 5% | 2% |
+| Speculation, of which about half is reading rows | 23% | 21% | 28% |
+| Bind, plans and building operations, or PL/pgSQL's own steps | 14% | 12% | 23% |
+
+Nothing is replayed as the list of operations grows, and no single step above is worth 3%. Checking a table's version is 3%, but a cache would be outdated by each new view, every 4 ms.
+The function of `procedure` uses the result of its lookup and of each slot's update, so it takes five or six local rounds and is no batch.
+
+**Filling one thread before the next was not built.** Two event loops could share a thread until its use exceeds a threshold. But at 12,000/s one thread for each site needs 585 µs a booking, against 731 for two,
+and so 91% of its core: p99 rose from 537 to 710 ms (one run each, 4 s after 5 s of warm-up). Any safe threshold would start the second thread at this load, and below it the cores are idle anyway.
+
 ## What ORMs send
 
 A Django-like transaction with identity and uuid keys, deferred foreign keys and triggers already took one round trip. These did not get what prepared statements get:

@@ -12,3 +12,5 @@ limit_gateway_allocations(booking 110)
 limit_gateway_allocations(statements 150)
 limit_gateway_allocations(service 245)
 limit_gateway_allocations(procedure 260)
+# With an Execution, or without the inline answer, a search exceeds this.
+limit_gateway_allocations(search 110)

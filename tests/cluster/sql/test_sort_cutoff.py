@@ -36,7 +36,7 @@ def draw_query(generator):
     if join_key.startswith("s.id"):
         columns += ", s.rating"
     columns += generator.choice([
-        "", "", ", o.id, 7", ", o.id / (o.seller - 11)",
+        "", "", ", o.id, 7", ", o.id / (o.seller + 1)",
         ", (SELECT count(*) FROM sellers t WHERE t.site = o.site AND t.region = o.seller)",
         ", (SELECT rating FROM sellers t WHERE t.site = 2 AND t.id = o.seller)"])
     variant = generator.randrange(5)
@@ -71,9 +71,22 @@ def test_random_queries_have_the_results_of_postgresql(comparison, placement):
 
 def test_sort_key_fails_only_for_joined_rows(comparison):
     create_tables(comparison)
-    query = f"SELECT o.id FROM {JOIN} WHERE o.site = 1 ORDER BY 1000 / (o.seller - %d), o.id LIMIT 3"
+    query = (f"SELECT o.id FROM {JOIN} WHERE o.site = 1 "
+             "ORDER BY 1000 / (o.seller - %d), o.id LIMIT 3")
     assert len(comparison.run(query % 90)[2]) == 3  # No seller has that id.
     assert comparison.run(query % 11)[0] == b"22012"
+    comparison.assert_no_differences()
+
+
+def test_failed_output_leaves_its_savepoint_usable(comparison):
+    create_tables(comparison)
+    query = f"SELECT 1 / (o.id - %d) FROM {JOIN} WHERE o.site = 2 ORDER BY o.id LIMIT 3"
+    for statement in ("BEGIN", "UPDATE sellers SET rating = 0 WHERE site = 2", "SAVEPOINT s"):
+        comparison.run(statement)
+    assert comparison.run(query % 2)[0] == b"22012"
+    comparison.run("ROLLBACK TO s")
+    assert len(comparison.run(query % -1)[2]) == 3
+    comparison.run("COMMIT")
     comparison.assert_no_differences()
 
 
