@@ -108,6 +108,8 @@ class StandbyRace {
     const std::optional<Response>& write =
         cluster_.start_query(writer, std::string(observation.write));
     wait_for_provisional_commit();
+    // The gateway then asks the leader for the outcome.
+    if (context_.random.draw_chance(0.5)) writer.request_cancel();
     context_.loop.run_for(150ms);  // The mirrors' timestamps pass that of the commit.
     const std::optional<std::string> outcome =
         format_outcome(run_observation(observer, observation, 1s));
