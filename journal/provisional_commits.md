@@ -57,3 +57,33 @@ Not tried: every participant could decide from the votes and the intent, which i
 | Other sites | Nothing, since each message carries the log | A receiver handles a vote or a decision once it has only *proposed* the segment. It could show the rows, and then lose that segment with its leader |
 
 A checkpoint has the provisional commits, and a node drops its held replies when a snapshot replaces its log, because their indexes may then name a successor's entries.
+
+## The gain by itself
+
+`tools/benchmark --survival standby --warmup 6 --seconds 10` on an idle 32-core machine, three alternating runs of `118071e2` without and with the change. Two runs, marked *, waited over 60 s for other tenants.
+
+| | Without | With |
+|---|---|---|
+| `booking`, bookings/s | 12,067, 12,261, 11,958* | 13,842, 14,155*, 13,969 |
+| Its p99, ms | 638, 637, 663* | 437, 448*, 440 |
+| `statements --mirrored --rate 12000 --clients 400`, bookings/s | 9,820, 10,685, 8,131* | 12,183, 9,998*, 11,653 |
+
+## A counter that each booking needs
+
+`LockTimeTest` runs statement-by-statement bookings on mirrored tables in virtual time, with 100 ms between all sites. Each takes the next number of one counter with `RETURNING`. The table has the time between commits, in round trips.
+
+| The booking | `none` | `standby` |
+|---|---|---|
+| Counter at home, and no remote row | 0.04 | 1.09 |
+| Counter at home, then or before it a remote row | 1.58 | 1.40 |
+| Two chained counters at home, then a remote row | 1.58 | 1.36 |
+| Counter at another site | 2.07 | 2.14 |
+
+Chains cost nothing. The half round trip above the limit is the wait for the mirrors: all results must be true at one timestamp, the number is true only after its predecessor's commit, and a mirror closes that timestamp a one-way delay later.
+**That was not removed.** It needs commit timestamps that precede the decision, or a weaker guarantee for results before COMMIT.
+A remote counter takes one round trip to return the number and one to commit. Under `standby`, a number must also be final before the next client gets its successor, which bounds the first row.
+
+## What failed in testing
+
+A seed whose mirrors never stopped lagging was first blamed on slow pages of a copy. The cause was a relay that took an idle witness's log for a busy one, and it preceded this change.
+Random seeds did not catch an early `COMMITTED` status, so the races now cancel half of their commits.
