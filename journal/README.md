@@ -58,6 +58,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [A second review of the survival specification](survival_review.md)
 - [Voters in three regions](survival_voters.md)
 - [Building `standby`](standby.md)
+- [Bookings after a takeover](takeover_under_load.md)
 - [Provisional commits](provisional_commits.md)
 - [One stream for mirrors and witnesses](stream_format.md)
 
