@@ -302,7 +302,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     state_.restore_state(state);
     commit_replies_.drop_held_replies();
     state_.get_standby().record_restore(environment_.get_time());
-    candidate_.record_restore();
+    candidate_.record_restore(environment_.get_time());
     restore_term_ = raft_log_->get_status().term;
     publish_own_view();
   }

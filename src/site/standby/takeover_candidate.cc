@@ -63,7 +63,8 @@ void TakeoverCandidate::record_applied_entry(LogIndex index, const proto::EntryP
   fetched_segments_.clear();
 }
 
-void TakeoverCandidate::record_restore() {
+void TakeoverCandidate::record_restore(TimePoint now) {
+  lease_time_ = now;  // A snapshot stands for the entries that this node has not applied.
   stream_term_and_epoch_ = get_term_and_epoch(state_.get_stream());
   stream_change_index_ = 0;
 }

@@ -43,7 +43,7 @@ class TakeoverCandidate {
 
   void record_applied_entry(LogIndex index, const proto::EntryPayload& entry, TimePoint now);
   // Call it after the state has been replaced by a checkpoint.
-  void record_restore();
+  void record_restore(TimePoint now);
   // A restarted node without a leader applies no entry, so it campaigns with what its checkpoint
   // has.
   bool has_stream_checkpoint() const;
