@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 import workload_sql
+from workload_ceiling import Footprint, draw_row_site, measure_round_trips, simulate_closed_loop
 from workload_sql import run_sql
 
 SCHEMA_PATH = Path(__file__).with_name("workloads") / "framework_schema.sql"
@@ -13,7 +14,6 @@ MIRRORED_TABLES: tuple[str, ...] = ("accounts", "departures", "cars", "orders", 
 TABLE_SHARES = {"accounts": 0.015, "departures": 0.06, "cars": 0.025}
 LOAD_CHUNK_ROWS = 5000
 MAX_LEG_COUNT = 4
-CEILING_SAMPLE_COUNT = 20_000
 # 960 characters, which compress to about half.
 LONG_TEXT = "(SELECT string_agg(md5(n || '-' || part), '') FROM generate_series(1, 30) AS part)"
 ROW_EXPRESSIONS = {
@@ -115,29 +115,14 @@ def read_site_totals(site: int, options: argparse.Namespace) -> list[int]:
     return list(map(int, run_sql(options.endpoints[site - 1], query).split("|")))
 
 
-def measure_round_trips(site: int, options: argparse.Namespace) -> list[float]:
-    """Returns the shortest time of a read from `site` at each site, in seconds."""
-    sites = range(1, len(options.endpoints) + 1)
-    output = run_sql(options.endpoints[site - 1], "\\timing on\n" + "".join(
-        f"SELECT FROM cars WHERE site = {other} AND id = 0;\n" * 3 for other in sites))
-    times = [float(text) / 1000 for text in re.findall(r"Time: ([\d.]+) ms", output)]
-    return [min(times[3 * index:3 * index + 3]) for index in range(len(sites))]
-
-
 def compute_ceiling(options: argparse.Namespace) -> int:
-    """Returns the rate of a closed loop in which a booking waits only for its farthest site."""
-    generator = random.Random(1)
-    site_count = len(options.endpoints)
-    rate = 0.0
-    for home, round_trips in enumerate(workload_sql.map_sites(measure_round_trips, options)):
-        total_seconds = 0.0
-        for _ in range(CEILING_SAMPLE_COUNT):
-            leg_count = generator.randint(2, MAX_LEG_COUNT)
-            row_sites = [(home + generator.randint(1, max(site_count - 1, 1))) % site_count
-                         for _ in range(1 + 2 * leg_count)
-                         if generator.random() < workload_sql.get_remote_probability(options)]
-            # A hash places the entries of the request's key, and of each departure's two keys.
-            entry_sites = generator.choices(range(site_count), k=1 + 2 * leg_count)
-            total_seconds += max(round_trips[site] for site in row_sites + entry_sites)
-        rate += options.clients[home % len(options.clients)] * CEILING_SAMPLE_COUNT / total_seconds
-    return round(rate)
+    """A booking waits only for its farthest site."""
+    def draw_footprint(generator: random.Random, home: int, _: int) -> Footprint:
+        row_count = 1 + 2 * generator.randint(2, MAX_LEG_COUNT)
+        row_sites = [draw_row_site(generator, home, options) for _ in range(row_count)]
+        # A hash places the entries of the request's key, and of each departure's two keys.
+        entry_sites = generator.choices(range(1, len(options.endpoints) + 1), k=row_count)
+        return Footprint(row_sites + entry_sites, [])
+
+    return simulate_closed_loop(measure_round_trips("cars", options),
+                                workload_sql.list_client_counts(options), draw_footprint)

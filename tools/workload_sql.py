@@ -26,6 +26,12 @@ def map_sites(function: Callable[[int, argparse.Namespace], T],
         return list(executor.map(lambda site: function(site, options), sites))
 
 
+def list_client_counts(options: argparse.Namespace) -> list[int]:
+    """Returns --clients for each site."""
+    return [options.clients[index % len(options.clients)]
+            for index in range(len(options.endpoints))]
+
+
 def get_remote_probability(options: argparse.Namespace) -> float:
     """Of each drawn row. The inserted booking, one row in eight, is always a home row."""
     probability: float = options.remote_share * 8 / 7 if len(options.endpoints) > 1 else 0

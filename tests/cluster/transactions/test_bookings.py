@@ -31,7 +31,7 @@ def read_values(connection, queries):
 
 @pytest.mark.parametrize("arguments", [
     *workload.WORKLOADS, "service --mirrored", "framework --mirrored --protocol=simple",
-    "framework --mirrored --protocol=extended"])
+    "framework --mirrored --protocol=extended", "wholesale --mirrored", "hot_spot --mirrored"])
 def test_reference_workload_is_correct(start_cluster, arguments):
     cluster = start_cluster(3, 3, rtt_ms="4:8")
     result = cluster.run_client(
