@@ -1,5 +1,6 @@
 #include "sql/types/json_scanner.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -46,7 +47,7 @@ TEST(JsonScanner, FindsEachMemberOfAnObject) {
     for (int index = 0; auto& [key, value] : members) {
       key = draw_json_content(random) + std::to_string(index);
       append_json_string(value, draw_json_content(random));
-      if (random.draw_chance(0.5)) value = "[{" + value + ": []}, 1, " + value + "]";
+      if (random.draw_chance(0.5)) value = fmt::format("[{{{0}: []}}, 1, {0}]", value);
       if (index++ > 0) text += " ,";
       append_json_string(text, key);
       text += " : " + value;
