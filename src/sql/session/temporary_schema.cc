@@ -10,6 +10,7 @@
 
 #include "base/big_endian.h"
 #include "base/future.h"
+#include "base/memory_budget.h"
 #include "kv/error_conversion.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/engine.h"
@@ -19,6 +20,14 @@ namespace {
 
 constexpr Duration min_orphan_search_interval = 60s;
 constexpr std::size_t session_key_size = sizeof(std::uint32_t) + sizeof(std::int64_t);
+constexpr std::size_t guaranteed_temporary_bytes = std::size_t{1} << 20;  // For each session.
+
+// The factor covers the descriptors that are decoded from `rows`.
+std::size_t estimate_memory(const Catalog::TemporaryRows& rows) {
+  std::size_t byte_count = 0;
+  for (const auto& [key, row] : rows) byte_count += key.size() + row.size();
+  return 8 * byte_count;
+}
 
 std::string encode_session_key(std::uint32_t process_id, std::int64_t start_time_us) {
   std::string key;
@@ -106,7 +115,37 @@ std::string TemporarySchema::make_session_key() const {
   return encode_session_key(process_id_, start_time_.time_since_epoch().count());
 }
 
+TemporarySchema::Rows TemporarySchema::reserve_memory(Rows rows) const {
+  if (current_ && *current_->rows == *rows) return current_->rows;
+  MemoryBudget& budget = engine_.environment.get_query_resources().get_cursor_memory();
+  const std::size_t size = estimate_memory(*rows);
+  const std::size_t session_bytes = *reserved_bytes_ + size;
+  // The rule is that of cursors. A higher limit lets a session at the limit drop objects.
+  const bool is_smaller = current_ && size < estimate_memory(*current_->rows);
+  if (size != 0 && session_bytes > guaranteed_temporary_bytes &&
+      budget.get_used_bytes() + size + session_bytes / 4 >
+          budget.get_limit() * (is_smaller ? 3 : 1)) {
+    Error error(error_code::out_of_memory,
+                fmt::format("out of memory: the temporary objects of this session need {} MiB, and "
+                            "all cursors and temporary objects of the node share {} MiB",
+                            session_bytes >> 20, budget.get_limit() >> 20));
+    error.hint = "Drop temporary objects, release savepoints, or raise node.query_memory_mib.";
+    throw error;
+  }
+  struct ReservedRows {
+    Rows rows;
+    std::shared_ptr<std::size_t> session_bytes;  // Outlives `memory`, which updates it.
+    MemoryReservation memory;
+  };
+  const auto reserved = std::make_shared<ReservedRows>(ReservedRows{
+      std::move(rows), reserved_bytes_, MemoryReservation(budget, reserved_bytes_.get())});
+  reserved->memory.resize(size);
+  return {reserved, reserved->rows.get()};
+}
+
 void TemporarySchema::set_objects(TemporaryObjects objects) {
+  if (!reserved_bytes_) reserved_bytes_ = std::make_shared<std::size_t>(0);
+  objects.rows = reserve_memory(std::move(objects.rows));
   current_ = objects.rows->empty() ? nullptr
                                    : std::make_shared<const TemporaryObjects>(std::move(objects));
   const TimePoint now = engine_.environment.get_time();

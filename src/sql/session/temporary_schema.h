@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -27,7 +28,7 @@ class TemporarySchema {
   std::string make_session_key() const;
   const Pointer& get_objects() const { return current_; }  // Null if there is none.
   // The first call also starts erasing the objects of sessions that have ended without doing so,
-  // unless the engine has done that recently.
+  // unless the engine has done that recently. Throws Error (53200), and then changes nothing.
   void set_objects(TemporaryObjects objects);
   void restore_objects(Pointer objects) { current_ = std::move(objects); }
   void end_transaction(bool is_committed) {
@@ -35,10 +36,16 @@ class TemporarySchema {
   }
 
  private:
+  using Rows = std::shared_ptr<const Catalog::TemporaryRows>;
+
+  // Returns a pointer to equal rows that holds their reservation. Each savepoint can keep a copy.
+  Rows reserve_memory(Rows rows) const;
+
   Engine& engine_;
   const std::uint32_t process_id_;
   const WallTime start_time_;
   bool needs_cleanup_ = false;
+  std::shared_ptr<std::size_t> reserved_bytes_;  // Of all copies. Null before the first.
   Pointer current_;
   Pointer committed_;
 };

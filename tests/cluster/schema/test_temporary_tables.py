@@ -163,3 +163,18 @@ def test_closed_session_leaves_nothing_for_the_search_of_lost_sessions(start_clu
     cluster.execute("CREATE TEMP TABLE staged ()")
     wait_until(lambda: lost_event in cluster.read_log(1, 1), 60)
     assert closed_event not in cluster.read_log(1, 1)
+
+
+def test_savepoints_keep_copies_only_within_the_memory_budget(start_cluster):
+    cluster = start_cluster(1)
+    connection = cluster.connect()
+    for index in range(8):
+        connection.execute(f"CREATE TEMP VIEW wide{index} AS SELECT '{'x' * 500_000}'::text")
+    for _ in range(2):  # The second transaction needs the memory that the first has released.
+        connection.execute("BEGIN")
+        outcomes = [try_statement(connection, f"SAVEPOINT s; CREATE TEMP SEQUENCE s{index}")
+                    for index in range(50)]
+        assert outcomes[0] == SUCCESS and "53200" in outcomes
+        cluster.execute("CREATE TEMP TABLE staged (id serial)")
+        connection.execute("ROLLBACK TO s; DROP VIEW wide0; ROLLBACK")
+    connection.execute("DISCARD TEMP")
