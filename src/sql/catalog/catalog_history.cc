@@ -29,11 +29,11 @@ std::uint32_t count_changes(std::uint64_t earlier, std::uint64_t later) {
 std::string make_definition_undo_batch(const Catalog& shown, const CatalogChange& change) {
   std::string batch;
   std::map<DatabaseId, Catalog> other_databases;
-  const auto select_owner = [&](DatabaseId database) -> const Catalog& {
-    if (database == shown.get_database_id()) return shown;
+  const auto select_owner = [&](DatabaseId database) -> const Catalog* {
+    if (database == shown.get_database_id()) return &shown;
     if (!other_databases.contains(database))
       other_databases.emplace(database, shown.select_database(database));
-    return other_databases.at(database);
+    return &other_databases.at(database);
   };
   const auto sequences = shown.list_cluster_sequences();
   for (const auto& [written_key, row] : change.writes) {
@@ -41,7 +41,7 @@ std::string make_definition_undo_batch(const Catalog& shown, const CatalogChange
     const std::optional<CatalogRowKind> kind = get_catalog_row_kind(key);
     if (!kind) continue;
     const auto [database, relative_key] = split_stored_key(key);
-    const Catalog& catalog = select_owner(database);
+    const Catalog& catalog = *select_owner(database);
     const std::string_view name = get_catalog_key_suffix(relative_key);
     std::optional<std::string> replaced;
     if (kind == CatalogRowKind::view) {
