@@ -21,17 +21,22 @@ inline std::string to_upper_case(std::string_view text) {
 }
 
 inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return absl::EqualsIgnoreCase(to_absl(left), to_absl(right));
+  return left.size() == right.size() && absl::EqualsIgnoreCase(to_absl(left), to_absl(right));
 }
 
 inline std::string_view trim_whitespace(std::string_view text) {
+  // Abseil calls a function for each character that it tests.
+  if (text.empty() || (text.front() > ' ' && text.back() > ' ')) return text;
   const absl::string_view trimmed = absl::StripAsciiWhitespace(to_absl(text));
   return {trimmed.data(), trimmed.size()};
 }
 
 // These ignore letter case, and return false if `text` lacks the affix.
 inline bool skip_prefix(std::string_view& text, std::string_view prefix) {
-  if (!absl::StartsWithIgnoreCase(to_absl(text), to_absl(prefix))) return false;
+  if (text.size() < prefix.size()) return false;
+  for (std::size_t index = 0; index < prefix.size(); ++index) {
+    if (absl::ascii_tolower(text[index]) != absl::ascii_tolower(prefix[index])) return false;
+  }
   text.remove_prefix(prefix.size());
   return true;
 }

@@ -25,6 +25,8 @@ constexpr std::size_t max_chunk_value_count = 200'000;
 // A COPY with this many chunks, or with the rows of this many steps of a job, is a staged load.
 constexpr std::size_t min_staged_chunk_count = 4;
 constexpr std::size_t min_staged_step_count = 40;
+// A load ends its turn after this many, because its workers wait for this thread after each chunk.
+constexpr std::size_t max_turn_bytes = std::size_t{64} << 10;
 
 // Applies the thread's CopyPacer to one statement, while the cluster is busy.
 class CopyPace {
@@ -190,6 +192,7 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       session_.get_engine().environment.get_query_resources().get_cursor_memory());
   MemoryReservation buffer_memory(stream_.get_memory_budget());
   std::size_t chunk_bytes = 0;
+  std::size_t turn_bytes = 0;
   copied_row_count_ = 0;
   CopyPace pace(session_);
   for (bool has_more_data = true; has_more_data; unread = unread.subspan(1)) {
@@ -238,6 +241,11 @@ Task<> CommandProcessor::copy_from_client(const sql::ParsedStatement& parsed,
       pace.begin_work();
     }
     pace.end_work();
+    turn_bytes += unread.front().body.size();
+    if (load != nullptr && turn_bytes >= max_turn_bytes) {
+      turn_bytes = 0;
+      co_await session_.get_scheduler().sleep_for(0s);
+    }
   }
   if (load != nullptr) co_await load->stage_rows(std::exchange(values, {}));
   // The last chunk, even if empty, stays pending so that it can share a round with the commit.
