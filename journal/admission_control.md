@@ -36,7 +36,8 @@ So the backlog of a pool is served, not shed: goodput is at capacity right after
 
 **After a spike** the backlog takes equally long to serve in any order, but in order of age it delays every arrival meanwhile. So new transactions go first while the queue shrinks.
 At half of the capacity, the median of the arrivals 5 s after the spike fell from 1.5 s to under 0.3 s. The backlog pays: at 65%, the slowest booking takes 4.7 to 6.4 s, against 4.2 to 4.4 s for nine in ten during the spike.
-At 65% recovery takes 6 s, of which 5.7 s are the clients' own queue for connections. Serving the newest first at all times was rejected on paper: it starves the oldest during a lasting overload.
+At 65% recovery takes 6 s, of which 5.7 s are the clients' own queue for connections. No server can shorten that while the clients retry every refusal: their queue feeds the spike's arrivals to the pool for 2 s more,
+and the 1.3 s of work that arrive meanwhile drain at 35% of the capacity, in 3.7 s. Serving the newest first at all times was rejected on paper: it starves the oldest during a lasting overload.
 
 ## Real processes
 

@@ -25,7 +25,8 @@ A range value is an array of five elements. So ordering, hashing, keys and rows 
 ## Not done
 
 A constraint without the site column needs entries at a second site, as a global key has. PostgreSQL 17 has the same rule for partitioned tables.
-An index build costs 10 times that of PostgreSQL, probably for the 20 locks of each row. That was not profiled.
+An index build costs 10 times that of PostgreSQL. In a profile of 100,000 rows on a busy machine, a row took 250 µs: 150 on workers, mostly to create a RocksDB iterator for each of its 11 scans, and 80 for its 20 locks on the replica thread.
+One lock for a whole chunk would stop every writer, because a chunk's rows are scattered over the index. A build could instead write all entries first, and then need one scan a row. Neither was tried.
 
 ## Checks
 
