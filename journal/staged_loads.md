@@ -51,4 +51,4 @@ CPU time of the gateway's thread for 3 million rows of five columns, on a busy m
 | Parsing the next 2 MiB while a worker converts the last | 0.84, and the worker's 0.45 no longer adds to it |
 
 Bookings beside a load keep 72% of their rate, against a target of 90%, although they share no lock with it. Two chunks at a time still load 365,000 rows a second at the home site, so that limit hardly slows it.
-Why the bookings lose so much is not known: their clients wait for each commit, so 45 ms more in the log or on the replica thread would explain it. A pause after each chunk has not been tried.
+Why the bookings lose so much is not known: their clients wait for each commit, so 45 ms more in the log or on the replica thread would explain it. [Pacing](background_work.md) came later.
