@@ -38,7 +38,7 @@ Two sites of three nodes, 100 ms apart, with 1.5 million rows each. 128 threads 
 | Parsing for a quarter of the time | 280,000 | 71% |
 | For an eighth | 147,000; 158,000 | 94%, against a slow baseline; 82% |
 
-These paced loads allowed 16 chunks at once. The limit of two was kept, for slow machines.
+Only the last run also had the limit of two chunks at once, which was kept for slow machines.
 
 **Wrong guesses:** the disk, and bursts of chunks. With the small chunks the replica thread was busy for 30% of the time, no turn of it exceeded 5 ms, and a small record took 2 ms to be applied. Yet the median rose by 24 ms.
 So most of that delay was not found in the server's threads or its log. On another machine it was about 10 ms. The Python clients are the next suspect: repeat this with `pgbench`.
