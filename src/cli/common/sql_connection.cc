@@ -174,7 +174,8 @@ void SqlConnection::check_sent(int status) const {
 }
 
 bool is_transient_error(const Error& error) {
-  return error.is_retryable() || error.code.starts_with("08") || error.code.starts_with("57P");
+  return error.is_retryable() || error.code == error_code::statement_completion_unknown ||
+         error.code.starts_with("08") || error.code.starts_with("57P");
 }
 
 }  // namespace interlock::cli

@@ -158,7 +158,7 @@ bool BookingClient::try_booking(const std::vector<PreparedCall>& booking) {
       connection_->roll_back();
     }
   } catch (const Error& error) {
-    if (!is_transient_error(error) && error.code != error_code::statement_completion_unknown) throw;
+    if (!is_transient_error(error)) throw;
     has_unknown_outcome_ = has_unknown_outcome_ || has_sent_commit;
     connection_.reset();
     std::this_thread::sleep_for(reconnection_delay);

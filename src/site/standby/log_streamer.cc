@@ -17,11 +17,13 @@ constexpr std::uint64_t max_unacknowledged_segment_bytes = std::uint64_t{8} << 2
 constexpr std::uint64_t max_window_bytes = std::uint64_t{192} << 20;
 constexpr std::uint64_t max_window_bytes_without_standby = std::uint64_t{8} << 20;
 constexpr Duration segment_retransmission_timeout = 300ms;  // After two round trips.
-// Larger writes wait while the backlog exceeds `max_backlog_bytes`. They keep a minimum rate, so
+// Larger writes wait while either limit of the backlog is exceeded. They keep a minimum rate, so
 // that a standby that is stalled or far behind does not stop them.
 constexpr std::size_t max_undelayed_write_bytes = std::size_t{16} << 10;
 constexpr std::uint64_t max_backlog_bytes = std::uint64_t{8} << 20;
-constexpr Duration max_delay_per_write_byte = 1us;
+constexpr Duration max_segment_queue_delay = 500ms;
+constexpr Duration max_delay_per_write_byte = 2us;
+constexpr Duration max_write_delay = 8s;
 
 }  // namespace
 
@@ -99,25 +101,31 @@ std::uint64_t LogStreamer::get_end_offset(LogIndex index) const {
   return index <= floor_.index ? floor_offset_ : window_[index - floor_.index - 1].end_offset;
 }
 
-std::uint64_t LogStreamer::get_backlog_bytes() const {
-  LogIndex index = raft_log_.get_standby_index().value_or(get_window_end());
-  if (index < floor_.index) return max_window_bytes;
+bool LogStreamer::has_backlog(std::uint64_t added_bytes) const {
+  const LogIndex standby_index = raft_log_.get_standby_index().value_or(get_window_end());
+  if (standby_index < floor_.index) return true;
+  std::uint64_t offset = get_end_offset(std::min(standby_index, get_window_end()));
   for (const auto& [site, peer] : peers_) {
-    if (is_heard(site) && peer.term != 0) index = std::min(index, peer.acknowledged_index);
+    if (!is_heard(site) || peer.sent_segments.empty()) continue;
+    const SentSegment& oldest = peer.sent_segments.front();
+    if (context_.now >
+        oldest.send_time + context_.round_trip_times.get_estimate(site) + max_segment_queue_delay)
+      return true;
+    offset = std::min(offset, oldest.start_offset);
   }
-  return get_end_offset(get_window_end()) - get_end_offset(std::min(index, get_window_end()));
+  return get_end_offset(get_window_end()) - offset + added_bytes > max_backlog_bytes;
 }
 
 bool LogStreamer::admit_write(std::size_t byte_count, std::size_t unapplied_bytes) {
   if (byte_count <= max_undelayed_write_bytes) return true;
   if (std::exchange(admission_time_, context_.now) != context_.now) admitted_bytes_ = 0;
-  if (get_backlog_bytes() + std::max(unapplied_bytes, admitted_bytes_) > max_backlog_bytes &&
+  if (has_backlog(std::max(unapplied_bytes, admitted_bytes_)) &&
       context_.now < forced_admission_time_)
     return false;
   admitted_bytes_ += byte_count;
   forced_admission_time_ =
       context_.now +
-      max_delay_per_write_byte * static_cast<std::int64_t>(std::min(byte_count, max_backlog_bytes));
+      std::min(max_delay_per_write_byte * static_cast<std::int64_t>(byte_count), max_write_delay);
   return true;
 }
 
@@ -150,6 +158,11 @@ std::optional<proto::LogSegment> LogStreamer::take_segment(SiteId site) {
        ++peer.sent_index)
     entries += window_[peer.sent_index - floor_.index].encoded;
   set_point(*segment.mutable_last(), get_position(peer.sent_index));
+  if (peer.sent_index > (peer.sent_segments.empty() ? peer.acknowledged_index
+                                                    : peer.sent_segments.back().last_index)) {
+    peer.sent_segments.push_back(
+        {peer.sent_index, get_end_offset(segment.previous().index()), context_.now});
+  }
   return segment;
 }
 
@@ -166,6 +179,8 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
     peer.acknowledged_index = index;
     peer.progress_time = context_.now;
   }
+  while (!peer.sent_segments.empty() && peer.sent_segments.front().last_index <= index)
+    peer.sent_segments.pop_front();
   peer.sent_index = std::max(peer.sent_index, index);
   if (peer.sent_index < std::min(required_index_, get_window_end()))
     context_.outbox.get_message(source);

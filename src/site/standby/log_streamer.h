@@ -68,7 +68,14 @@ class LogStreamer {
     std::uint64_t end_offset = 0;  // Counts the encoded bytes since the start of the term.
     std::string encoded;
   };
+  struct SentSegment {
+    LogIndex last_index;
+    std::uint64_t start_offset = 0;
+    TimePoint send_time;
+  };
   struct Peer {
+    // Those that it has not acknowledged, without retransmissions. They may precede the floor.
+    std::deque<SentSegment> sent_segments;
     Term term;  // Of its leader's last receipt. 0 if it has logged no segment of this term.
     LogIndex sent_index = 0;
     LogIndex acknowledged_index = 0;
@@ -86,8 +93,8 @@ class LogStreamer {
   // `index` is at most the window's end. One below the floor counts as the floor.
   raft::LogPosition get_position(LogIndex index) const;
   std::uint64_t get_end_offset(LogIndex index) const;
-  // Returns the size of the entries that the standby, or a witness that is heard, lacks.
-  std::uint64_t get_backlog_bytes() const;
+  // True if the standby, or a witness that is heard, is too far behind for `added_bytes` more.
+  bool has_backlog(std::uint64_t added_bytes) const;
   void request_messages(LogIndex required_index);
 
   txn::LeaderContext& context_;

@@ -98,7 +98,18 @@ TEST_F(StandbyLoadTest, StalledStandbyLeavesWritesAMinimumRate) {
   context_.loop.run_for(2s);
   written_bytes_ = 0;
   context_.loop.run_for(5s);
-  EXPECT_NEAR(written_bytes_, 5'000'000, 1'000'000);
+  EXPECT_NEAR(written_bytes_, 2'500'000, 500'000);
+}
+
+TEST_F(StandbyLoadTest, WitnessThatIsBehindDelaysWritesAlthoughTheStandbyIsCurrent) {
+  script_.get_cluster().get_nodes().at({3, 1}).machine.slow_down_disk(400ms, 400ms,
+                                                                      TimePoint::max());
+  start_writers(16);
+  context_.loop.run_for(2s);
+  written_bytes_ = 0;
+  context_.loop.run_for(3s);
+  EXPECT_GT(written_bytes_, 1'000'000U);
+  EXPECT_LT(written_bytes_, 60'000'000U);  // Without a delay it is about 100 MB.
 }
 
 TEST_F(StandbyLoadTest, StandbyGetsOnlyTheEntriesOfItsOwnSite) {
