@@ -51,6 +51,9 @@ Later the simulation lost a candidate between its promise and the answer, which 
 
 A standby's log then lacks the other sites' tails, as a log that was completed from witnesses always did. Its receipts name the last entry that it lacks, and a site whose standby is behind that is not protected.
 
+An independent tester (a model) showed that the first version never waited for a witness, because it measured the backlog in a window that the standby's progress trims. Its 8 MiB were also too much at 2 or 4 MB/s.
+The leader now keeps each witness's unacknowledged segments, and also waits when one is 500 ms overdue. In one run of that test at each rate, the site stayed protected, and no small commit failed.
+
 **Not solved: one large transaction on a slow link.** Later entries can be witnessed only after it. Avoiding that needs its bytes sent before they are logged, or logged in pieces, which every reader of the log would have to join.
 
 ## Measurements
