@@ -131,6 +131,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [Checking the promises with real processes](fault_checks.md)
 - [An independent check of `standby`](standby_fault_check.md)
 - [An independent check of loads, exclusion constraints, searches and routines](feature_fault_check.md)
+- [An independent check of databases, temporary objects and searches](database_fault_check.md)
 - [The independent defect tests](defect_suite.md)
 - [Wrong answers: a comparison with PostgreSQL](wrong_answers.md)
 - [A new user's run](new_user_run.md)
