@@ -42,7 +42,9 @@ class SiteLog {
   virtual LogIndex get_final_index() const { return UINT64_MAX; }
   // Runs `on_final` once get_final_index() has reached `index`, which must be applied. It does so
   // in this call if that is true already.
-  virtual void run_when_final(LogIndex /*index*/, std::function<void()> on_final) { on_final(); }
+  virtual void run_when_final(LogIndex /*index*/, std::function<void()> on_final) {
+    std::exchange(on_final, nullptr)();
+  }
   // In a record's callback, it is the index of that record's entry.
   virtual LogIndex get_applied_index() const { return 0; }
   virtual std::uint64_t get_next_record_number() const = 0;
