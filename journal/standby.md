@@ -75,7 +75,7 @@ Each of the three messages of a commit also waited for one more write of the rec
 | Rounds, votes and decisions are handled once their segment is proposed | Whatever they log follows it in the same log. The first planted defect, which removed the wait, was not caught in 400 seeds: that showed that the wait was needless |
 | Mirrors get entries at once, and the reader's site holds them until it has witnessed them | A transaction's first remote statement needs a mirror that has every vote that its home has seen. The source's wait for a witness made that 100 ms late, [a second round trip](whole_target.md) for each booking |
 
-**The two changes gained little.** With the same method, [b024d6a3](../docs/survival.md#figures) committed 11,862 to 12,450 bookings/s, a range that overlaps the one above, while `none` stayed the same.
+**The two changes gained little.** With the same method, b024d6a3 committed 11,862 to 12,450 bookings/s, a range that overlaps the one above, while `none` stayed the same.
 The mirrored case fell to between 9,424 and 9,952/s, also overlapping, so it shows no gain. That commit has other changes too, and neither change was measured by itself. The targets of 12,500/s and 12,000/s are still missed.
 
 [Provisional commits](provisional_commits.md) have since replaced the first decision above.

@@ -147,9 +147,11 @@ class StandbyRace {
   void write_hot_row() {
     constexpr int writer_count = 12;
     std::vector<SqlClient*> writers;
+    writers.reserve(writer_count);
     for (int index = 0; index < writer_count; ++index)
       writers.push_back(&connect(1, index % 2 == 0));
     std::vector<const std::optional<Response>*> responses;
+    responses.reserve(writer_count);
     for (SqlClient* writer : writers)
       responses.push_back(&cluster_.start_query(*writer, std::string(assignment)));
     context_.loop.run_for(writer_count * min_round_trip / 2);
