@@ -372,17 +372,21 @@ Task<proto::RoundResult> CurrentRounds::run_under_locks(const kv::Round& round,
 }
 
 void CurrentRounds::record_lockers(const kv::Round& round, std::span<const SiteId> sites) {
-  const auto record_operation = [this](SiteId site, const kv::Operation& operation) {
-    if (!operation.get_summary().has_locking_clause || lockers_.size() == max_locker_count) return;
+  const auto record_operation = [this](SiteId site, const kv::Operation& operation,
+                                       bool may_write) {
+    const kv::Operation::Summary& summary = operation.get_summary();
+    const bool is_exclusive = summary.has_locking_clause || (may_write && !summary.has_reservation);
+    if (!is_exclusive || lockers_.size() == max_locker_count) return;
     auto locker = router_.history.record_locker({site, operation}, router_.environment.get_time());
     if (locker) lockers_.push_back(std::move(locker));
   };
   for (const kv::Part& part : round.parts) {
-    for (const kv::Operation& operation : part.operations) record_operation(part.site, operation);
+    for (const kv::Operation& operation : part.operations)
+      record_operation(part.site, operation, round.may_write);
   }
   for (const SiteId site : sites) {
     for (const ListedOperation& listed : get_speculation().get_list(site).get_unsent_operations()) {
-      record_operation(site, listed.operation);
+      record_operation(site, listed.operation, listed.may_write);
     }
   }
 }

@@ -60,10 +60,9 @@ class StatementHistory {
   // faster.
   std::optional<kv::RoundTripCause> predict_failure(std::span<const Fingerprint> operations,
                                                     TimePoint now) const;
-  // Notes that `operation`, which has a locking clause, is on its way to its site. A mirror shows
-  // the write that follows only a round trip or two later. So if the statement's results have
-  // lately been changing, that counts as a pending change for as long as the result, which may be
-  // null, exists.
+  // Notes that `operation`, which writes or has a locking clause, is on its way to its site. A copy
+  // shows the write only a round trip or two later. So if the statement's results have lately been
+  // changing, that counts as a pending change for as long as the result, which may be null, exists.
   std::shared_ptr<void> record_locker(const Fingerprint& operation, TimePoint now);
   // The attempt began at `start_time`. `has_used_snapshot` is true if it gave up its read locks.
   void record_failed_validation(const Fingerprint& operation, bool has_used_snapshot,
