@@ -158,6 +158,7 @@ foreach(patch IN LISTS patches)
   add_executable(simulate_${defect} EXCLUDE_FROM_ALL ${defect}.cc)
   set_target_properties(simulate_${defect} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
   target_link_libraries(simulate_${defect} PRIVATE simulation_main)
+  target_link_options(simulate_${defect} PRIVATE LINKER:--strip-all)  # Saves 20 GB in all.
   add_dependencies(planted_defects simulate_${defect})
   add_test(NAME ${defect}_patch_applies COMMAND patch --dry-run --force ${source} ${patch})
 endforeach()
