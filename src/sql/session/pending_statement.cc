@@ -547,7 +547,7 @@ bool PendingStatement::has_schema_lock() const {
 
 void PendingStatement::release_schema_lock() {
   CHECK(is_whole_transaction_);
-  session_.get_scheduler().release_attempt();
+  session_.get_scheduler().release_attempt_to_job();
 }
 
 Task<std::shared_ptr<void>> PendingStatement::share_schema_lock() {

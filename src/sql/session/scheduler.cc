@@ -365,7 +365,7 @@ void Scheduler::release_attempt() {
 void Scheduler::abort() {
   discard_statements();
   release_attempt();
-  has_written_ = is_deadline_suspended_ = false;
+  has_written_ = is_deadline_suspended_ = is_job_statement_ = false;
   has_speculated_ = has_speculated_locks_ = false;
   can_restart_ = true;
   has_autonomous_commit_ = has_schema_change_ = false;

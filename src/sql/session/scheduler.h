@@ -125,6 +125,12 @@ class Scheduler {
   void end_batch() { inherited_statement_deadline_ = TimePoint::max(); }
   // Ends an attempt that has no writes, and its deadline. The pending statement continues.
   void release_attempt();
+  // As release_attempt(), for a statement that continues as a job, which commits by itself.
+  void release_attempt_to_job() {
+    release_attempt();
+    is_job_statement_ = true;
+  }
+  bool is_job_statement() const { return is_job_statement_; }
   // As abort(), but the client's step continues, with its cancel, its statement_timeout and
   // suspend_deadline(). The next attempt must have the effect of this one's writes.
   void replace_attempt();
@@ -261,6 +267,7 @@ class Scheduler {
   bool has_sent_round_ = false;
   bool has_schema_lock_ = false;
   bool is_deadline_suspended_ = false;
+  bool is_job_statement_ = false;
   // The consecutive attempts that schema changes have ended, before this attempt and the next one.
   int schema_conflict_count_ = 0;
   int next_schema_conflict_count_ = 0;

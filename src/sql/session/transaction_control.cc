@@ -112,7 +112,8 @@ Task<> Session::commit_transaction(bool is_implicit) {
       transaction_.close_block();
       co_await prepare_cursors(CursorEvent::commit);
       co_await run_deferred_checks(true);
-      if (has_actions) {
+      // A job writes no temporary row, and a failed action could not roll the job back.
+      if (has_actions && !scheduler_.is_job_statement()) {
         Task<> actions = run_internal_statement(
             prepare_commit_actions(make_schema_environment(*this), scheduler_.has_written()));
         co_await actions;

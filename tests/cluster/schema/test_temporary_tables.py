@@ -178,3 +178,27 @@ def test_savepoints_keep_copies_only_within_the_memory_budget(start_cluster):
         cluster.execute("CREATE TEMP TABLE staged (id serial)")
         connection.execute("ROLLBACK TO s; DROP VIEW wide0; ROLLBACK")
     connection.execute("DISCARD TEMP")
+
+
+def test_job_is_not_failed_by_a_commit_action(start_cluster):
+    """TRUNCATE copies the session's temporary definitions, for which the budget has no room."""
+    cluster = start_cluster(1)
+    connection = cluster.connect()
+    connection.execute("CREATE TABLE items AS SELECT generate_series(1, 60000) AS id")
+    connection.execute("CREATE TEMP TABLE staged (id int) ON COMMIT DELETE ROWS")
+    for index in range(4):
+        connection.execute(f"CREATE TEMP VIEW wide{index} AS SELECT '{'x' * 500_000}'::text")
+    others = [cluster.connect() for _ in range(5)]
+    for other, length in zip(others, (500_000, 500_000, 150_000, 150_000, 150_000)):
+        other.execute(f"CREATE TEMP VIEW wide AS SELECT '{'x' * length}'::text")
+        other.execute("BEGIN")
+        assert any(try_statement(other, f"SAVEPOINT s; CREATE TEMP SEQUENCE s{index}") == "53200"
+                   for index in range(2000))
+        other.execute("ROLLBACK TO s")
+    assert try_statement(connection, "INSERT INTO staged VALUES (1)") == "53200"
+    connection.execute("CREATE INDEX ON items (id)")
+    connection.execute("ALTER TABLE items ADD weight float8 DEFAULT random()")
+    for other in others:
+        other.execute("ROLLBACK")
+    connection.execute("INSERT INTO staged VALUES (1)")
+    assert count_rows(connection, "staged") == 0

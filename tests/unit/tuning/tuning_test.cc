@@ -52,7 +52,8 @@ TEST(TuningTest, RetriesUseUpTheCpu) {
 TEST(TuningTest, RecoversFromLongTimeouts) {
   const double best_rate = measure_static_rate(best_table);
   const SimulationResult result = simulate("initial_timeout_ms=5000 seconds=100 warmup=80");
-  EXPECT_LT(result.get_commit_rate(2, 8), 0.2 * best_rate);
+  const SimulationResult untuned = simulate("initial_timeout_ms=5000 seconds=8 warmup=2 mode=off");
+  EXPECT_LT(untuned.get_commit_rate(2, 8), 0.2 * best_rate);
   EXPECT_GT(result.get_commit_rate(20, 100), 0.9 * best_rate);
   EXPECT_GT(result.get_commit_rate(80, 100), 0.9 * best_rate);
   EXPECT_LT(result.get_latency_ms(0.99), 2000);
