@@ -15,7 +15,8 @@ MAX_ANSWER_SECONDS = 30
 NODE_FAILURE_CODES = (*UNKNOWN_OUTCOME_CODES, "57P01", "57014")
 # pgbench prints no SQLSTATE. This matches a server error other than 40003, 57P01 and 57014.
 UNEXPECTED_BOOKING_ERROR = re.compile(
-    r"ERROR: +(?! |the outcome of transaction|terminating connection|canceling statement)")
+    r"ERROR: +(?! |the outcome of transaction|transaction \d+ has committed, but"
+    r"|terminating connection|canceling statement)")
 
 
 class Checker:
