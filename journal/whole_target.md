@@ -41,3 +41,8 @@ No search returned a wrong row. The type change and the backup of 6.9 GB both su
 ## What went wrong in measuring
 
 The first runs had whole sites stall for 20 s. The client did: each of libpq's logins takes its thread 10 ms or more, so a thousand at once all passed the client's own connection timeout, again and again.
+
+## The second run
+
+**The question.** With [provisional commits](provisional_commits.md), one machine commits 14,150 batches/s under `standby`, but statements and searches saturate its processors, and so does [a takeover at load](takeover_under_load.md).
+Is lock time still the limit at 12,000 statement-by-statement bookings/s when processors are not, and are the other sites back at 90% within 15 s of a region's loss?
