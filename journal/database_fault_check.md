@@ -23,9 +23,9 @@ One run with `standby` once found a new database not empty. The check did not re
 |---|---|
 | Four sessions with temporary and permanent tables of equal names, routines, triggers, `ON COMMIT` and savepoints | 20,000 generated statements |
 | Schema changes that travel with the next round | 17,000 generated statements, in transactions of up to 110 |
-| Joins under `ORDER BY` and `LIMIT`, also stale and after the transaction's own writes | 12,000 generated queries |
+| Joins under `ORDER BY` and `LIMIT`, also stale and after the transaction's own writes | 12,000 generated queries, 60% of them with rows |
 | JSON with escapes at any offset | 36,000 generated expressions |
-| Two or three foreign keys from one child to one parent | 3,400 generated writes |
+| Two or three foreign keys from one child to one parent | 3,400 generated writes. 116 succeeded here and failed in PostgreSQL; the one schema that was examined shows the documented order of actions and checks. 4 others differed with several parents (find 7) |
 | The suite's SQL scripts | Each with temporary tables, beside one, and in a single transaction |
 | By hand | Privileges on databases, temporary tables against `SECURITY DEFINER` routines, `COMMIT` in procedures, the expiry policy, `citext`, bit strings and partitioned `INSERT` |
 
@@ -37,7 +37,7 @@ The suite's own tests ran in two new settings:
 
 Temporary objects also outlasted added, retired and lost sites, and another site's forced recovery. A dump restored five expiry expressions unchanged, and a client's 400 TLS key updates lost no byte.
 
-Not checked: rolling upgrades, the server's own key update after 2^24 records, and `interlock_placement` and the exporter's views beyond a few queries.
+The runs with faults were not repeated after dab666d5. Not checked: rolling upgrades, the server's own key update after 2^24 records, and `interlock_placement` and the exporter's views beyond a few queries.
 
 ## Finds
 
@@ -46,12 +46,13 @@ Not checked: rolling upgrades, the server's own key update after 2^24 records, a
 | 1 | `nextval('other.public.q')` advanced the session's own database's sequence | Another database's name in a string | Fixed, and checked again |
 | 2 | A temporary view, default or routine took values from a permanent sequence | A temporary sequence of the same name, in a literal | Fixed, and checked again |
 | 3 | A user without grants took 2.6 GB of a node's memory, with no limit | 20 MB of temporary views, and 120 savepoints that each kept a copy | Fixed, and checked again |
-| 4 | An online `ALTER TABLE` or `CREATE INDEX` got 53200, and had taken effect | The session's `ON COMMIT DELETE ROWS` fails after the job, here because the cursors' memory is full | Open at dab666d5 |
+| 4 | An online `ALTER TABLE` or `CREATE INDEX` got 53200, and had taken effect | The session's `ON COMMIT DELETE ROWS` fails after the job, here because the cursors' memory is full | Fixed, and checked again on 2c7e3195 |
 | 5 | With 974 databases, `DROP ROLE` and listing their sizes each took 2 s | `list_databases()` is quadratic | Open at dab666d5 |
 | 6 | A temporary table's owner keeps its old name | Another session renames the role | In the manual |
 | 7 | An `UPDATE` of two parents of one child left other values in that child than in PostgreSQL. The constraints held | Two keys on one column, with different actions | The manual says so only of `DELETE` |
 
 ## Review of changed tests
 
-The tester also reviewed each check that was changed with this work, and four earlier ones, against its promise. None was weaker than the manual.
+The tester also reviewed each check that was changed with this work, and four earlier ones, against its promise. None hides a violation of the manual.
+The test of the minimum write rate beside a stalled standby tolerates 0.4 MB/s, where the manual says 0.5.
 The simulation's new allowance of 40003 at a removed standby has no time bound. The write generator's two tolerated errors have no limit on their count, which was 4 in 8,200 results.
