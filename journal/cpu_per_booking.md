@@ -159,6 +159,7 @@ A site wakes a thread 5,500 times a second, or 3.7 times a booking. With ticks t
 | Point reads fill the block cache | 493, 490 |
 | jemalloc never purges. After a load, purging had left only 39% of a leader's anonymous memory on huge pages | 535, 514 and 573, 557, but memory is never returned |
 | `MADV_COLLAPSE` of the heap instead | 618, 612 |
+| The deferred log callback alone, on an idle machine (kept) | 632, 624; exchanged: 630, 631. The leaders gain 1 to 3 us, so the 7 above are mostly not its own |
 | Inline keys copied with `memmove()`, and ended serials as bits (kept) | 561, 556 |
 | A branchless or a radix sort for flushes, in a microbenchmark | 0 to 30% of the sort, which is 4% of the mirrors' threads |
 
