@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "node/local_gateway.h"
-#include "sql/session/jobs/schema_maintenance.h"
+#include "sql/session/schema_maintenance.h"
 
 namespace interlock::node {
 

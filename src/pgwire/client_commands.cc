@@ -8,7 +8,7 @@
 #include "sql/bind/bind_context.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/execute_arguments.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::pgwire {
 namespace {

@@ -12,9 +12,9 @@
 #include "pgwire/message_writer.h"
 #include "sql/jobs/pacing.h"
 #include "sql/parse/nodes.h"
-#include "sql/session/jobs/session_load.h"
 #include "sql/session/schema_guard.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/session_load.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::pgwire {
 namespace {

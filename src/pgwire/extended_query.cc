@@ -12,7 +12,7 @@
 #include "pgwire/literal_binding.h"
 #include "pgwire/message_writer.h"
 #include "sql/parse/nodes.h"
-#include "sql/session/views/catalog_tables.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/cast.h"
 #include "sql/types/text_format.h"

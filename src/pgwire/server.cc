@@ -14,8 +14,8 @@
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/engine.h"
 #include "sql/session/notifications.h"
-#include "sql/session/roles/user_watcher.h"
-#include "sql/session/views/placement_view.h"
+#include "sql/session/placement_view.h"
+#include "sql/session/user_watcher.h"
 
 namespace interlock::pgwire {
 namespace {

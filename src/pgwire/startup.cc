@@ -12,7 +12,7 @@
 #include "pgwire/scram.h"
 #include "sql/catalog/role_privileges.h"
 #include "sql/parse/nodes.h"
-#include "sql/session/roles/user_lookup.h"
+#include "sql/session/user_lookup.h"
 #include "sql/types/utf8.h"
 
 namespace interlock::pgwire {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "simulation/process.h"
-#include "sql/session/jobs/schema_maintenance.h"
+#include "sql/session/schema_maintenance.h"
 
 namespace interlock::simulation {
 

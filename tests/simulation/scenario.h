@@ -12,7 +12,7 @@
 #include "mirror/mirror_service.h"
 #include "mvcc/version_store.h"
 #include "raft/options.h"
-#include "sql/session/jobs/schema_maintenance.h"
+#include "sql/session/schema_maintenance.h"
 #include "tuner/tuner_options.h"
 #include "txn/contention_options.h"
 

@@ -15,7 +15,7 @@
 #include "sql/catalog/databases.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/pending_change.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::cli {
 namespace {

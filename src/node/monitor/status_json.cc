@@ -7,7 +7,7 @@
 
 #include "kv/session_survey.h"
 #include "kv/site_calls.h"
-#include "sql/session/views/placement_view.h"
+#include "sql/session/placement_view.h"
 
 namespace interlock::node {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "sql/catalog/temporary_objects.h"
 #include "sql/session/engine.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/system_catalog.h"
 #include "sql/system/system_functions.h"
 #include "sql/types/row_encoding.h"
 

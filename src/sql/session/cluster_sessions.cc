@@ -9,7 +9,7 @@
 #include "base/future.h"
 #include "kv/site_calls.h"
 #include "sql/session/session.h"
-#include "sql/session/views/site_views.h"
+#include "sql/session/site_views.h"
 
 namespace interlock::sql {
 namespace {

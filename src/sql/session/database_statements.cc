@@ -16,9 +16,9 @@
 #include "sql/ddl/schema_context.h"
 #include "sql/ddl/staging_table.h"
 #include "sql/parse/option_text.h"
+#include "sql/session/access_editor.h"
+#include "sql/session/access_statement.h"
 #include "sql/session/cluster_sessions.h"
-#include "sql/session/roles/access_editor.h"
-#include "sql/session/roles/access_statement.h"
 #include "sql/session/session.h"
 
 namespace interlock::sql {

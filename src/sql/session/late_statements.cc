@@ -11,7 +11,7 @@
 #include "sql/session/pending_statement.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::sql {
 

@@ -8,7 +8,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/parse/nodes.h"
 #include "sql/session/session.h"
-#include "sql/session/views/site_views.h"
+#include "sql/session/site_views.h"
 
 namespace interlock::sql {
 namespace {

@@ -10,14 +10,14 @@
 #include "base/check.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/operators/frame.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/notifications.h"
 #include "sql/session/result_padding.h"
 #include "sql/session/session.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/sliced_step.h"
+#include "sql/session/system_catalog.h"
 #include "sql/session/table_leases.h"
-#include "sql/session/views/catalog_tables.h"
-#include "sql/session/views/system_catalog.h"
 
 namespace interlock::sql {
 namespace {

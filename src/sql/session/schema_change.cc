@@ -7,10 +7,10 @@
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_statement.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/access_statement.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/database_statements.h"
-#include "sql/session/roles/access_statement.h"
 #include "sql/session/session.h"
-#include "sql/session/views/catalog_tables.h"
 
 namespace interlock::sql {
 namespace {

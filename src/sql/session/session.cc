@@ -12,15 +12,15 @@
 #include "sql/parse/nodes.h"
 #include "sql/plan/planned_statement.h"
 #include "sql/plan/work_limit.h"
+#include "sql/session/access_statement.h"
+#include "sql/session/catalog_tables.h"
 #include "sql/session/database_statements.h"
-#include "sql/session/jobs/session_load.h"
 #include "sql/session/notifications.h"
-#include "sql/session/roles/access_statement.h"
 #include "sql/session/schema_change.h"
 #include "sql/session/session_commands.h"
+#include "sql/session/session_load.h"
 #include "sql/session/sliced_step.h"
-#include "sql/session/views/catalog_tables.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/system_catalog.h"
 
 namespace interlock::sql {
 namespace {

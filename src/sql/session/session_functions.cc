@@ -11,7 +11,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/session/notifications.h"
 #include "sql/session/session.h"
-#include "sql/session/views/site_views.h"
+#include "sql/session/site_views.h"
 
 namespace interlock::sql {
 namespace {

@@ -11,7 +11,7 @@
 #include "sql/parse/nodes.h"
 #include "sql/session/session_commands.h"
 #include "sql/session/session_functions.h"
-#include "sql/session/views/system_catalog.h"
+#include "sql/session/system_catalog.h"
 #include "sql/types/row_encoding.h"
 #include "sql/types/utf8.h"
 

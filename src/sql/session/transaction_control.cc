@@ -4,9 +4,9 @@
 
 #include "sql/ddl/temporary_commands.h"
 #include "sql/parse/nodes.h"
+#include "sql/session/access_statement.h"
 #include "sql/session/cluster_sessions.h"
 #include "sql/session/notifications.h"
-#include "sql/session/roles/access_statement.h"
 #include "sql/session/session.h"
 #include "sql/session/session_commands.h"
 

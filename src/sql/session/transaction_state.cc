@@ -4,8 +4,8 @@
 #include <ranges>
 #include <utility>
 
-#include "sql/session/jobs/session_load.h"
 #include "sql/session/notifications.h"
+#include "sql/session/session_load.h"
 
 namespace interlock::sql {
 namespace {
