@@ -86,3 +86,63 @@ Each had 3 sites of 3 voters and a standby, with mirrored tables, a feed and an 
 
 The checker found no anomaly in 104,101 attempts, of which 90,780 committed and 169 had an unknown outcome. No node logged the rebuilding of a mirror.
 Another site's client could write after 2.5 to 3.7 s, or up to 7.0 s with the second failure. The site's own clients needed up to 7.9 s. The other scenarios were not repeated.
+
+## A check of provisional commits, restarts and backpressure
+
+An independent tester (a model) that wrote none of the code checked the changes from 8ec455a1 to 2c7e3195 with a new recorder, checker and proxy, which are not in the repository.
+No acknowledged transaction was lost or half applied, and no client saw a write that disappeared. It found two bugs.
+
+### Method
+
+The clusters had 3 sites of 3 voters or 4 sites of 1, each with a standby. Each fault began by cutting a region off, in one direction or both, while 50 of its clients committed.
+For about a second those commits were [provisional](provisional_commits.md), and two *probes* tried to see each one. About 8 further transactions a second ran throughout, with their probes.
+
+| | Kinds |
+|---|---|
+| Writes | Assignments, reservations, inserts and deletes, by key and by range; indexed, mirrored, replicated and large rows; savepoints; at one site or two |
+| Probes | About 60 statements: reads, row counts, `RETURNING`, `SKIP LOCKED`, cursors, triggers, notices, each kind of constraint and its error detail, `pg_xact_status()`, and a write that copies the row |
+| Their modes | Locked, speculated, on a snapshot, deferrable and stale; at leaders, followers and other sites |
+| After the cut | It lasts or heals. The region is destroyed, rolled back, paused or restarted, or its leader stops first. A witness or the standby fails during the takeover, or the region again during the failback. The cluster restarts, with that region on current, old or empty disks |
+
+| Promise | Check |
+|---|---|
+| No seen write disappears | Each write that a probe, a listener, the feed or a backup had is in the final state |
+| Acknowledged, aborted, and never half applied | Each outcome and each status matches the final state, which has all of a transaction's writes or none |
+| No stale read | A probe that must be current sees each write acknowledged before it |
+| Mirrors resume correctly | Stale reads at every voter equal the final state |
+| Feeds, archives, backups and notifications continue | The feed and the restored archive equal the final state. A backup that starts at a fault has every earlier commit. No notification repeats or is missing |
+| An answer within 30 s; writable within 10 s | From the record |
+
+With three of the `provisional_*` defects planted, 31 probes saw a lost write within two faults.
+
+### Results
+
+Six runs were checked, with 79 faults, 13,917 writes and 27,038 probes, of which 6,107 were aimed at a write that was then lost. One began on ed55474, was upgraded and then turned `standby` on. The last ran on 2c7e3195.
+Their only anomaly was find 8. The first run's restores were not checked. One further report came from a probe that ignored the row's site, and the record showed the other site's commit. That probe was corrected.
+
+The site committed again within 8.3 s of the cut. The exception was one restart of the whole cluster on an overloaded machine, with 16.7 s.
+Three more runs ended without a final state, because `move-site` failed: two by the limit under find 9, and one by a 40003 that the command did not retry. That did not repeat in 23 attempts, and the command now retries.
+
+| `tools/check_history`, on 2c7e3195 | Attempts | Bookings | Anomalies |
+|---|---|---|---|
+| `--survival standby`, 4 sites, 13 faults and their failbacks | 25,515 | 98,279 | None |
+| `--upgrade-from` ed55474, 3 sites, 15 faults beside 9 upgrades | 16,173 | 20,407 | None |
+
+`test_rolling_upgrade.py` passed with ed55474 as the previous release. Earlier runs of `check_history` had reports with these causes, none of which is a bug of the server. The runs above omit the first three.
+
+- `partition_site` stops a site under `standby`, as documented, and the checker reports a halted site.
+- With many clients, `sql.rebalance_clients` closes connections with 57P01 at nodes without a fault.
+- The file of a local cluster's partitions has another layout in ed55474, so during an upgrade the two releases disagree about a partition of one node. That cause was read from the code and the logs.
+- The checker did not know the message of the 40003 after a takeover. 291ee33b corrects that.
+
+### Finds
+
+| | What happened | Trigger | Cause | Fix |
+|---|---|---|---|---|
+| 8 | An archive or a feed exited with "another history", and could not resume | It read a site through another site, as with one `--url`, and that site's region was lost. 8 of 96 readers did, and none of 96 with a URL for each site | A page's position can be an entry with only witness records. The reply did not depend on that entry, so no witness had it | Open at 2c7e3195 |
+| 9 | A load left its site unprotected, and transactions with the standby's region got 40001 | Inserts of 1 MB on links of 2 or 4 MB/s | That link carries the log twice, so the minimum rate filled it. A witness's backlog was also measured only from the standby's position | abf4d575 |
+
+After the fix of find 9, the site stayed protected at 2 MB/s, and the load followed a slow witness. **A limit remains** if all sites load over saturated links of 4 MB/s after a takeover:
+single transactions between sites get 40001, and one failback took 45 s and another had not ended after 150 s.
+
+Not tried: more than 4 sites, peak load, power loss, clock jumps, packet loss, and an absence of minutes, for which logs are now retained.
