@@ -139,7 +139,7 @@ Three more runs ended without a final state, because `move-site` failed: two by 
 
 | | What happened | Trigger | Cause | Fix |
 |---|---|---|---|---|
-| 8 | An archive or a feed exited with "another history", and could not resume | It read a site through another site, as with one `--url`, and that site's region was lost. 8 of 96 readers did, and none of 96 with a URL for each site | A page's position can be an entry with only witness records. The reply did not depend on that entry, so no witness had it | Open at 2c7e3195 |
+| 8 | An archive or a feed exited with "another history", and could not resume | It read a site through another site, as with one `--url`, and that site's region was lost. 8 of 96 readers did, and none of 96 with a URL for each site | A page's position can be an entry with only witness records. The reply did not depend on that entry, so no witness had it | Fixed: every reply to another site but a system view depends on the last applied entry. Its test failed in 2 of 10 runs before, and 0 of 21 after |
 | 9 | A load left its site unprotected, and transactions with the standby's region got 40001 | Inserts of 1 MB on links of 2 or 4 MB/s | That link carries the log twice, so the minimum rate filled it. A witness's backlog was also measured only from the standby's position | abf4d575 |
 
 After the fix of find 9, the site stayed protected at 2 MB/s, and the load followed a slow witness. **A limit remains** if all sites load over saturated links of 4 MB/s after a takeover:

@@ -364,9 +364,9 @@ void Leader::receive_call(SiteId source, const proto::RemoteCall& call) {
     return resources_.send_to_gateway(call.gateway(), std::move(reply));
   }
   const auto send_answer = [this, source, call](Result<proto::TextTable> result) {
-    // A listener's position is the last applied entry, which may have no record. This makes the
-    // message depend on that entry, so that the position survives a takeover.
-    if (call.request().call().name() == kv::site_call::read_notifications)
+    // A listener's or log reader's position is the last applied entry, which may have no record.
+    // This makes the message depend on that entry, so that the position survives a takeover.
+    if (source != context_.site && !kv::is_system_view(call.request().call().name()))
       log_.run_when_witnessed([] {});
     const std::size_t byte_count = result.has_value() ? result->ByteSizeLong() : 0;
     proto::RemoteCall& answer = *context_.outbox.get_message(source, byte_count).add_calls();

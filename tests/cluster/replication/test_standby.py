@@ -1,4 +1,5 @@
 """With a standby and the other sites as witnesses, a cluster survives the loss of any region."""
+import contextlib
 import itertools
 import os
 import shutil
@@ -62,6 +63,38 @@ def test_feed_and_archive_continue_while_a_region_is_destroyed(start_cluster, tm
         wait_for_archive(cluster)
     restored, _ = restore_cluster(start_cluster, tmp_path, "latest")
     assert restored.execute("SELECT count(*) FROM items") == [(12,)]
+
+
+def test_feeds_that_read_a_site_through_another_survive_its_takeover(start_cluster):
+    """Site 1's writes give site 3 entries with only witness records, at which a page can end."""
+    cluster = start_cluster(3, 1, survival="standby")
+    execute_with_retries(cluster, CREATE_ITEMS)
+    cluster.wait_until_protected()
+    numbers = itertools.count()
+    is_writing = True
+
+    def write_items():
+        while is_writing:
+            execute_with_retries(
+                cluster, f"INSERT INTO items VALUES (1, {next(numbers)}) ON CONFLICT DO NOTHING")
+
+    with contextlib.ExitStack() as stack:
+        feeds = [stack.enter_context(follow_changes(cluster, "--url", cluster.get_url(1)))
+                 for _ in range(12)]
+        writers = [start_call(write_items) for _ in range(8)]
+        try:
+            for feed in feeds:
+                feed.read_changes()
+            destroy_region(cluster, 3)
+        finally:
+            is_writing = False
+        for writer in writers:
+            writer.result()
+        wait_for_takeover(cluster, 3, 3)
+        execute_with_retries(cluster, "INSERT INTO items VALUES (3, -1) ON CONFLICT DO NOTHING")
+        for feed in feeds:
+            while int(feed.read_changes()[0]["key"]["id"]) != -1:
+                pass
 
 
 def test_standby_is_turned_on_and_off_and_survives_a_restart(start_cluster):
