@@ -28,7 +28,11 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
     const Duration latency = context.get_time() - start_time;
     // A node outside the home region needs two round trips for each step of a load of the catalog.
     const Duration wan_allowance = scenario.has_survival() ? 20 * scenario.max_round_trip : 0s;
-    if (!response.is_success() || latency > max_latency + wan_allowance) {
+    const bool is_planned_abort =
+        cluster.is_term_change_planned() &&
+        response.error_code == error_code::serialization_failure &&
+        response.error_message.ends_with("changed its leader during the transaction");
+    if ((!response.is_success() && !is_planned_abort) || latency > max_latency + wan_allowance) {
       throw Violation("unavailable: a write at sites {} and {} gave \"{} {}\" after {} ms", site,
                       other_site, response.error_code, response.error_message,
                       to_milliseconds(latency));

@@ -65,6 +65,8 @@ void Cluster::observe_topology(Node& node, const kv::Topology& topology) {
   // In a cluster of one site, a group of old disks can commit epochs of its own.
   if (ignored_nodes_.contains(address) && scenario_.get_site_count() == 1) return;
   const bool is_newest = topology.epoch > get_topology().epoch;
+  if (is_newest && scenario_.has_standby && topology.survival != get_topology().survival)
+    term_change_deadline_ = context_.get_time() + get_recovery_allowance(scenario_);
   if (topologies_.emplace(topology.epoch, topology).first->second != topology) {
     throw Violation("diverged topology: {} has another content for epoch={}", address,
                     topology.epoch);

@@ -47,6 +47,8 @@ class Cluster {
   bool has_been_leaving(NodeAddress address) const;
   // A real standby node refuses clients, so its removal does not wait for those of a simulated one.
   bool is_removed_standby(NodeAddress address);
+  // True shortly after survival standby was turned on or off, which ends each leader's term.
+  bool is_term_change_planned() const { return context_.get_time() < term_change_deadline_; }
   // For a node whose disk is from an earlier configuration, with which it may form another group.
   void ignore_raft_state(NodeAddress address) { ignored_nodes_.insert(address); }
 
@@ -111,6 +113,7 @@ class Cluster {
   Network network_;
   std::map<SiteId, SiteHistory> site_histories_;
   std::map<std::pair<SiteId, SiteId>, TimePoint> fault_end_times_;
+  TimePoint term_change_deadline_;
   std::vector<Disturbance> disturbances_;             // Disjoint and ascending.
   std::map<std::uint64_t, kv::Topology> topologies_;  // By epoch.
   std::set<NodeAddress> ignored_nodes_;

@@ -108,7 +108,9 @@ class Race {
     SqlClient& writer = connect(1, true);
     const std::string query = prepare_speculative_read(reader);
     Node& reader_node = cluster_.get_cluster().get_nodes().at(reader.get_node()->machine.address);
-    cluster_.add_node_fault({&reader_node}, cluster_.get_cluster().get_site_nodes(2), cut, 3s);
+    std::vector<Node*> stream_sources = cluster_.get_cluster().get_site_nodes(2);
+    stream_sources.push_back(&leader);  // It relays the stream.
+    cluster_.add_node_fault({&reader_node}, stream_sources, cut, 3s);
     reader_node.machine.clock.set_rate(slow_clock_rate);  // Its mirror does not count as lagging.
     write_rows(writer, "2");
     leader.process->stop_gracefully([] {});

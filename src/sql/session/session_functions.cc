@@ -44,6 +44,7 @@ Task<Value> get_recovery_state(Session&, Row) { co_return Value(false); }
 Task<Value> refuse_log_position(Session&, Row) {
   throw Error(error_code::feature_not_supported,
               "write-ahead log positions are not supported, because each site has its own log");
+  co_return Value();
 }
 
 Task<Value> get_home_site_value(Session& session, Row) {
