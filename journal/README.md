@@ -119,6 +119,7 @@ Each page records one design decision or measurement: the problem, the options w
 - [Several databases](databases.md)
 - [Temporary objects, and long migrations](temporary_objects.md)
 - [Privileges and activity views](access_and_activity.md)
+- [Naming the tables that cost round trips](placement_view.md)
 
 ## Testing
 

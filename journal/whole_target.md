@@ -46,3 +46,31 @@ The first runs had whole sites stall for 20 s. The client did: each of libpq's l
 
 **The question.** With [provisional commits](provisional_commits.md), one machine commits 14,150 batches/s under `standby`, but statements and searches saturate its processors, and so does [a takeover at load](takeover_under_load.md).
 Is lock time still the limit at 12,000 statement-by-statement bookings/s when processors are not, and are the other sites back at 90% within 15 s of a region's loss?
+
+Commit 2c7e3195 ran on 40 machines as above, but seven standbys had 4 cores. **Each figure is one run.** Other tenants took under 0.1 cores of most machines when each was tested alone for 3 s,
+but 21 to 36% of the time of seven voters under the full load. Loading took 324 s, with every site protected whenever it was asked, and building the mirrors 158 s.
+
+| Offered | Bookings/s | Bookings' median, p99 | Searches |
+|---|---|---|---|
+| 12,000 bookings/s alone, 34 s | 12,010 | 210 ms, 530 ms; by site, a p99 of 490 to 560 ms | |
+| With 30,000 searches/s, the seven sites that were not destroyed later, 40 s | 10,470 of 10,500 | 230 to 280 ms, 0.8 to 1.1 s | All; p99 45 to 58 ms |
+| With 120,000 searches/s, 40 s | By site, 1,230 to 1,525 of 1,500 | 0.5 to 18 s, 2.4 to 23 s | By site, 7,500 to 15,000 of 15,000. The rest timed out |
+
+The faults ran at 12,000 bookings/s and 30,000 searches/s, for 400 s. There was no backup and no failback. The figures are of the seven other sites, which were offered 10,500/s.
+
+| 15 s after | Bookings/s | p99, s |
+|---|---|---|
+| A leader loses power | 10,410 | 3.0 |
+| Another leader restarts | 10,658 | 3.1 |
+| `ALTER COLUMN TYPE` starts on the hottest table. It took 146 s | 7,951 | 8.9 |
+| A region is cut off and loses power, 41 s after that change. Its standby led 3 s later | 11,229, with the backlog. Under half of the offered rate for 3 of the first 4 s, and above it from the fifth | 47, from the backlog |
+| That region's nodes start empty | 10,281 | 0.9 |
+
+**Nothing was lost.** All 5,740,273 stored bookings of the three runs match their clients' records, and so do the sums. The 142,580 bookings that failed under faults, and 203 unknown outcomes, were all at the destroyed region's own client, which knew no standby.
+
+1. **Lock time is no longer the limit.** Without searches, 1% of the attempts ended in a lock timeout, against a quarter to a third in the first run. COMMIT took 182 ms on average, and the first statement 11 ms, for its read position.
+2. **Searches delay bookings.** They share the gateway threads, and the leader's machine. At 120,000/s no thread had over 70% of a core, but the worst sites were those whose machines lost the most time to other tenants. Nothing yet gives a booking's statement precedence over a search.
+3. **The type change is now the worst event.** The slowest bookings fell up to 55 s behind, which took 90 s after its end to clear. It caused 52,000 lock timeouts on the table's definition, and thousands of deadlocks within one site on a table that the errors
+   call "unknown", probably the shadow table. Neither was traced. They are the first leads for the [job's cost to bookings](background_work.md).
+4. **The takeover itself is quick,** once no job runs beside it.
+5. `interlock_table_sizes` estimated 17.7 million rows for 40 million.

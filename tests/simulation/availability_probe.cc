@@ -12,6 +12,7 @@ constexpr Duration max_latency = 3s;
 Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& cluster,
                           SqlClient& client, TimePoint end_time) {
   const SiteId site = client.get_site();
+  std::size_t planned_abort_count = 0;  // A change of the mode ends one term at each site.
   for (std::uint64_t id = std::uint64_t{site} << 20; context.get_time() < end_time; id += 2) {
     co_await context.sleep_for(context.draw_exponential(scenario.load_duration / 12));
     co_await client.connect();
@@ -28,10 +29,12 @@ Task<> probe_availability(Context& context, const Scenario& scenario, Cluster& c
     const Duration latency = context.get_time() - start_time;
     // A node outside the home region needs two round trips for each step of a load of the catalog.
     const Duration wan_allowance = scenario.has_survival() ? 20 * scenario.max_round_trip : 0s;
+    if (!cluster.is_term_change_planned()) planned_abort_count = 0;
     const bool is_planned_abort =
         cluster.is_term_change_planned() &&
         response.error_code == error_code::serialization_failure &&
-        response.error_message.ends_with("changed its leader during the transaction");
+        response.error_message.ends_with("changed its leader during the transaction") &&
+        ++planned_abort_count <= scenario.get_site_count();
     if ((!response.is_success() && !is_planned_abort) || latency > max_latency + wan_allowance) {
       throw Violation("unavailable: a write at sites {} and {} gave \"{} {}\" after {} ms", site,
                       other_site, response.error_code, response.error_message,
