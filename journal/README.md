@@ -141,6 +141,7 @@ Each page records one design decision or measurement: the problem, the options w
 
 - [The whole target on separate machines](whole_target.md)
 - [Where the time goes at full size](where_the_time_goes.md)
+- [Figures of earlier commits and releases](earlier_figures.md)
 - [Baseline](baseline.md)
 - [Comparison with 0.2.0](comparison_with_0_2.md)
 - [What the fixes of 0.3.1 cost](cost_of_0_3_1.md)

@@ -78,6 +78,16 @@ A lock that is held but not prepared is in no mirror, so a speculating client qu
 district for 30 round trips. What remains is the queue: whoever reads the next order number holds the district for two round trips, and ten clients share ten districts.
 The retries are lock timeouts in that queue, and cost 3%.
 
+In the whole mix, a write that this node has sent also counts as a pending change, if its statement keeps failing (`f2e6d90e`). On a busy machine, that halved the failed validations at COMMIT, from 538 to 293 in 12 s, in one run each.
+**It has no measurable effect on the rate or the p99.** These runs alternated on a 32-core machine: `wholesale --mirrored --clients 60 --rows-per-site 78000 --warmup 5 --seconds 15`, with a ceiling of about 4,680/s.
+
+| | Commits/s | p99, ms | Retries a commit | Server CPU a commit, us |
+|---|---|---|---|---|
+| Its parent, `c9c71baa` | 2,592, 2,565, 1,726 | 1,001, 1,010, 1,511 | 1.03, 1.07, 0.40 | 6,674, 6,807, 7,440 |
+| `2c7e3195`, with no other change to the router | 2,468, 2,634, 2,349 | 985, 919, 1,029 | 0.96, 0.07, 0.09 | 6,798, 6,102, 6,295 |
+
+The host was busy during the third run of each, and possibly during the others of `2c7e3195`. Two of its runs had far fewer retries, but the first did not, and the cause of that difference is unknown.
+
 ## One machine
 
 With all 24 nodes and 2,400 clients on 32 cores, `statements` commits about 10,000/s and `service` 6,200 to 7,000. The machine has no idle time.
