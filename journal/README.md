@@ -1,6 +1,7 @@
 # The journal
 
 Each page records one design decision or measurement: the problem, the options with their numbers, and what failed. [`bugs/`](bugs) has the cause of each bug.
+A page describes the product as it was then. The README lists the [bugs that are open](../README.md#known-issues).
 
 ## Commit, locks and reads
 

@@ -13,5 +13,5 @@ tools/benchmark --clients 300 --seconds 15 --warmup 5
 | 1,565 | 173 ms | 8,912 ms | 1.10 | 6,189 us | correct |
 
 One run, 400,000 rows a site, on a 32-core machine that was also compiling. The hottest slot takes 4% of
-its site's requests and serves 10 bookings/s, which is what limits this commit. `docs/performance.md`
-has the comparison with the current commit on a quiet machine.
+its site's requests and serves 10 bookings/s, which is what limits this commit. [Performance](../docs/performance.md)
+has the current figures.

@@ -26,7 +26,7 @@ disks that must fail, and waiting for all three would stop the site whenever one
 **Could be fixed.** A transaction that also wrote at a surviving site is left half-applied. If every participant logged and kept all sites' writes, it could be applied again, at several times
 the log and traffic. That would still not be serializable if it had read a lost local commit. A consistent state needs all sites to go back together, which
 `restore --to-time latest` does from an archive. The remainders of [BUG-84](bugs/bug-84-lost-global-key.md) and [BUG-85](bugs/bug-85-lost-sequence-values.md), and
-[BUG-352](bugs/bug-352-replica-lost-decision.md), are open bugs.
+[BUG-352](bugs/bug-352-replica-lost-decision.md), were open until [the recovery job](recovery_job.md).
 
 ## A site waits for its third node after a crash
 
@@ -79,7 +79,7 @@ which real-time order is checked.
 | Limit | State |
 |---|---|
 | A damaged last log frame looks like a torn write | [Fixed](bugs/bug-22-lost-log-end.md) for a site of one node. A larger site has other copies |
-| All of a site's volumes are rolled back, and no other site answers | An open bug. [No rule](bugs/bug-37-slightly-old-disks.md) detects it and also serves after a restart during a partition |
+| All of a site's volumes are rolled back, and no other site answers | A documented limit. [No rule](bugs/bug-37-slightly-old-disks.md) detects it and also serves after a restart during a partition |
 | `Failing row contains` shows the latest values of columns that are not locked | Could be fixed, by omitting those columns or by locking them before the error. The first differs from PostgreSQL's text, and the second makes a refusal wait for assignments |
 | A reader exchanges its locks for a snapshot, and assignments do not exclude each other | A departure from strict two-phase locking, chosen for [reports](snapshots.md) and [hot rows](column_locks.md). It could be undone at that cost. The results are serializable |
 | `FOR UPDATE` of a replicated row locked one copy | [Fixed](bugs/bug-48-explicit-locks.md) |

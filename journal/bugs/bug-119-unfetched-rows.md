@@ -11,7 +11,7 @@ outputs with side effects. Before a write, or when a cursor that locks rows is o
 
 Conditions with side effects are above the buffer too. A subquery in such an expression, or above it, is computed below the buffer, and its error is raised only if evaluation reaches it (`sql/plan/lazy_pipeline.h`).
 
-**Open.** A side effect still runs for unfetched rows if it is inside a subquery that reads a table, if such a subquery uses its value, if it is below a join or a set operation, or if it is in the condition of a cursor that locks rows.
+**Left open in 0.3.1.** A side effect still runs for unfetched rows if it is inside a subquery that reads a table, if such a subquery uses its value, if it is below a join or a set operation, or if it is in the condition of a cursor that locks rows.
 
 **Failed attempt.** A cursor with side effects read all its tables when it was opened, so that no write had to complete it. An independent tester (a model) showed that this was
 worse than the bug, and it was undone. The reads of set-returning functions and of system tables stayed lazy, and saw later writes. The other reads lost their correlated
@@ -23,6 +23,6 @@ Undoing it also dropped two cases from `unfetched.sql`, which the buffer has res
 **Tests.** `tests/cluster/sql/statements/unfetched.sql`, `row_limit_computes_only_the_fetched_rows` in `test_protocol.py`, `test_k18_cursor_*` and `test_k12_write_*`.
 `test_cursor_*` in `tests/cluster/sql/test_conditional_evaluation.py` show the attempt's regressions.
 `write_during_cursor` and `locking_cursor` in `test_evaluation_order.py` and `test_cursor_evaluation.py` cover the buffer. `side_effect_in_subquery` in the latter
-shows the remainder, and is expected to fail.
+shows the remainder, and was expected to fail in 0.3.1.
 
 **Closed since** by [statement numbers](../statement_numbers.md), which removed the buffer.

@@ -21,4 +21,4 @@ Choosing the log with the latest timestamp was rejected: a site that first ran o
 **Cost.** A recovered site does not serve while a write of a replicated table is in doubt.
 
 **Tests.** `tests/cluster/recovery/test_forced_recovery_replicas.py`. `tests/unit/sql_site/site_recovery_test.cc` has the write in doubt, because a cluster takes two minutes to show it.
-`test_copies_are_equal_after_a_restore_of_forced_sites` in `tests/cluster/recovery/test_restore_before_repair.py` shows what remains, and is expected to fail.
+`test_copies_are_equal_after_a_restore_of_forced_sites` in `tests/cluster/recovery/test_restore_before_repair.py` shows what remains, and was expected to fail in 0.3.1.

@@ -24,6 +24,6 @@ Validating at each later statement or at COMMIT was rejected without a trial: a 
 
 **Cost.** A long read takes one more read of the home site, once. One that is not `READ ONLY` confirms the catalog for each batch, and waits up to 4 s for that while its site has no leader. A single query with `to_regclass()` takes one more round at the home site.
 
-**Test.** `tests/cluster/schema/test_snapshot_catalog.py`. `test_block_sees_no_rows_of_a_migration_that_it_has_missed` is expected to fail.
+**Test.** `tests/cluster/schema/test_snapshot_catalog.py`. `test_block_sees_no_rows_of_a_migration_that_it_has_missed` was expected to fail in 0.3.1.
 
 **Since 0.4.0** [the transaction's catalog](../transaction_catalog.md) replaces this fix, and closes what it left open.

@@ -13,4 +13,4 @@
 **Still open.** If 0.3.0 dropped the column of a `%TYPE` result, the type is stored nowhere. Every call fails, and the dump does not restore.
 Printing another type would restore a routine with a wrong signature.
 
-**Test.** `test_dump_restores_after_upgrade` in `test_upgraded_routines.py`. Its case `0.3.0-dropped_type` is expected to fail.
+**Test.** `test_dump_restores_after_upgrade` in `test_upgraded_routines.py`. Its case `0.3.0-dropped_type` was expected to fail in 0.3.1.

@@ -14,10 +14,10 @@
 
 **Cost.** One scan of the table, if the file has such chunks and has not changed. A table that got equal rows in another way counts as imported, or needs `--restart`.
 
-**Test.** `test_import_progress.py`, from `test_import_refuses_a_title_that_names_a_column` on. That of the open case is expected to fail.
+**Test.** `test_import_progress.py`, from `test_import_refuses_a_title_that_names_a_column` on. That of the open case was expected to fail in 0.3.1.
 
 **Also open.** An independent tester (a model) loaded a file into nodes of 0.3.0 with this release's `import`. After a rewrite there, a repeated import duplicated the rows. `list_orphaned_logs()` skips
-the logs of this release, which show the importer's release and not the nodes'. No fix was built. `test_import_is_recognized_after_a_rewrite_by_earlier_nodes` is expected to fail.
+the logs of this release, which show the importer's release and not the nodes'. No fix was built. `test_import_is_recognized_after_a_rewrite_by_earlier_nodes` was expected to fail in 0.3.1.
 
 **Later.** The search for the rows was deleted: it could not be right once a rewrite had changed the values. Any chunk of 0.3.0 under an unknown table now stops the import until the operator decides. The objection above holds only once for each file,
 because `--restart` deletes those chunks, and later releases' chunks never count. The case of this release's importer with nodes of 0.3.0 needs that old release, and is an upgrade step.

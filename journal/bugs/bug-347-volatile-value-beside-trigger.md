@@ -16,6 +16,6 @@ Before cluster version 4, the planner removes that expression with its checks.
 **Still open.** An upsert omits the check of a replaced value if it needs two volatile values of the statement, or one and a subquery. The stored row is still checked. The two values may belong to different columns, and a `checked_let` binds one value within one column's expression.
 A fix needs values that all assignments of a program share. It was not attempted.
 
-**Tests.** The `volatile_value` tests in `tests/cluster/sql/test_domain_copies.py`. The case `upsert` of `test_trigger_checks_replaced_sum_of_volatile_values` is expected to fail.
+**Tests.** The `volatile_value` tests in `tests/cluster/sql/test_domain_copies.py`. The case `upsert` of `test_trigger_checks_replaced_sum_of_volatile_values` was expected to fail in 0.3.1.
 
 **Closed since.** An upsert that would omit a check gets 0A000.

@@ -19,4 +19,4 @@ that have lost nothing, and skip values in each sequence that gets a new one. A 
 **What remains.** Until then they can reach values that were handed out after that call. No reachable log shows whether there was one, so the only other choice is to refuse `nextval()` for every sequence after any
 forced recovery while a site is down. That would stop the inserts of most tables, which `test_surviving_setval_is_kept` requires to work.
 
-**Tests.** `test_surviving_setval_is_kept*` and `test_setval_is_repeated_when_its_site_returns` in `tests/cluster/recovery/test_forced_recovery_sequences.py`. `test_setval_of_unreachable_site_is_repeated` is expected to fail.
+**Tests.** `test_surviving_setval_is_kept*` and `test_setval_is_repeated_when_its_site_returns` in `tests/cluster/recovery/test_forced_recovery_sequences.py`. `test_setval_of_unreachable_site_is_repeated` was expected to fail in 0.3.1.

@@ -24,6 +24,6 @@ A wrong choice deletes the last copy of a row, whereas copies that differ can st
 **Rejected.** A participant that asks the others before it aborts: participants keep decisions only in memory, and its locks would stay while any site is down.
 Reusing `recovered_sites` for the positions: a later value there can leave `list_complete_sites()` without a complete site.
 
-**Tests.** In `tests/cluster/recovery/test_forced_recovery_replicas.py`, `test_copies_are_equal_after_a_lost_commit_decision` is expected to fail.
+**Tests.** In `tests/cluster/recovery/test_forced_recovery_replicas.py`, `test_copies_are_equal_after_a_lost_commit_decision` was expected to fail in 0.3.1.
 `test_complete_copy_survives_if_a_source_is_forced_during_the_repair` and `test_second_forced_recovery_keeps_the_committed_row` have the two triggers above.
 `test_divergent_copies_are_logged_and_truncation_makes_them_equal` in `test_restore_before_repair.py` checks the workaround.

@@ -32,9 +32,9 @@ statements that now succeed. Testing at the gateway would send every scanned row
 **Cost.** One more round, and a second scan. Six clients at two sites that renewed one row for 3 s committed 167 times instead of 336, and 1,452 times instead of 2,070 if they only added to a counter.
 Those are single runs on a shared machine. Such a write no longer speculates. `test_site_tests_deadline` now expects two rounds, and still checks that no row goes to the gateway.
 
-**Open.** `SKIP LOCKED` uses the time at which it was sent. An upsert that conflicts on a secondary key finds the row only in its second round. From the code, and not reproduced: an upsert that runs row by row or in batches, the read-ahead of a correlated subquery,
+**Left open in 0.3.1.** `SKIP LOCKED` uses the time at which it was sent. An upsert that conflicts on a secondary key finds the row only in its second round. From the code, and not reproduced: an upsert that runs row by row or in batches, the read-ahead of a correlated subquery,
 and later pages of a read through a secondary index take no preliminary round. A locking read with `LIMIT` whose first rows were revoked reaches further rows in its second round, with the time of that round's start. A read without a locking clause that a mirror has answered is validated with its original time.
 
-**Tests.** `tests/cluster/sql/test_deadline_conditions.py`. Its `SKIP LOCKED` case, its upsert by a secondary key and its read with `LIMIT` are expected to fail. The marks are not strict, because the result depends on timing.
+**Tests.** `tests/cluster/sql/test_deadline_conditions.py`. Its `SKIP LOCKED` case, its upsert by a secondary key and its read with `LIMIT` were expected to fail in 0.3.1. The marks are not strict, because the result depends on timing.
 
 **Closed since** by [the clock of the site](../site_clock.md), which removed the preliminary round.

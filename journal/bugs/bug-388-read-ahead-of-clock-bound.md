@@ -10,9 +10,9 @@
 
 **Cost.** Two rounds for each outer row. With `now()` the rows share a round.
 
-**Open.** An independent tester (a model) showed that the fix also ends the read-ahead for a bound that rarely changes, such as `clock_timestamp()::date`. With 400 remote rows that query took 0.2 s, and now reaches its deadline.
+**Left open in 0.3.1.** An independent tester (a model) showed that the fix also ends the read-ahead for a bound that rarely changes, such as `clock_timestamp()::date`. With 400 remote rows that query took 0.2 s, and now reaches its deadline.
 The fix stays, because the plain bound never ended, even for two local rows. Ending only a read-ahead that has missed its own read would cover both, and was not built.
-`test_correlated_subquery_with_a_date_bound_shares_its_rounds` is expected to fail.
+`test_correlated_subquery_with_a_date_bound_shares_its_rounds` was expected to fail in 0.3.1.
 
 **Test.** `test_correlated_subquery_with_an_index_bound_ends` in `tests/cluster/sql/test_deadline_conditions.py`.
 

@@ -8,5 +8,5 @@
 
 **Rejected on paper; no fix was built.** A skip that grows with the forced term fails if ordinary restarts have raised the term, and a random one only makes duplicates rarer. A fix must log the skip at the other sites.
 
-**Test.** `test_second_forced_recovery_from_one_copy_repeats_no_id` in `tests/cluster/recovery/test_refused_site.py`, expected to fail.
+**Test.** `test_second_forced_recovery_from_one_copy_repeats_no_id` in `tests/cluster/recovery/test_refused_site.py`, which was expected to fail in 0.3.1.
 It failed in 10 of 10 runs. The mark is not strict, because a first recovery that takes over 6 s is forced twice, which can change its ids.

@@ -16,6 +16,6 @@ system tables, so that `text(x)` of a copy is a cast too.
 are casts. [BUG-436](bug-436-copy-of-current-user.md) covers the other calls.
 
 **Tests.** `test_current_user_does_not_truncate_other_text`, `test_varchar_key_is_used_for_current_user` and `test_cast_of_copied_name_is_not_captured` in `tests/cluster/access/test_captured_calls.py`.
-An independent tester (a model) counts the cast in place of a routine as a wrong result, so `test_routine_named_text_is_called_beside_current_user` is expected to fail.
+An independent tester (a model) counts the cast in place of a routine as a wrong result, so `test_routine_named_text_is_called_beside_current_user` was expected to fail in 0.3.1.
 
 **Later.** In 0.4.0 these functions return `name`, and only older definitions keep `text`: see [binder versions](../binder_versions.md). The tests of old definitions are in `test_upgraded_routines.py`.

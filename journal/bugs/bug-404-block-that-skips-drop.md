@@ -10,7 +10,7 @@
 
 **Cost.** One round at the home site for such a block, and its transaction reads the catalog's version.
 
-**Open.** A skipped change locks nothing if the writes are other statements of its transaction, so that `BEGIN; DROP TABLE IF EXISTS saved; INSERT ...` has the same anomaly.
+**Left open in 0.3.1.** A skipped change locks nothing if the writes are other statements of its transaction, so that `BEGIN; DROP TABLE IF EXISTS saved; INSERT ...` has the same anomaly.
 Reading the version for each skipped change would make two migrations deadlock when both go on to change the schema. It was not tried.
 
 **Tests.** `test_block_that_skips_drop_is_serializable` in `tests/cluster/schema/test_schema_blocks.py`. `test_skipped_drop_before_write_is_serializable` in `test_statement_semantics.py` shows the remainder.

@@ -1,6 +1,6 @@
 # BUG-425: the deletion of a duplicate removes the entry that two rows share
 
-**Open.** Found by the developer (a model) of BUG-84's last fix, under load, and reproduced by another.
+**Left open in 0.3.1.** Found by the developer (a model) of BUG-84's last fix, under load, and reproduced by another.
 
 **How it shows.** Site 2's rows are deleted, and rows at site 1 take their values of a global key. Site 2 is forced from a disk without these commits, so it has its rows again.
 After the repair, a lookup by the key returns one of the two rows. After the deletion of either, it returns none, and an `INSERT` of the value is accepted. With no lost commit, every lookup is right.
@@ -8,7 +8,7 @@ After the repair, a lookup by the key returns one of the two rows. After the del
 **Cause.** An entry table has the key's values as its primary key, so it names one site for each value. `write_differences()` omits the second entry, with `ON CONFLICT DO NOTHING`, and logs nothing.
 A `DELETE` removes the entry by the values, whichever site it names.
 
-**Why it is open.** No fix was written. These were considered:
+**Why it stayed open.** No fix was written. These were considered:
 
 | Option | Objection |
 |---|---|
@@ -20,4 +20,6 @@ A `DELETE` removes the entry by the values, whichever site it names.
 
 **Workaround.** "Duplicates of a global key" in docs/operations.md.
 
-**Tests.** In `tests/cluster/recovery/test_forced_recovery_duplicates.py`, `test_global_key_finds_a_row_after_the_deletion_of_its_duplicate[lost]` is expected to fail. The other two tests run the workarounds.
+**Tests.** In `tests/cluster/recovery/test_forced_recovery_duplicates.py`, `test_global_key_finds_a_row_after_the_deletion_of_its_duplicate[lost]` was expected to fail in 0.3.1. The other two tests run the workarounds.
+
+**Closed since** by [the recovery job](../recovery_job.md), which makes such a key invalid, so that reads ask every site.

@@ -8,4 +8,4 @@
 
 **State.** No fix was attempted, for lack of time. The same check keeps old disks from overwriting current ones.
 
-**Test.** `test_forced_copy_that_had_a_leader_joins_an_unused_copy` in `tests/cluster/recovery/test_refused_site.py` is expected to fail.
+**Test.** `test_forced_copy_that_had_a_leader_joins_an_unused_copy` in `tests/cluster/recovery/test_refused_site.py` was expected to fail in 0.3.1.

@@ -10,7 +10,7 @@
 
 **Rejected without a trial.** Calling `pg_catalog` there gives a wrong result for real `text`. Tracing the copies cannot cover tables that 0.3.0 created.
 
-**Open.** PostgreSQL runs the calls that get 42725, including another role's `path(column)` for an ordinary user's `path(text)`, which 0.3.0 ran too. A trusted owner's routine still takes a copy.
+**Left open in 0.3.1.** PostgreSQL runs the calls that get 42725, including another role's `path(column)` for an ordinary user's `path(text)`, which 0.3.0 ran too. A trusted owner's routine still takes a copy.
 
 **Tests.** `test_untrusted_routine_does_not_take_possible_name` in `tests/cluster/access/test_captured_calls.py`. `test_other_user_calls_routine_with_type_name` shows the remainder.
 

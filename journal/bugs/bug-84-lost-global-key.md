@@ -43,4 +43,4 @@ While a site is down, statements that need an entry at the recovered site fail, 
 ## Tests
 
 `test_repaired_global_key_has_all_rows` in tests/cluster/recovery/test_forced_recovery_repair.py, and the tests of global keys in test_forced_recovery_rows.py, of which `test_global_key_repair_exceeds_the_size_of_a_transaction` needs the ranges.
-`test_returning_site_finds_a_row_whose_deletion_was_lost` there shows the second remainder, and is expected to fail.
+`test_returning_site_finds_a_row_whose_deletion_was_lost` there shows the second remainder, and was expected to fail in 0.3.1.

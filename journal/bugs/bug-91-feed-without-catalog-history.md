@@ -15,7 +15,7 @@ log up to the current version without printing. Holding the output back instead 
 
 **Cost.** Such a copy must be made again. A feed that resumes across a change without a history row, such as `CREATE ROLE`, reads that part of the log twice.
 
-**Tests.** tests/unit/cli/change_encoder_test.cc, and `test_feed_prints_no_row_with_names_of_a_later_change`. `test_feed_resumes_across_a_truncation_at_cluster_version_2` in tests/cluster/backup/test_feed_resume.py is expected to fail.
+**Tests.** tests/unit/cli/change_encoder_test.cc, and `test_feed_prints_no_row_with_names_of_a_later_change`. `test_feed_resumes_across_a_truncation_at_cluster_version_2` in tests/cluster/backup/test_feed_resume.py was expected to fail in 0.3.1.
 
 **Why it cannot resume.** Take two clusters of version 2 whose table had different column names at the cursor, and was then renamed to the same one.
 The change logs only the new descriptor, and overwrites the old one. The cursor has only positions, and the log before it may be truncated. So both give the

@@ -1,4 +1,4 @@
-"""Transactions at and beyond the size limits of docs/large_transactions.md."""
+"""Transactions at and beyond the size limits of docs/limits.md."""
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
