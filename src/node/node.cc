@@ -89,8 +89,10 @@ class Node {
  private:
   enum class Phase { running, draining_clients, stopping_replica };
 
-  NodeReport get_report() const {
+  NodeReport get_report() {
     const ReplicaReport replica = replica_.get_report();
+    // A client that connects after this report must be admitted according to it.
+    if (phase_ == Phase::running) follow_topology(replica);
     return {address_, replica, sql_server_.get_counters(),
             phase_ != Phase::running || replica.status.is_replaced, start_time_};
   }

@@ -70,6 +70,12 @@ void MembershipController::update_target(TimePoint now) {
   raft_log_.set_target({.voters = voters, .learners = standby_nodes_ - voters});
 }
 
+// A cancellation takes effect with its epoch, before the next update_target().
+bool MembershipController::is_own_node_replaced() const {
+  return is_own_node_replaced_ &&
+         topology_.get_known()->find_node(address_)->state >= kv::NodeState::leaving;
+}
+
 bool MembershipController::may_have_clients(NodeSet nodes) const {
   return std::ranges::any_of(nodes, [this](NodeId node) {
     const proto::NodeReport* report = node_monitor_.find_report(node);

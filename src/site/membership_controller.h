@@ -35,7 +35,7 @@ class MembershipController {
   void update_target(TimePoint now);
 
   // True if this node is leaving, and the remaining nodes are ready for its clients.
-  bool is_own_node_replaced() const { return is_own_node_replaced_; }
+  bool is_own_node_replaced() const;
   bool is_own_node_standby() const { return standby_nodes_.contains(address_.node); }
   // Returns the row of the view interlock_members. `site_wait` is from describe_site_wait().
   proto::TextTable get_member_rows(const std::string& site_wait) const;

@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration response_timeout = 20s;
 constexpr Duration retry_timeout = 30s;
+constexpr Duration propagation_timeout = 10s;
 constexpr Duration poll_interval = 100ms;
 constexpr Duration move_request_interval = 15s;
 constexpr Duration max_backoff = 2s;
@@ -97,9 +98,28 @@ void TopologyClient::wait_for_change() {
                                  progress.empty() ? "" : ": waiting for ", progress));
     }
   });
+  wait_for_node_epochs();
   if (changed_site_ != 0) print_progress(describe_site(config_.topology, changed_site_) + ".");
   print_progress(fmt::format("No change is running, and {} is at epoch {}.", config_path_.string(),
                              config_.topology.epoch));
+}
+
+// The other nodes learn a step after the one that answers, and may refuse clients until then.
+void TopologyClient::wait_for_node_epochs() {
+  const TimePoint deadline = net::read_clock() + propagation_timeout;
+  for (std::vector<NodeAddress> addresses = config_.list_nodes();;
+       std::this_thread::sleep_for(poll_interval)) {
+    for (const NodeHealth& node : fetch_health(config_, std::exchange(addresses, {}))) {
+      const bool is_out_of_service = !node.is_serving && node.state == "active";
+      if (node.is_reachable() && !is_out_of_service && node.epoch < config_.topology.epoch)
+        addresses.push_back(node.address);
+    }
+    if (addresses.empty()) return;
+    if (net::read_clock() < deadline) continue;
+    return print_progress(fmt::format("Site {} node {} has not learned epoch {} yet.",
+                                      addresses.front().site, addresses.front().node,
+                                      config_.topology.epoch));
+  }
 }
 
 void TopologyClient::finish_change(const ChangeRequest& request) {

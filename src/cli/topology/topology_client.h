@@ -26,8 +26,8 @@ class TopologyClient {
   void refresh_config();
   // Starts the change, unless it is running or done, and refreshes the file.
   void start_change(const ChangeRequest& request);
-  // Refreshes the file until no change runs. There is no timeout: a change may wait for an
-  // operator.
+  // Refreshes the file until no change runs, and then waits for the nodes to learn the result.
+  // There is no timeout: a change may wait for an operator.
   void wait_for_change();
   // As wait_for_change(), but throws if `request` was canceled.
   void finish_change(const ChangeRequest& request);
@@ -38,6 +38,9 @@ class TopologyClient {
   void move_site(SiteId site, kv::RegionId region);
 
  private:
+  // Waits, for a limited time, until the nodes report the file's epoch. It skips those that do not
+  // answer, or that do not serve for a reason other than the topology.
+  void wait_for_node_epochs();
   // Repeats `sql`, and prints its first value as the progress, until it returns no row.
   // Returns false at `deadline`.
   bool wait_for_empty_result(const std::string& sql, TimePoint deadline = TimePoint::max());

@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from browser import open_web_page, wait_for_health
@@ -243,6 +244,20 @@ def test_key_collision_at_the_target_reverses_the_removal(start_cluster):
     cluster.execute(f"DELETE FROM items WHERE site = 1 AND id = {2000 + ROW_COUNT}")
     cluster.remove_site(2, "--move-to", 1)
     assert count_rows_by_site(cluster) == {1: 2 * ROW_COUNT + 1}
+
+
+def test_site_accepts_clients_when_its_reversed_removal_returns(start_cluster):
+    """Site 2 learns the reversal 300 ms after site 1, which the command polls every 100 ms."""
+    cluster = start_cluster(2, rtt_ms="600:600")
+    execute_with_retries(cluster, "CREATE TABLE items (site int, id int, PRIMARY KEY (site, id)) "
+                                  f"{BY_SITE}")
+    # The command itself detects only a collision of the first row.
+    execute_with_retries(cluster, "INSERT INTO items VALUES (1, 2), (2, 1), (2, 2)")
+    parameters = cluster.get_connection_parameters(2)
+    with pytest.raises(RuntimeError, match="items_pkey"):
+        cluster.remove_site(2, "--move-to", 1)
+    with psycopg.connect(**parameters, autocommit=True) as connection:
+        connection.execute("INSERT INTO items VALUES (2, 0)")
 
 
 def test_lost_site_is_removed_by_force(start_cluster, tmp_path):
