@@ -158,8 +158,9 @@ class Leader {
   Witness witness_{context_,
                    resources_.state.get_standby(),
                    {std::bind_front(&LeaderLog::append_witness_record, &log_),
-                    std::bind_front(&Leader::handle_site_message, this),
-                    [this] { return streamer_ && streamer_->has_lease(); }}};
+                    std::bind_front(&Leader::handle_site_message, this), [this] {
+                      return streamer_ ? streamer_->get_lease_start_time() : std::nullopt;
+                    }}};
   IntentResolver intent_resolver_{{context_, resources_.state.get_standby(), participant_,
                                    delivery_, std::bind_front(&Leader::find_commit_timestamp, this),
                                    [this] {

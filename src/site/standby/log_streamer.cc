@@ -187,6 +187,7 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
   peer.missing_index = receipt.missing_index();
   peer.is_final = peer.is_final || receipt.is_final();
   is_stopping_ = is_stopping_ || receipt.is_final();  // An earlier leader has begun to stop.
+  if (!has_lease()) lease_start_time_ = context_.now;
   lease_end_time_ = std::max(lease_end_time_,
                              TimePoint(Duration(receipt.send_time_us())) + region_lease_duration);
 

@@ -56,6 +56,10 @@ class LogStreamer {
   bool has_started() const { return required_index_ != 0; }
   bool has_been_witnessed() const { return witnessed_clock_bound_ != 0; }
   bool has_lease() const { return has_been_witnessed() && context_.now < lease_end_time_; }
+  // Returns since when this leader has had a lease without interruption, or nothing.
+  std::optional<TimePoint> get_lease_start_time() const {
+    return has_lease() ? std::optional(lease_start_time_) : std::nullopt;
+  }
   LogIndex get_witnessed_index() const { return witnessed_index_; }
   LogicalTime get_clock_bound() const { return witnessed_clock_bound_; }
   LogIndex get_floor_index() const { return floor_.index; }
@@ -109,6 +113,7 @@ class LogStreamer {
   LogIndex witnessed_index_ = 0;
   std::deque<std::pair<LogIndex, LogicalTime>> unwitnessed_bounds_;
   LogicalTime witnessed_clock_bound_ = 0;
+  TimePoint lease_start_time_;
   TimePoint lease_end_time_;
   absl::btree_multimap<LogIndex, std::function<void()>> waiters_;
   absl::btree_map<SiteId, Peer> peers_;

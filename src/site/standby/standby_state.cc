@@ -64,10 +64,6 @@ void StandbyState::apply_record(const proto::StandbyRecord& record, std::string 
   const proto::LogSegment& segment = record.witness().segment();
   WitnessedSite& site = sites_[record.witness().site()];
   if (segment.stream_term() != site.summary.stream_term()) site.tail.clear();
-  // A new primary needs a round trip for its first lease.
-  if (segment.has_lease() || txn::get_takeover_epoch(record.witness().leader_term()) >
-                                 txn::get_takeover_epoch(site.summary.leader_term()))
-    site.lease_time = now;
   site.segment_time = now;
   apply_witness_record(record.witness(), site.summary);
   if (!entries.empty()) {
@@ -84,7 +80,7 @@ void StandbyState::apply_record(const proto::StandbyRecord& record, std::string 
 }
 
 void StandbyState::record_restore(TimePoint now) {
-  for (auto& [id, site] : sites_) site.segment_time = site.lease_time = now;
+  for (auto& [id, site] : sites_) site.segment_time = now;
 }
 
 const StandbyState::WitnessedSite& StandbyState::get_site(SiteId site) const {

@@ -26,9 +26,7 @@ class StandbyState {
     proto::WitnessedSite summary;  // Without the tail.
     // Ascending, but the segments may overlap or leave gaps.
     std::deque<std::shared_ptr<const proto::LogSegment>> tail;
-    // When this process last applied a segment, and one whose sender had a region lease.
-    TimePoint segment_time;
-    TimePoint lease_time;
+    TimePoint segment_time;  // When this process last applied a segment.
   };
 
   // `entries` are those of a witness record. They are empty in the log of a standby.

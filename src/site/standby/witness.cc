@@ -76,6 +76,10 @@ void Witness::receive_message(SiteId source, proto::SiteMessage message, bool is
 void Witness::receive_segment(SiteId site, proto::LogSegment segment) {
   Source& source = get_source(site);
   const proto::WitnessedSite& proposed = source.proposed;
+  // A new primary needs a round trip for its first lease.
+  if (segment.has_lease() || txn::get_takeover_epoch(source.message_term) >
+                                 txn::get_takeover_epoch(proposed.leader_term()))
+    source.lease_time = context_.now;
   const auto get_index = [&] {
     return segment.stream_term() == proposed.stream_term() ? proposed.position().index() : 0;
   };
@@ -156,15 +160,14 @@ std::optional<proto::TakeoverReply> Witness::receive_request(
     NodeAddress candidate, const proto::TakeoverRequest& request) {
   const proto::WitnessedSite& proposed = get_source(candidate.site).proposed;
   // This may be a deposed leader, whose refusal would end every campaign.
-  if (request.step() == proto::TakeoverRequest::PRE_VOTE && !request.is_leader() &&
-      !callbacks_.has_lease())
+  if (request.step() == proto::TakeoverRequest::PRE_VOTE && !request.is_leader() && !has_lease())
     return std::nullopt;
   if (request.stream_term() < proposed.stream_term())
     return make_reply(candidate.site, request, false);
   if (request.step() == proto::TakeoverRequest::PRE_VOTE)
     return make_reply(candidate.site, request, grants_pre_vote(candidate.site, request));
   if (request.step() == proto::TakeoverRequest::FETCH) {
-    if (!callbacks_.has_lease()) return std::nullopt;
+    if (!has_lease()) return std::nullopt;
     return make_reply(candidate.site, request, true);
   }
   if (request.step() == proto::TakeoverRequest::PROMISE)
@@ -196,9 +199,13 @@ bool Witness::grants_pre_vote(SiteId site, const proto::TakeoverRequest& request
   const Source& source = get_source(site);
   if (!source.proposed.promises().empty() && context_.now < source.promise_time + campaign_timeout)
     return false;
-  return request.is_leader() ||
-         (!source.proposed.is_final() && source.proposed.stream_term() == request.stream_term() &&
-          context_.now >= state_.get_site(site).lease_time + lease_expiry_wait);
+  if (request.is_leader()) return true;
+  // Before its own lease this leader may have been cut off, stalled or unverified, so the primary's
+  // silence in that time is no evidence of its failure.
+  const TimePoint silence_start_time =
+      std::max(source.lease_time, callbacks_.get_lease_start_time().value_or(context_.now));
+  return !source.proposed.is_final() && source.proposed.stream_term() == request.stream_term() &&
+         context_.now >= silence_start_time + lease_expiry_wait;
 }
 
 void Witness::log_promise(NodeAddress candidate, const proto::TakeoverRequest& request) {
@@ -225,7 +232,7 @@ std::optional<proto::TakeoverReply> Witness::answer_promise_request(
     log_promise(candidate, request);
     source.unanswered_campaign_id = request.campaign_id();
   }
-  if (callbacks_.has_lease() &&
+  if (has_lease() &&
       std::exchange(source.awaited_campaign_id, request.campaign_id()) != request.campaign_id()) {
     context_.log.wait_for_witness([this, site = candidate.site, id = request.campaign_id()] {
       get_source(site).witnessed_campaign_id = id;

@@ -24,8 +24,8 @@ class Witness {
     std::function<void(proto::Record record, std::string entries, std::function<void()> on_applied)>
         append_record;
     std::function<void(SiteId source, proto::SiteMessage, bool is_new_leader)> handle_message;
-    // True if this site's log is being witnessed itself.
-    std::function<bool()> has_lease;
+    // Returns since when this site's own log has been witnessed without interruption, or nothing.
+    std::function<std::optional<TimePoint>()> get_lease_start_time;
   };
 
   // The references must outlive it.
@@ -56,6 +56,8 @@ class Witness {
     std::deque<HeldMessage> held_messages;
     absl::btree_map<LogIndex, proto::LogSegment> early_segments;  // By previous index.
     TimePoint promise_time;                                       // Of the last proposal.
+    // When a segment last showed that its sender has a region lease, or is about to get one.
+    TimePoint lease_time;
     // The last campaigns whose promise was sent to the witnesses, was witnessed, and got the tail.
     std::uint64_t awaited_campaign_id = 0;
     std::uint64_t witnessed_campaign_id = 0;
@@ -64,6 +66,7 @@ class Witness {
     std::uint64_t unanswered_campaign_id = 0;  // Its promise was logged in this term.
   };
 
+  bool has_lease() const { return callbacks_.get_lease_start_time().has_value(); }
   Source& get_source(SiteId site);
   void receive_segment(SiteId site, proto::LogSegment segment);
   void log_segment(SiteId site, proto::LogSegment segment);

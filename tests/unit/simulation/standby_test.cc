@@ -1,6 +1,7 @@
 // Each site has a standby in the next region, in virtual time.
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <list>
 
 #include "proto/records.pb.h"
@@ -145,6 +146,62 @@ TEST(StandbyTakeoverTest, StandbyTakesOverAfterARestartAtItsFirstProtection) {
     script.get_context().loop.run_for(5s);
     EXPECT_EQ(cluster.find_leader(1), &standby) << "seed=" << seed;
   }
+}
+
+// Calls `inject_fault` on a protected cluster for each of several seeds, and expects no takeover.
+// Slow disks lengthen the time between the first region leases of different sites.
+void expect_primaries_to_stay(const std::function<void(ScriptedCluster&)>& inject_fault) {
+  Scenario scenario = make_standby_scenario(3);
+  scenario.min_round_trip = scenario.max_round_trip = 2ms;
+  scenario.max_disk_latency = 100ms;
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    ScriptedCluster script(seed, scenario);
+    wait_until_protected(script);
+    inject_fault(script);
+    script.get_context().loop.run_for(8s);
+    for (SiteId site = 1; site <= script.get_site_count(); ++site) {
+      const Node* leader = script.get_cluster().find_leader(site);
+      EXPECT_TRUE(leader != nullptr && leader->machine.address.node == 1 &&
+                  is_protected(script, site))
+          << "seed=" << seed << " site=" << site.get_value();
+    }
+  }
+}
+
+void restart_node(ScriptedCluster& script, Node& node, Duration max_downtime) {
+  Cluster& cluster = script.get_cluster();
+  Context& context = script.get_context();
+  cluster.stop_node(node);
+  context.loop.schedule_task(context.draw_duration(1ms, max_downtime),
+                             [&cluster, &node] { cluster.start_node(node); });
+}
+
+TEST(StandbyTakeoverTest, RestartOfTheClusterMovesNoSite) {
+  expect_primaries_to_stay([](ScriptedCluster& script) {
+    for (Node* node : script.list_nodes(3)) restart_node(script, *node, 3s);
+  });
+}
+
+TEST(StandbyTakeoverTest, ShortRestartOfAPrimaryMovesNoSite) {
+  expect_primaries_to_stay([](ScriptedCluster& script) {
+    restart_node(script, *script.get_cluster().find_leader(3), 200ms);
+  });
+}
+
+TEST(StandbyTakeoverTest, PauseOfAllNodesMovesNoSite) {
+  expect_primaries_to_stay([](ScriptedCluster& script) {
+    Context& context = script.get_context();
+    const Duration duration = context.draw_duration(1s, 3s);
+    for (Node* node : script.list_nodes(3))
+      node->process->pause_until(context.get_time() + duration);
+  });
+}
+
+TEST(StandbyTakeoverTest, OutageOfAllLinksMovesNoSite) {
+  expect_primaries_to_stay([](ScriptedCluster& script) {
+    script.add_node_fault(script.list_nodes(3), script.list_nodes(3), {.loss_probability = 1},
+                          script.get_context().draw_duration(1s, 3s));
+  });
 }
 
 // Each pool fills with bookings that need the lost site.
