@@ -11,15 +11,28 @@
 
 namespace interlock::cli {
 
-static_assert(max_site_count < 64 && kv::max_node_id < 64 && kv::max_region_id < 64,
-              "a mask has one bit for each");
+static_assert(max_site_count < 64 && kv::max_region_id < 64, "a mask has one bit for each");
 
+// The processes of two releases share the file during a rolling upgrade, so the layout can only
+// grow at its end. That of release 0.3.1 ends after node_groups[0].
 struct PartitionSet::Masks {
+  static constexpr NodeId nodes_per_group = 16;
+
+  // By site, with one bit for each node of the group.
+  struct NodeGroup {
+    std::array<std::atomic<std::uint16_t>, max_site_count + 1> wan_nodes;
+    std::array<std::atomic<std::uint16_t>, max_site_count + 1> isolated_nodes;
+  };
+
+  static std::uint16_t get_bit(NodeId node) { return 1U << node % nodes_per_group; }
+  NodeGroup& get_group(NodeId node) { return node_groups[node / nodes_per_group]; }
+  bool has_wan_node(NodeAddress node) {
+    return (get_group(node.node).wan_nodes[node.site] & get_bit(node.node)) != 0;
+  }
+
   std::atomic<std::uint64_t> sites;
+  std::array<NodeGroup, kv::max_node_id / nodes_per_group + 1> node_groups;
   std::atomic<std::uint64_t> regions;
-  // By site, with one bit for each node.
-  std::array<std::atomic<std::uint64_t>, max_site_count + 1> wan_nodes;
-  std::array<std::atomic<std::uint64_t>, max_site_count + 1> isolated_nodes;
 };
 
 PartitionSet::PartitionSet(const std::filesystem::path& file) {
@@ -43,21 +56,20 @@ void PartitionSet::insert_region(kv::RegionId region) {
 void PartitionSet::insert_site(SiteId site) { masks_->sites |= std::uint64_t{1} << site; }
 
 void PartitionSet::insert_node(NodeAddress node, bool is_wan_only) {
-  const std::uint64_t bit = NodeSet{node.node}.get_mask();
-  masks_->wan_nodes[node.site] |= bit;
-  if (!is_wan_only) masks_->isolated_nodes[node.site] |= bit;
+  Masks::NodeGroup& group = masks_->get_group(node.node);
+  group.wan_nodes[node.site] |= Masks::get_bit(node.node);
+  if (!is_wan_only) group.isolated_nodes[node.site] |= Masks::get_bit(node.node);
 }
 
 void PartitionSet::erase_site(SiteId site) {
   masks_->sites &= ~(std::uint64_t{1} << site);
-  masks_->wan_nodes[site] = 0;
-  masks_->isolated_nodes[site] = 0;
+  for (Masks::NodeGroup& group : masks_->node_groups)
+    group.wan_nodes[site] = group.isolated_nodes[site] = 0;
 }
 
 void PartitionSet::clear() {
-  masks_->sites = masks_->regions = 0;
-  for (auto& mask : masks_->wan_nodes) mask = 0;
-  for (auto& mask : masks_->isolated_nodes) mask = 0;
+  masks_->regions = 0;
+  for (SiteId site = 0; site <= max_site_count; ++site) erase_site(site);
 }
 
 bool PartitionSet::has_region(kv::RegionId region) const {
@@ -70,20 +82,19 @@ bool PartitionSet::has_site(SiteId site) const {
 
 bool PartitionSet::is_cut_from_wan(LinkEnd node) const {
   return has_region(node.region) || has_site(node.address.site) ||
-         NodeSet::from_mask(masks_->wan_nodes[node.address.site]).contains(node.address.node);
+         masks_->has_wan_node(node.address);
 }
 
 bool PartitionSet::is_isolated(NodeAddress node) const {
-  return NodeSet::from_mask(masks_->isolated_nodes[node.site]).contains(node.node);
+  return (masks_->get_group(node.node).isolated_nodes[node.site] & Masks::get_bit(node.node)) != 0;
 }
 
 bool PartitionSet::is_link_cut(LinkEnd first, LinkEnd second) const {
   const auto is_end_cut = [&](LinkEnd end) {
-    const auto [site, node] = end.address;
     return is_isolated(end.address) ||
-           (first.address.site != second.address.site && has_site(site)) ||
+           (first.address.site != second.address.site && has_site(end.address.site)) ||
            (first.region != second.region &&
-            (has_region(end.region) || NodeSet::from_mask(masks_->wan_nodes[site]).contains(node)));
+            (has_region(end.region) || masks_->has_wan_node(end.address)));
   };
   return is_end_cut(first) || is_end_cut(second);
 }
