@@ -15,3 +15,10 @@ A node reports its count once a second, and only with at least 16 connections, s
 Refusing new connections with 57P03 would also move clients that try their hosts in a fixed order. It was rejected, because it refuses clients that have one host. Such clients start on one node anyway.
 
 Clients that take the hosts in turn all go to the next node, which gave 100, 200 and 0 on paper. So a node also counts the connections that it accepts while another one releases.
+
+**What an application sees.** A pool checks a connection only after it has been idle, so a busy application gets the 57P01 as an error, once for each moved connection. Closing only idle connections would move no busy client.
+A fatal 40001, as PostgreSQL's hot standby sends, would reach retry loops, but those that retry on the same connection would fail all the same. Neither was built.
+
+**The history checker** reported these errors as `non_retryable_error`: 11 in 40 s on 2 sites with 38 clients a node and two restarts, and none with `sql.rebalance_clients=false`.
+`tools/faults/rebalancing.py` now accepts one only if a node of the same site had a fault with at least 16 connections, the connection is no older than that fault, the error
+comes between 5 s after the fault's start and 120 s after its end, and no statement of the transaction had a result. Such a transaction counts as aborted, so any effect is an anomaly.

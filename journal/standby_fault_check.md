@@ -128,7 +128,7 @@ Three more runs ended without a final state, because `move-site` failed: two by 
 | `--survival standby`, 4 sites, 13 faults and their failbacks | 25,515 | 98,279 | None |
 | `--upgrade-from` ed55474, 3 sites, 15 faults beside 9 upgrades | 16,173 | 20,407 | None |
 
-`test_rolling_upgrade.py` passed with ed55474 as the previous release. Earlier runs of `check_history` had reports with these causes, none of which is a bug of the server. The runs above omit the first three.
+`test_rolling_upgrade.py` passed with ed55474 as the previous release. Earlier runs of `check_history` had reports with these causes, none of which is a bug of the server. The runs above omit the first three. All four are corrected since: the checker [knows the 57P01](client_rebalancing.md) and the stop of a site, and the file of partitions only extends the layout of ed55474.
 
 - `partition_site` stops a site under `standby`, as documented, and the checker reports a halted site.
 - With many clients, `sql.rebalance_clients` closes connections with 57P01 at nodes without a fault.

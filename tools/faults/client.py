@@ -184,8 +184,10 @@ class Client:
         transaction = Transaction(number, self._draw_operations(number), start_time=get_time(),
                                   endpoint=connection.endpoint,
                                   connect_time=connection.connect_time, home_site=self._home_site)
+        initial_result_count = connection.result_count
         answer = self._send_batches(connection, transaction)
         transaction.end_time = get_time()
+        transaction.is_first_statement_refused = connection.result_count == initial_result_count
         transaction.error_code, transaction.error_message = answer.error_code, answer.error_message
         self._records.append(transaction)
         if connection.is_in_transaction():

@@ -73,7 +73,9 @@ class Injector:
 
     @contextlib.contextmanager
     def partition_site(self, site: int) -> Iterator[None]:
-        with self.record_fault("partition"):
+        """Under survival `standby`, `site` has no witness then, and disconnects its clients."""
+        nodes = self.cluster.get_nodes(site) if self.cluster.survival == "standby" else []
+        with self.record_fault("partition", *nodes):
             self.cluster.run_command("partition", site=site)
             try:
                 yield

@@ -17,7 +17,9 @@ from faults.history import (FinalState, StatusAnswer, Transaction, append_record
 
 # No transaction lives longer, so a lock that is still held afterwards has leaked.
 LEFTOVER_TIMEOUT_SECONDS = 30
-STATUS_BATCH_SIZE = 100
+# Under survival `standby`, each status takes a round trip. A batch must end within its deadline.
+STATUS_BATCH_SIZE = 25
+STATUS_CONNECTIONS_PER_NODE = 8
 
 
 def create_tables(target: Target, sites: range) -> None:
@@ -124,10 +126,7 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
     """Asks for the status of every recorded id, from the site of the client that read it."""
     transactions = select_records(read_records(directory), Transaction)
 
-    def ask_node(site: int, node_index: int) -> list[StatusAnswer]:
-        endpoint = target.endpoints[site - 1][node_index]
-        server_ids = [transaction.server_id for transaction in transactions
-                      if transaction.endpoint == endpoint and transaction.server_id is not None]
+    def ask_node(site: int, node_index: int, server_ids: list[int]) -> list[StatusAnswer]:
         # A standby refuses the connection, and the site's next node answers.
         with contextlib.closing(target.connect(site, node_index)) as connection:
             start_time, rows = get_time(), []
@@ -138,7 +137,13 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
         return [StatusAnswer(server_id, start_time, status)
                 for server_id, (status,) in zip(server_ids, rows, strict=True)]
 
-    nodes = [(site, index) for site in target.sites
-             for index in range(len(target.endpoints[site - 1]))]
-    with ThreadPoolExecutor(len(nodes)) as executor:
-        return [answer for answers in executor.map(ask_node, *zip(*nodes)) for answer in answers]
+    with ThreadPoolExecutor(STATUS_CONNECTIONS_PER_NODE * sum(map(len, target.endpoints))) as pool:
+        futures = []
+        for site, endpoints in enumerate(target.endpoints, 1):
+            for node_index, endpoint in enumerate(endpoints):
+                server_ids = [item.server_id for item in transactions
+                              if item.endpoint == endpoint and item.server_id is not None]
+                futures += [pool.submit(ask_node, site, node_index,
+                                        server_ids[first::STATUS_CONNECTIONS_PER_NODE])
+                            for first in range(STATUS_CONNECTIONS_PER_NODE)]
+        return [answer for future in futures for answer in future.result()]

@@ -215,3 +215,56 @@ def test_fault_excuses_only_a_connection_that_has_not_answered_since(last_use_ti
     for transaction in transactions:
         transaction.connect_time = 0
     assert find_kinds([*transactions, NODE_FAULT, make_final_state()]) == expected_kinds
+
+
+STOPPED_NODE = "127.0.0.1:2"
+RELEASE_ERROR = "FATAL:  terminating connection due to administrator command\n"
+
+
+def make_outage(client_count=16, home_site=1):
+    """STOPPED_NODE is down from 10 to 20, and had `client_count` connections."""
+    transaction = Transaction(9, [], "committed", 9, 9.5, STOPPED_NODE, home_site=home_site)
+    return [transaction, BookingRun(STOPPED_NODE, 0, 10, 0, 0, "", client_count - 1),
+            Fault("kill", 10, 20, [STOPPED_NODE])]
+
+
+def make_released_write(**fields):
+    """By default, NODE refuses the write of a client that STOPPED_NODE has displaced."""
+    return Transaction(1, [append(0, 1)], **{
+        "start_time": 25, "end_time": 26, "endpoint": NODE, "connect_time": 11, "home_site": 1,
+        "error_code": "57P01", "error_message": RELEASE_ERROR, "is_first_statement_refused": True,
+    } | fields)
+
+
+@pytest.mark.parametrize("write, outage, stored_lists, expected_kinds", [
+    (make_released_write(), make_outage(), [], set()),
+    (make_released_write(), make_outage(), [[1]], {"aborted_write"}),
+    *((make_released_write(**fields), make_outage(), [], {"non_retryable_error"}) for fields in (
+        {"is_first_statement_refused": False},
+        {"outcome": "unknown"},
+        {"error_code": "closed"},
+        {"error_message": "FATAL:  this node cannot reach the leader of its site"},
+        {"connect_time": 7},
+        {"start_time": 13, "end_time": 14},
+        {"start_time": 140, "end_time": 141})),
+    *((make_released_write(), outage, [], {"non_retryable_error"}) for outage in (
+        make_outage(client_count=15), make_outage(home_site=2), make_outage()[:-1]))])
+def test_only_documented_release_of_a_connection_is_accepted(tmp_path, write, outage, stored_lists,
+                                                             expected_kinds):
+    append_records(tmp_path / "history.jsonl", [
+        write, *outage, make_final_state(*stored_lists, booking_totals=[0] * 6)])
+    # These histories have too few commits for the check of progress.
+    assert find_kinds(list(read_records(tmp_path))) - {"halted_site"} == expected_kinds
+
+
+@pytest.mark.parametrize("start_time, error_message, stored_count, expected_kinds", [
+    (11, RELEASE_ERROR, 5, set()),
+    (11, RELEASE_ERROR, 6, {"aborted_write"}),
+    (7, RELEASE_ERROR, 5, {"non_retryable_error"}),
+    (11, RELEASE_ERROR + "perhaps the backend died\n", 5, {"non_retryable_error"})])
+def test_released_booking_must_have_no_effect(start_time, error_message, stored_count,
+                                              expected_kinds):
+    assert find_kinds([
+        BookingRun(NODE, start_time, 30, 5, 4, error_message, 4), *make_outage(),
+        make_transaction(1, home_site=1),
+        make_final_state(booking_totals=[stored_count, 12, 70, 70, 12, 12])]) == expected_kinds
