@@ -4,14 +4,14 @@ import shutil
 import tarfile
 from pathlib import Path
 
-from local_cluster import EXECUTABLE, wait_until
+from local_cluster import EXECUTABLE
 
 PREVIOUS_EXECUTABLE = Path(os.environ.get("INTERLOCK_PREVIOUS_EXECUTABLE", EXECUTABLE))
 
 
 def wait_for_latest_version(cluster):
-    wait_until(lambda: "cluster version 5 is active"
-               in (cluster.directory / "site1-node1.log").read_text())
+    """The type xid needs cluster version 5. A node's log may have an earlier run's activation."""
+    assert cluster.poll_query("SELECT '1'::xid", node=1, timeout_s=60)
 
 
 def read_cluster_id(data_directory):
