@@ -19,7 +19,6 @@ from faults.history import (FinalState, StatusAnswer, Transaction, append_record
 LEFTOVER_TIMEOUT_SECONDS = 30
 # Under survival `standby`, each status takes a round trip. A batch must end within its deadline.
 STATUS_BATCH_SIZE = 25
-STATUS_CONNECTIONS_PER_NODE = 8
 
 
 def create_tables(target: Target, sites: range) -> None:
@@ -122,7 +121,8 @@ def read_final_state(target: Target) -> FinalState:
         leftovers, initial_stock_count=len(target.row_sites) * GROUP_COUNT)
 
 
-def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
+def ask_final_statuses(target: Target, clients_per_node: int,
+                       directory: Path) -> list[StatusAnswer]:
     """Asks for the status of every recorded id, from the site of the client that read it."""
     transactions = select_records(read_records(directory), Transaction)
 
@@ -137,13 +137,13 @@ def ask_final_statuses(target: Target, directory: Path) -> list[StatusAnswer]:
         return [StatusAnswer(server_id, start_time, status)
                 for server_id, (status,) in zip(server_ids, rows, strict=True)]
 
-    with ThreadPoolExecutor(STATUS_CONNECTIONS_PER_NODE * sum(map(len, target.endpoints))) as pool:
+    with ThreadPoolExecutor(clients_per_node * sum(map(len, target.endpoints))) as pool:
         futures = []
         for site, endpoints in enumerate(target.endpoints, 1):
             for node_index, endpoint in enumerate(endpoints):
                 server_ids = [item.server_id for item in transactions
                               if item.endpoint == endpoint and item.server_id is not None]
                 futures += [pool.submit(ask_node, site, node_index,
-                                        server_ids[first::STATUS_CONNECTIONS_PER_NODE])
-                            for first in range(STATUS_CONNECTIONS_PER_NODE)]
+                                        server_ids[first::clients_per_node])
+                            for first in range(clients_per_node)]
         return [answer for future in futures for answer in future.result()]

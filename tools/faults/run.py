@@ -42,8 +42,8 @@ def record_history(endpoints: list[list[str]], options: RunOptions,
     final_totals = workload.read_totals(build_workload_options(endpoints, options.rows_per_site))
     final_state.booking_totals = [
         final - initial for final, initial in zip(final_totals, initial_totals)]
-    append_records(directory / "final.jsonl",
-                   [final_state, *load.runs, *recorder.ask_final_statuses(target, directory)])
+    answers = recorder.ask_final_statuses(target, options.clients_per_node, directory)
+    append_records(directory / "final.jsonl", [final_state, *load.runs, *answers])
 
 
 @contextlib.contextmanager
