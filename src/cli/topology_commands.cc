@@ -51,7 +51,7 @@ void print_bootstrap_instructions(const node::ClusterConfig& config,
           "\n  # On {0}, with site{1}-node{2}.crt and site{1}-node{2}.key\n"
           "  printf 'SITE={1}\\nNODE={2}\\n' > /etc/interlock/node.env\n"
           "  runuser -u interlock -- interlock bootstrap --config /etc/interlock/cluster.toml "
-          "--site {1} --node {2} --data-dir /var/lib/interlock/data\n"
+          "--site {1} --node {2} --data-dir /var/lib/interlock\n"
           "  systemctl enable --now interlock\n",
           config.get_node({site, node}).host, site, node);
     }

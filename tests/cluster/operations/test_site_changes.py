@@ -1,6 +1,7 @@
 """A running cluster gains and loses sites."""
 import contextlib
 import random
+import re
 import shutil
 import threading
 import time
@@ -12,7 +13,7 @@ import pytest
 from browser import open_web_page, wait_for_health
 from fault_support import check_history, execute_with_retries, run_process, wait_for_commits
 from forced_recovery import force_recovery_after
-from local_cluster import EXECUTABLE, wait_until
+from local_cluster import EXECUTABLE, REPOSITORY, wait_until
 from log_readers import (create_backup, follow_changes, restore_cluster, run_archive,
                          wait_for_archive)
 from port_reservation import reserve_ports
@@ -406,8 +407,10 @@ def test_commands_for_real_machines(start_cluster, tmp_path):
         return run_interlock("topology", *arguments, "--config", cluster.config_path).stdout
 
     with reserve_ports(6) as port:
-        assert "interlock bootstrap" in run_topology_command(
-            "add-site", "--nodes", f"127.0.0.1:{port}", "--no-wait")
+        instructions = run_topology_command("add-site", "--nodes", f"127.0.0.1:{port}", "--no-wait")
+        service_unit = (REPOSITORY / "packaging/interlock.service").read_text()
+        assert re.findall(r"interlock bootstrap .*--data-dir (\S+)", instructions) == [
+            re.search(r"--data-dir (\S+)", service_unit)[1]]
         run_topology_command("cancel")
         run_topology_command("add-site", "--nodes", f"127.0.0.1:{port + 3}", "--no-wait")
         cluster.create_node(3)
