@@ -71,6 +71,7 @@ Unless stated, `booking` on one machine at version 0.2.0, with 40 million rows a
 | 12,000/s offered for 30 minutes | p50 128 ms, p99 316 ms, p99.9 500 ms. The largest node settles at 700 to 816 MiB |
 | No contention: `--skew 1 --pool-scale 1000` | 19,985 to 20,392/s |
 | `--rtt-ms 160:240`, 400,000 rows a site | 8,563 to 8,617/s |
+| 0.3.1 or earlier, all tables mirrored, 12,000 bookings/s: cores | 3 to 3.5 on the node with the clients, and 0.3 on a follower without clients |
 | Loading all sites at once | 65 to 67 s, and 23 GB on all 24 nodes |
 | Separate machines under load: restart of a killed follower; rebuild of an empty node | 0.4 to 0.6 s; 20 to 26 s |
 | 12,000/s offered beside [reports](#readers-beside-bookings) over all sites, 4 million rows a site, commit `e982477` | 11,966/s. p99 466 ms, against a target of 400. All 55 reports balanced |
