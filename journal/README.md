@@ -33,7 +33,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 - [Silent sites and failovers](silent_sites.md)
 - [Bounded work and explicit state](bounded_work.md)
 - [One meter for memory and work](query_meter.md)
-- [Limits that narrow the brief](limits.md)
+- [Which limits are unavoidable](limits.md)
 
 ## Replication and recovery
 

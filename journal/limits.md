@@ -1,4 +1,4 @@
-# Limits that narrow the brief
+# Which limits are unavoidable
 
 For each documented limit, this says which part no design can avoid, and which part could be fixed. A part that "could be fixed" was not attempted, and
 is still in the product.
@@ -68,7 +68,7 @@ lock there. COMMIT validates it, and `interlock.speculation = off` pays the roun
 ## A reader can order two unrelated commits against real time
 
 A read begins. Then X commits at one site, and after its acknowledgement Y commits at another. The read may see Y without X. The order Y, read, X is serial,
-and the read has every commit from before it began, so the brief's serializability holds. Strict serializability does not.
+and the read has every commit from before it began, so serializability holds. Strict serializability does not.
 
 **Could be fixed,** at a price. Y's site must learn that X came first. That takes a message between the sites before each local commit is acknowledged, which fails in a partition; or
 clocks with a bounded error, on which safety would then depend; or a reader that locks or validates its rows at every site, which holds up writers or aborts. `docs/simulation.md` says
