@@ -263,3 +263,14 @@ this short include connection set-up, and Interlock's row cache is mostly cold.
 | `connect` | 8 | 151 (150 to 153) | 158 (155 to 158) | 0.96 | 2,440 | 14,700 |
 | `connect_tls` | 1 | 52.7 (50.4 to 64.7) | 41.9 (40.6 to 51.7) | 1.26 | 7,270 | 17,800 |
 | `connect_tls` | 8 | 138 (135 to 144) | 153 (139 to 159) | 0.91 | 7,200 | 17,500 |
+
+## Round trips
+
+These figures are of 0.3.1 or earlier. Mean latency through `pgbench`, on a local cluster with mirrored tables and sites 100 ms apart.
+
+| Transaction | Round trips | Target |
+|---|---|---|
+| A function that reads a replicated tariff, checks credit, and picks a free wagon at another site with `SKIP LOCKED`. 20 clients, three runs of 6 s | 2.18 to 2.22 | 2.3 |
+| TPC-C's New-Order alone, as a script of 45 statements. 10 clients on one remote warehouse, one run of 15 s | 3.8 | 3.5, **missed** |
+
+New-Order queues for its district's next order number, which each transaction holds for two round trips.
