@@ -580,6 +580,25 @@ std::uint64_t Database::estimate_byte_count(std::string_view begin, std::string_
   return byte_count;
 }
 
+std::uint64_t Database::estimate_uncompressed_bytes(const kv::KeyRange& range) const {
+  constexpr std::uint64_t key_suffix_bytes = 8;  // RocksDB's sequence number and type.
+  const rocksdb::Range bounds(range.begin, range.end);
+  rocksdb::TablePropertiesCollection files;
+  check_status(
+      rocksdb_->GetPropertiesOfTablesInRange(rocksdb_->DefaultColumnFamily(), &bounds, 1, &files),
+      path_);
+  std::uint64_t raw_bytes = 0;
+  std::uint64_t file_bytes = 0;
+  for (const auto& [name, file] : files) {
+    raw_bytes += file->raw_key_size - key_suffix_bytes * file->num_entries + file->raw_value_size;
+    file_bytes += file->data_size + file->index_size + file->filter_size;
+  }
+  if (file_bytes == 0) return 0;
+  const double ratio = static_cast<double>(raw_bytes) / static_cast<double>(file_bytes);
+  return static_cast<std::uint64_t>(
+      ratio * static_cast<double>(estimate_byte_count(range.begin, range.end)));
+}
+
 // Bisects the keys until the part before the key is within 1/16 of `byte_count`.
 std::string Database::find_split_key(const kv::KeyRange& range, std::uint64_t byte_count) const {
   kv::KeyRange candidates = range;

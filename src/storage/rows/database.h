@@ -99,6 +99,8 @@ class Database {
   std::shared_ptr<const DatabaseSnapshot> get_snapshot() const;
   // Counts the flushed rows, as they are stored.
   std::uint64_t estimate_byte_count(std::string_view begin, std::string_view end) const;
+  // The same for the keys and rows themselves, by the compression ratio of the range's files.
+  std::uint64_t estimate_uncompressed_bytes(const kv::KeyRange& range) const;
   // Returns at most `part_count` adjacent ranges that cover `range` and hold similar numbers of
   // flushed bytes.
   std::vector<kv::KeyRange> split_range(const kv::KeyRange& range, std::size_t part_count) const;

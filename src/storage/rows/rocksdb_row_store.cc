@@ -133,12 +133,11 @@ class RocksdbRowStore final : public kv::RowStore {
   std::size_t estimate_row_count(const kv::KeyRange& range) const override {
     const RangeSample sample = sample_range(range);
     if (sample.is_complete()) return sample.row_count;
-    // Compression makes this too low, and rows that were written more than once make it too high.
+    // Rows that were written more than once make this too high.
     const std::shared_ptr<const Version> version = layers_.get_version();
-    return std::max(sample.row_count,
-                    version->database->estimate_byte_count(range.begin, range.end) *
-                            sample.row_count / sample.byte_count +
-                        count_buffered_rows(*version, range));
+    return std::max(sample.row_count, version->database->estimate_uncompressed_bytes(range) *
+                                              sample.row_count / sample.byte_count +
+                                          count_buffered_rows(*version, range));
   }
 
   std::size_t estimate_byte_count(const kv::KeyRange& range) const override {

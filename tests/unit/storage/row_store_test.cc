@@ -72,6 +72,17 @@ class RowStoreTest : public StorageFixture {
   }
 };
 
+TEST_F(RowStoreTest, EstimatesTheRowCountOfCompressedFiles) {
+  constexpr std::uint64_t row_count = 90'000;
+  const auto store = open_store();
+  store->apply_writes(make_puts(0, row_count, std::string(40, 'r')));
+  save_checkpoint(*store, 1);
+  EXPECT_NEAR(store->estimate_row_count(all_keys), row_count, row_count / 10);
+  EXPECT_NEAR(store->estimate_row_count({make_key(0), make_key(row_count / 3)}), row_count / 3,
+              row_count / 15);
+  EXPECT_LT(store->estimate_byte_count(all_keys), row_count * 40 / 2);
+}
+
 TEST_F(RowStoreTest, LongTaskDoesNotEvictCachedRows) {
   struct ScopedTask final : kv::WorkerTask {
     ScopedTask() { current_task = this; }
