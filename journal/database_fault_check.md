@@ -15,7 +15,7 @@ It found two ways to get a wrong result, one to exhaust a node's memory, and one
 | A search is consistent, and current or within `max_staleness` | A join with `ORDER BY` and `LIMIT` at all six nodes, half of them at most 300 ms stale, beside a writer of both tables | 184,000 searches, 20 killed, paused or isolated leaders |
 
 One run with `standby` once found a new database not empty. The check did not record the table, and another client could legitimately create one at that moment. It did not recur once the check recorded names.
-`DROP DATABASE ... WITH (FORCE)` got 55006 six times in the two runs with lost regions, and never in the other three.
+`DROP DATABASE ... WITH (FORCE)` got 55006 six times in the two runs with lost regions, and never in the other three. It gave up if any session remained after 5 s, even one that it had not yet terminated. It now goes on.
 
 ## Comparisons with PostgreSQL 15
 
@@ -47,7 +47,7 @@ The runs with faults were not repeated after dab666d5. Not checked: rolling upgr
 | 2 | A temporary view, default or routine took values from a permanent sequence | A temporary sequence of the same name, in a literal | Fixed, and checked again |
 | 3 | A user without grants took 2.6 GB of a node's memory, with no limit | 20 MB of temporary views, and 120 savepoints that each kept a copy | Fixed, and checked again |
 | 4 | An online `ALTER TABLE` or `CREATE INDEX` got 53200, and had taken effect | The session's `ON COMMIT DELETE ROWS` fails after the job, here because the cursors' memory is full | Fixed, and checked again on 2c7e3195 |
-| 5 | With 974 databases, `DROP ROLE` and listing their sizes each took 2 s | `list_databases()` is quadratic | Open at dab666d5 |
+| 5 | With 974 databases, `DROP ROLE` and listing their sizes each took 2 s | `list_databases()` is quadratic | Fixed by its author; not checked again |
 | 6 | A temporary table's owner keeps its old name | Another session renames the role | In the manual |
 | 7 | An `UPDATE` of two parents of one child left other values in that child than in PostgreSQL. The constraints held | Two keys on one column, with different actions | The manual says so only of `DELETE` |
 

@@ -2,34 +2,49 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "base/error.h"
 
 namespace interlock::sql {
 
+namespace {
+
+// Visits the id and name of each database. An initial database can hide another of its name.
+template <typename Visitor>
+void visit_databases(const Catalog& catalog, std::string_view initial_name, Visitor visitor) {
+  constexpr std::string_view maintenance_name = "postgres";
+  visitor(initial_database, initial_name);
+  if (initial_name != maintenance_name) visitor(maintenance_database, maintenance_name);
+  for (const auto& [id, name] : catalog.get_created_databases()) {
+    if (name != initial_name) visitor(id, name);
+  }
+}
+
+}  // namespace
+
 std::vector<Database> list_databases(const Catalog& catalog, std::string_view initial_name) {
-  std::vector<Database> databases = {{initial_database, std::string(initial_name)}};
-  const auto add_database = [&](DatabaseId id, const std::string& name) {
-    if (std::ranges::count(databases, name, &Database::name) == 0) databases.push_back({id, name});
-  };
-  add_database(maintenance_database, "postgres");
-  for (const auto& [id, name] : catalog.get_created_databases()) add_database(id, name);
+  std::vector<Database> databases;
+  visit_databases(catalog, initial_name, [&](DatabaseId id, std::string_view name) {
+    databases.push_back({id, std::string(name)});
+  });
   return databases;
 }
 
 std::optional<Database> find_database(const Catalog& catalog, std::string_view initial_name,
                                       std::string_view name) {
-  const std::vector<Database> databases = list_databases(catalog, initial_name);
-  const auto found = std::ranges::find(databases, name, &Database::name);
-  return found != databases.end() ? std::optional(*found) : std::nullopt;
+  std::optional<Database> found;
+  visit_databases(catalog, initial_name, [&](DatabaseId id, std::string_view other_name) {
+    if (other_name == name) found = {id, std::string(name)};
+  });
+  return found;
 }
 
 std::optional<Database> find_database(const Catalog& catalog, std::string_view initial_name,
                                       DatabaseId id) {
-  const std::vector<Database> databases = list_databases(catalog, initial_name);
-  const auto found = std::ranges::find(databases, id, &Database::id);
-  return found != databases.end() ? std::optional(*found) : std::nullopt;
+  std::optional<Database> found;
+  visit_databases(catalog, initial_name, [&](DatabaseId other_id, std::string_view name) {
+    if (other_id == id) found = {id, std::string(name)};
+  });
+  return found;
 }
 
 void throw_undefined_database(std::string_view name) {

@@ -209,7 +209,8 @@ Task<> wait_until_database_unused(Session& session, const PgQuery__DropdbStmt& s
       if (DatabaseId{row.database_id()} == database->id) users.push_back(&row);
     }
     if (users.empty()) co_return;
-    if (environment.get_time() >= deadline) {
+    const bool is_overdue = environment.get_time() >= deadline;
+    if (is_overdue && !is_forced) {
       Error error(error_code::object_in_use,
                   fmt::format("database \"{}\" is being accessed by other users", database->name));
       error.detail =
@@ -226,6 +227,8 @@ Task<> wait_until_database_unused(Session& session, const PgQuery__DropdbStmt& s
             make_signal_request(proto::SessionRequest::TERMINATE_SESSION, *row),
             [](const kv::SessionSurvey&) {});
       }
+      // Clients may reconnect for ever, and a session may be waiting for a lost site.
+      if (is_overdue) co_return;
     }
     co_await session.get_scheduler().sleep_for(database_use_poll_interval);
   }

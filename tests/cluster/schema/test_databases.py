@@ -1,4 +1,5 @@
 """CREATE DATABASE and DROP DATABASE: each database is a separate namespace in every feature."""
+import contextlib
 import os
 import random
 import re
@@ -14,7 +15,7 @@ from listener import Listener
 from local_cluster import EXECUTABLE, wait_until
 from log_readers import (create_backup, follow_changes, read_clock, restore_cluster, run_archive,
                          wait_for_archive)
-from support import BY_SITE, SUCCESS, fetch_value, insert_series, try_statement
+from support import BY_SITE, SUCCESS, fetch_value, insert_series, start_call, try_statement
 
 INITIAL = "interlock"
 OBJECTS = """
@@ -217,6 +218,19 @@ def test_drop_waits_for_sessions_and_force_ends_them(start_cluster):
     assert cluster.connect(2, dbname="first").execute(
         "SELECT relname FROM pg_class WHERE oid >= 16384").fetchall() == []
     assert_own_objects(cluster, INITIAL)
+
+
+def test_force_drops_a_database_whose_clients_reconnect(start_cluster):
+    cluster = start_cluster(2, rtt_ms="200")
+    cluster.execute("CREATE DATABASE first")
+    connections = [cluster.connect(2, dbname="first")]
+    drop = start_call(try_statement, cluster.connect(), "DROP DATABASE first WITH (FORCE)")
+    while not drop.done():
+        with contextlib.suppress(psycopg.OperationalError):
+            connections.append(cluster.connect(2, dbname="first"))
+        if len(connections) > 2:
+            connections.pop(0).close()
+    assert drop.result() == SUCCESS
 
 
 def test_feed_shows_one_database_and_a_backup_has_all(start_cluster, tmp_path):
