@@ -94,6 +94,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 - [One job runner](job_runner.md)
 - [Index builds as jobs, and the repair of catalogs](index_jobs.md)
 - [Online schema changes](online_schema_changes.md)
+- [A rewrite under load](rewrite_under_load.md)
 - [Partitioned UPDATE and DELETE](partitioned_statements.md)
 - [Staged loads](staged_loads.md)
 - [Row expiry](row_expiry.md)

@@ -47,6 +47,14 @@ Json describe_differences(const ChangeEncoder::TablesById& previous_tables,
   return changes;
 }
 
+// True if `write`, which replaces the descriptor `old_row`, is that step of an online rewrite.
+bool only_mirrors_shadow_table(std::string_view old_row, const kv::Write& write) {
+  if (write.kind != kv::WriteKind::put) return false;
+  const sql::Table table = sql::decode_table(write.value);
+  return table.pending && table.pending->shadow && table.pending->shadow->table.is_mirrored &&
+         table.version == sql::decode_table(old_row).version;
+}
+
 }  // namespace
 
 Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
@@ -60,11 +68,12 @@ Json ChangeEncoder::apply_catalog_writes(std::string_view writes) {
     if (find_row_database(write) == database_)
       kv::append_write(own_writes,
                        {write.kind, sql::split_stored_key(write.key).relative_key, write.value});
-    catalog_rows_.erase(std::string(write.key));
+    const auto old_row = catalog_rows_.extract(std::string(write.key));
     if (write.kind == kv::WriteKind::put) catalog_rows_.emplace(write.key, write.value);
     if (kind == sql::CatalogRowKind::catalog_version) {
       catalog_version_ = load_big_endian(write.value);
-    } else if (kind == sql::CatalogRowKind::table) {
+    } else if (kind == sql::CatalogRowKind::table &&
+               !(old_row && only_mirrors_shadow_table(old_row.mapped(), write))) {
       apply_table_write(write);
     }
   });
@@ -123,6 +132,7 @@ void ChangeEncoder::apply_table_write(const kv::Write& write) {
   if (!pending || !pending->shadow) return;
   sql::Table shadow = pending->shadow->table;
   shadow.name = sql::make_shadow_name(shadow.id, false);
+  shadow.is_mirrored = false;
   // The feed omits an unfinished index, and its writes.
   if (pending->shadow->key_map != sql::KeySpace{})
     shadow.indexes.push_back(

@@ -10,6 +10,7 @@
 #include "base/serialization.h"
 #include "proto/online_change.pb.h"
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/databases.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/online_passes.h"
@@ -23,16 +24,49 @@
 namespace interlock::sql {
 namespace {
 
+constexpr double max_fraction = 0.99;  // Of a running job. The estimate of rows may be too low.
 constexpr Duration table_lease_poll_interval = 500ms;
+constexpr Duration mirror_poll_interval = 200ms;
+// The switch does not wait for a site whose mirrors have copied nothing for this long.
+constexpr Duration mirror_progress_timeout = 30s;
 
 [[noreturn]] void fail_online_change(std::string message) {
   throw JobFailure{Error(error_code::object_not_in_prerequisite_state, std::move(message))};
 }
 
+Table set_shadow_mirrored(Table table, bool is_mirrored) {
+  PendingChange pending = *table.pending;
+  if (pending.shadow) pending.shadow->table.is_mirrored = is_mirrored;
+  table.pending = std::make_shared<const PendingChange>(std::move(pending));
+  return table;
+}
+
 // The parts of a table that its pending change has added.
 std::string encode_pending_parts(const Table& table) {
-  return encode_table(
-      {.indexes = table.indexes, .foreign_keys = table.foreign_keys, .pending = table.pending});
+  return encode_table(set_shadow_mirrored(
+      {.indexes = table.indexes, .foreign_keys = table.foreign_keys, .pending = table.pending},
+      false));
+}
+
+struct MirrorProgress {
+  bool is_ready = true;
+  std::string copied_bytes;  // Of each source.
+};
+
+// `mirrors` has a site's rows of interlock_mirrors. A site that has no row keeps no mirrors.
+MirrorProgress get_mirror_progress(const proto::TextTable& mirrors, std::string_view table_name) {
+  constexpr int name_column = 1;
+  constexpr int ready_column = 3;
+  constexpr int copied_bytes_column = 6;
+  MirrorProgress progress;
+  for (const proto::TextRow& row : mirrors.rows()) {
+    if (row.values(name_column) != table_name) continue;
+    progress.is_ready = progress.is_ready && row.values(ready_column) == "t";
+    progress.copied_bytes += row.values(copied_bytes_column) + ',';
+  }
+  // It has yet to apply the change that mirrors the table.
+  if (progress.copied_bytes.empty()) progress.is_ready = mirrors.rows().empty();
+  return progress;
 }
 
 // Returns the indexes in which the local pass locks each entry.
@@ -55,8 +89,7 @@ class OnlineChangeJob final : public Job {
   Task<> run(JobSteps& steps) override {
     if (!parse_message(steps.get_progress(), job_)) throw_malformed_encoding();
     if (job_.statement().text().empty()) fail_online_change("its site has lost the job");
-    co_await load_table(steps);
-    if (table_ == nullptr) fail_online_change("the table was dropped while it was being changed");
+    co_await load_existing_table(steps);
     const std::vector<OnlinePass> passes = list_online_passes(*table_);
     while (!job_.spans().empty() || job_.started_pass_count() < passes.size()) {
       if (job_.spans().empty()) start_pass(passes[job_.started_pass_count()]);
@@ -64,6 +97,11 @@ class OnlineChangeJob final : public Job {
       PassRunner runner(context_, *catalog_, table_, pass,
                         make_job_environment(context_, job_.statement()));
       while (!job_.spans().empty()) co_await run_step(steps, runner, pass, passes.size());
+    }
+    if (table_->is_mirrored && table_->pending->shadow) {
+      if (!table_->pending->shadow->table.is_mirrored) co_await mirror_shadow_table(steps);
+      const SiteSet sites = context_.get_site_map(*catalog_).get_catalog_sites();
+      for (const SiteId site : sites) co_await wait_for_mirrors(steps, site);
     }
     co_await wait_for_table_leases(steps);
     co_await switch_table(steps);
@@ -78,7 +116,8 @@ class OnlineChangeJob final : public Job {
     const ParsedStatement parsed = parse_stored_text("NULL");
     const PrepareEnvironment environment{catalog_, &system_objects_};
     SchemaContext schema(*transaction, parsed, environment);
-    Task<> commit = commit_change(steps, *transaction, make_rollback_change(schema, *table_), {});
+    Task<> commit =
+        steps.commit_last_step(make_change_operations(make_rollback_change(schema, *table_)));
     co_await commit;
   }
 
@@ -90,6 +129,11 @@ class OnlineChangeJob final : public Job {
     table_ = find_changing_table(catalog, steps.get_job_id());
     catalog_ = std::make_shared<const Catalog>(table_ ? catalog.select_database(table_->database_id)
                                                       : std::move(catalog));
+  }
+
+  Task<> load_existing_table(JobSteps& steps) {
+    co_await load_table(steps);
+    if (table_ == nullptr) fail_online_change("the table was dropped while it was being changed");
   }
 
   void start_pass(OnlinePass pass) {
@@ -166,13 +210,50 @@ class OnlineChangeJob final : public Job {
   }
 
   double estimate_fraction(std::uint32_t chunk_row_count, std::size_t pass_count) {
-    constexpr double max_fraction = 0.99;  // The estimate may be too low.
     const double row_count = context_.estimate_row_count(*table_);
     const auto visited_row_count =
         static_cast<double>(job_.visited_chunk_count() * chunk_row_count);
     const double fraction = row_count == 0 ? 0 : visited_row_count / row_count;
     return (job_.started_pass_count() - 1 + std::min(fraction, max_fraction)) /
            static_cast<double>(pass_count);
+  }
+
+  Task<> commit_waiting_step(JobSteps& steps, SiteOperations operations) {
+    JobCheckpoint checkpoint{serialize_message(job_), max_fraction};
+    co_await steps.commit_step(std::move(operations), std::move(checkpoint));
+  }
+
+  // Without mirrors after the switch, each remote statement would hold its locks for another round
+  // trip. They start only now, because a copy costs them much less than the chunks' writes would.
+  Task<> mirror_shadow_table(JobSteps& steps) {
+    const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
+    co_await load_existing_table(steps);
+    // Statements lock the version's row, so this change neither waits for them nor delays them.
+    CatalogChange change;
+    change.writes[make_table_key(table_->id)] = encode_table(set_shadow_mirrored(*table_, true));
+    Task<> commit = commit_waiting_step(steps, make_change_operations(std::move(change)));
+    co_await commit;
+  }
+
+  Task<> wait_for_mirrors(JobSteps& steps, SiteId site) {
+    const std::string name = format_cluster_name(
+        table_->database_id, make_shadow_name(table_->pending->shadow->table.id, false));
+    proto::SiteCall call;
+    call.set_site(site);
+    call.set_name("interlock_mirrors");
+    std::string copied_bytes;
+    std::int64_t progress_time = context_.read_clock();
+    while (Duration(context_.read_clock() - progress_time) < mirror_progress_timeout) {
+      Task<proto::TextTable> answer = context_.call_site(call);
+      const proto::TextTable mirrors = co_await answer;
+      const MirrorProgress progress = get_mirror_progress(mirrors, name);
+      if (progress.is_ready) co_return;
+      if (std::exchange(copied_bytes, progress.copied_bytes) != progress.copied_bytes)
+        progress_time = context_.read_clock();
+      co_await commit_waiting_step(steps, SiteOperations());
+      co_await context_.sleep_for(mirror_poll_interval);
+      co_await load_existing_table(steps);
+    }
   }
 
   SiteOperations make_lease_operations(AdvisoryLockRequest::Action action) const {
@@ -191,21 +272,19 @@ class OnlineChangeJob final : public Job {
       const OperationResults results = co_await context_.run_transaction(
           make_lease_operations(AdvisoryLockRequest::Action::inspect));
       if (std::ranges::none_of(results, has_holder)) co_return;
-      JobCheckpoint checkpoint{serialize_message(job_), 0.99};
-      co_await steps.commit_step(SiteOperations(), std::move(checkpoint));
+      co_await commit_waiting_step(steps, SiteOperations());
       co_await context_.sleep_for(table_lease_poll_interval);
     }
   }
 
   Task<> switch_table(JobSteps& steps) {
     const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
-    co_await load_table(steps);
-    if (table_ == nullptr) fail_online_change("the table was dropped while it was being changed");
+    co_await load_existing_table(steps);
     Environment environment = make_job_environment(context_, job_.statement());
     const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction(environment);
-    Task<> commit =
-        commit_change(steps, *transaction, plan_switch(*transaction, steps.get_job_id()),
-                      make_lease_operations(AdvisoryLockRequest::Action::exclude));
+    Task<> commit = steps.commit_last_step(
+        make_change_operations(plan_switch(*transaction, steps.get_job_id()),
+                               make_lease_operations(AdvisoryLockRequest::Action::exclude)));
     co_await commit;
   }
 
@@ -244,14 +323,14 @@ class OnlineChangeJob final : public Job {
     return transaction;
   }
 
-  Task<> commit_change(JobSteps& steps, JobTransaction& transaction, CatalogChange change,
-                       SiteOperations operations) {
+  // Appends them to `operations`.
+  SiteOperations make_change_operations(CatalogChange change, SiteOperations operations = {}) {
     change.version = catalog_->make_next_version(context_.get_environment().draw_random_bits());
     add_history_row(*catalog_, change);
     const proto::Operation operation = make_catalog_change_operation(*catalog_, change);
-    for (const SiteId site : transaction.get_site_map().get_catalog_sites())
+    for (const SiteId site : context_.get_site_map(*catalog_).get_catalog_sites())
       operations.push_back({site, operation});
-    co_await steps.commit_last_step(std::move(operations));
+    return operations;
   }
 
   LeaderJobContext& context_;

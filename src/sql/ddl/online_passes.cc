@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "kv/access.h"
 #include "sql/catalog/global_keys.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/ddl/foreign_keys.h"
@@ -18,13 +19,18 @@
 namespace interlock::sql {
 namespace {
 
-// A run that lacked this lock would ask its site for one on each row.
+// A run that lacked the lock on the copies would ask its site for one on each row. The lock on the
+// rows excludes a writer that has yet to get its reservation, and may have locked a copy.
 proto::Operation make_copy_lock_operation(const ShadowTable& shadow, const KeySpan& span) {
   const KeySpace key_space =
       shadow.key_map != KeySpace{} ? shadow.key_map : shadow.table.get_primary_key().key_space;
   const std::string prefix = make_key_prefix(key_space);
   const bool is_last = span.end.size() <= prefix.size();
   proto::Operation operation;
+  proto::Lock& row_lock = *operation.add_locks();
+  row_lock.set_key(span.begin);
+  row_lock.set_end_key(span.end);
+  kv::set_access(row_lock, kv::Access::for_update);
   proto::Lock& lock = *operation.add_locks();
   lock.set_key(prefix + span.begin.substr(prefix.size()));
   lock.set_end_key(is_last ? get_key_range(key_space).end

@@ -248,7 +248,7 @@ class OnlinePlanner {
     const std::vector<std::uint32_t>& key_columns = target_.get_primary_key().columns;
     const bool keeps_keys =
         key_columns == original_.get_primary_key().columns && !uses_new_value(key_columns);
-    if (!keeps_keys) shadow.key_map = context_.draw_key_space(original_);
+    if (!keeps_keys) shadow.key_map = draw_later_key_space();
     for (Index& index : target_.indexes) {
       if (!add_rewritten_index(index, keeps_keys, shadow)) return false;
     }
@@ -265,6 +265,16 @@ class OnlinePlanner {
     return true;
   }
 
+  // Sites take locks in key order, and a writer locks its row before it runs. So a copy must follow
+  // its row in that order, or chunks and writers would deadlock. Only after about a million
+  // rewrites do a table's key spaces wrap around, for one rewrite.
+  KeySpace draw_later_key_space() {
+    constexpr std::uint64_t max_distance = std::uint64_t{1} << 36;
+    const std::uint64_t number =
+        static_cast<std::uint64_t>(last_key_space_) + 1 + context_.draw_id() % max_distance;
+    return last_key_space_ = make_key_space(number << 8);
+  }
+
   // An index whose entries stay the same is shared by both tables, and so are the entries of a
   // global key. Returns false if those would change.
   bool add_rewritten_index(Index& index, bool keeps_keys, ShadowTable& shadow) {
@@ -273,8 +283,7 @@ class OnlinePlanner {
     const bool is_shared = keeps_keys && !has_new_entries && &index != &target_.get_primary_key();
     if (is_added(index) && (is_shared || index.is_global())) add_building_index(index);
     if (is_shared) return true;
-    const KeySpace old_key_space =
-        std::exchange(index.key_space, context_.draw_key_space(original_));
+    const KeySpace old_key_space = std::exchange(index.key_space, draw_later_key_space());
     if (index.is_global()) plan_.renamed_entry_tables[old_key_space] = index.key_space;
     shadow.table.indexes.emplace_back(index).global_site_count = 0;
     return true;
@@ -308,6 +317,7 @@ class OnlinePlanner {
   OnlinePlan plan_;
   Table& target_;
   PendingChange pending_;
+  KeySpace last_key_space_ = original_.get_primary_key().key_space;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "base/big_endian.h"
 #include "sql/catalog/databases.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/text_format.h"
 
@@ -17,7 +18,12 @@ namespace interlock::sql {
 
 kv::KeyDescription describe_table_key(const Table& table, std::string_view key) {
   const KeySpace key_space{load_big_endian(key.substr(0, kv::key_space_size))};
-  const auto index = std::ranges::find(table.indexes, key_space, &Index::key_space);
+  auto index = std::ranges::find(table.indexes, key_space, &Index::key_space);
+  if (index == table.indexes.end()) {
+    const ShadowTable& shadow = table.pending->shadow.value();
+    if (key_space != shadow.key_map) return describe_table_key(shadow.table, key);
+    index = table.indexes.begin();
+  }
   key.remove_prefix(kv::key_space_size);
 
   std::vector<std::string> values;
@@ -55,7 +61,8 @@ kv::KeyDescription describe_system_key(std::string_view key, const kv::RowReader
     return {"catalog", schema_key_text};
   if (get_job_range().contains(key))
     return {"job", fmt::format("({})", static_cast<std::uint64_t>(get_job_id(key)))};
-  return {"unknown", fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
+  return {is_table_key(key) ? "dropped table" : "system",
+          fmt::format("(0x{})", absl::BytesToHexString(to_absl(key)))};
 }
 
 }  // namespace interlock::sql

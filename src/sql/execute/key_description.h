@@ -10,7 +10,7 @@ namespace interlock::sql {
 // The key_text of every definition, and of the schema lock.
 inline constexpr const char* schema_key_text = "(schema)";
 
-// Describes a key or range bound in the key space of one of the indexes of `table`.
+// Describes a key or range bound in one of list_key_spaces(table).
 kv::KeyDescription describe_table_key(const Table& table, std::string_view key);
 
 // Describes any other key: one of the catalog, of a sequence or of a dropped table.

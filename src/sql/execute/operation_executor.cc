@@ -19,6 +19,7 @@
 #include "sql/catalog/databases.h"
 #include "sql/catalog/job_rows.h"
 #include "sql/catalog/keys.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/column_update.h"
 #include "sql/execute/fragment_run.h"
@@ -59,6 +60,12 @@ void run_program(ProgramRun& run) {
 bool is_value_error(const Error& error) {
   return error.code.starts_with("21") || error.code.starts_with("22") ||
          error.code == error_code::feature_not_supported;
+}
+
+kv::MirroredTable make_mirrored_table(const proto::Table& table, const std::string& name) {
+  kv::KeySpaceSet key_spaces{kv::get_key_space(get_catalog_range().begin)};
+  for (const auto& index : table.indexes()) key_spaces.insert(index.key_space());
+  return {format_cluster_name(DatabaseId{table.database_id()}, name), std::move(key_spaces)};
 }
 
 // What Operation.program decodes to: a read or a write.
@@ -205,12 +212,12 @@ class Executor final : public kv::OperationExecutor {
     std::vector<kv::MirroredTable> tables;
     rows.scan_rows(
         get_catalog_range(CatalogRowKind::table), kv::ScanOrder::ascending,
-        [&](std::string_view key, std::string_view row) {
+        [&](std::string_view, std::string_view row) {
           if (proto::Table table; parse_message(row, table) && table.is_mirrored()) {
-            kv::KeySpaceSet key_spaces{kv::get_key_space(key)};
-            for (const auto& index : table.indexes()) key_spaces.insert(index.key_space());
-            tables.push_back({format_cluster_name(DatabaseId{table.database_id()}, table.name()),
-                              std::move(key_spaces)});
+            tables.push_back(make_mirrored_table(table, table.name()));
+            if (proto::Table shadow;
+                parse_message(table.pending().shadow().table(), shadow) && shadow.is_mirrored())
+              tables.push_back(make_mirrored_table(shadow, make_shadow_name(shadow.id(), false)));
           }
           return true;
         });
@@ -296,7 +303,8 @@ class Executor final : public kv::OperationExecutor {
     const std::lock_guard lock(mutex_);
     reserve_cache_space(row.size());
     tables_[std::pair(table->id, table->version)] = table;
-    for (const Index& index : table->indexes) tables_by_key_space_[index.key_space] = table;
+    for (const KeySpace key_space : list_key_spaces(*table))
+      tables_by_key_space_[key_space] = table;
     return table;
   }
 

@@ -159,6 +159,8 @@ UpdatePlan::UpdatePlan(const Table& table, const ProgramDefinition& definition) 
       reserving->access.conflicts_with_own_reservation()) {
     reserving.reset();
   }
+  // It locks the copy before it reserves, so it must already exclude the row's chunk then.
+  if (reserving && shadow != nullptr) reserving->access.reads |= kv::ColumnMask::row_lock;
   is_pure_reservation_ = reserving &&
                          reserving->access.omit_reservation() == kv::Access::existence &&
                          reserving->conditions.empty() && reserving->checks.empty() &&

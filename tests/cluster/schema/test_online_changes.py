@@ -168,6 +168,44 @@ def test_switch_follows_changes_that_committed_during_the_job(start_cluster):
         assert change.result() == expected
 
 
+@pytest.mark.parametrize("actions", ["ALTER code TYPE numeric", "SET (site_column = 'hub')"])
+def test_mirrors_are_ready_at_the_switch(start_cluster, actions):
+    cluster, connection = create_tickets(start_cluster, 12, "100")
+    connection.execute("ALTER TABLE tickets SET (mirrored = true)")
+    mirrors = """SELECT site, table_name, is_ready FROM interlock_mirrors
+                 WHERE table_name !~ '^pg_global_key' ORDER BY site"""
+    expected = [(1, "tickets", True), (2, "tickets", True)]
+    wait_until(lambda: cluster.execute(mirrors) == expected)
+    connection.execute(f"ALTER TABLE tickets {actions}")
+    assert connection.execute(mirrors).fetchall() == expected
+    reader = cluster.connect(2)
+    reader.execute("SET interlock.max_staleness = '1s'")
+    wait_until(lambda: read_tickets(reader) == read_tickets(connection))
+
+
+def test_chunk_locks_its_rows_before_their_copies(start_cluster):
+    """Otherwise it would deadlock with the rows' writers. The copies have a random key space."""
+    cluster, connection = create_tickets(start_cluster, 48, "20")
+    writer, observer = cluster.connect(), cluster.connect()
+
+    def count_locks_of_waiting_chunk():
+        """Returns a list of one count, or None if the job passed the row before it was locked."""
+        change = start_call(try_statement, connection,
+                            "ALTER TABLE tickets ALTER price TYPE text USING price || ''")
+        wait_until(lambda: change.done() or observer.execute(
+            "SELECT FROM interlock_jobs WHERE state = 'running'").rowcount)
+        try_statement(writer, "BEGIN; SELECT FROM tickets WHERE site = 1 AND id = 48 FOR UPDATE")
+        waits = wait_until(lambda: change.done() or observer.execute(
+            "SELECT key, locks_held FROM interlock_lock_waits WHERE table_name = 'tickets'"
+        ).fetchall())
+        writer.execute("ROLLBACK")
+        assert change.result() == SUCCESS
+        return waits is not True and [count for key, count in waits if key != "(schema)"]
+
+    for _ in range(6):
+        assert wait_until(count_locks_of_waiting_chunk) == [0]
+
+
 def test_change_of_small_table_waits_for_a_dump(start_cluster):
     cluster, _ = create_tickets(start_cluster, 1)
     reader = cluster.connect(2)

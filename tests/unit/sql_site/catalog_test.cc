@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "sql/catalog/pending_change.h"
+#include "sql/execute/update_plan.h"
 #include "unit/sql_site/test_site.h"
 
 namespace interlock::sql {
@@ -92,7 +94,34 @@ TEST_F(CatalogTest, DescribesKeysAndRangeBounds) {
   EXPECT_EQ(describe_key(make_full_span().end), "slots(...)");
   EXPECT_EQ(describe_key(make_table_version_key(table.id)), "slots(schema)");
   EXPECT_EQ(describe_key(get_catalog_range().begin), "catalog(schema)");
-  EXPECT_EQ(describe_key("ab"), "unknown(0x6162)");
+  EXPECT_EQ(describe_key("ab"), "system(0x6162)");
+  EXPECT_EQ(describe_key(make_key_prefix(make_key_space(0))), "dropped table(0x0200000000000000)");
+}
+
+TEST_F(CatalogTest, DescribesKeysOfAShadowTable) {
+  ShadowTable shadow{.table = table, .key_map = make_key_space(1 << 20)};
+  shadow.table.indexes.resize(1);
+  shadow.table.indexes[0].key_space = make_key_space(2 << 20);
+  table.pending = std::make_shared<const PendingChange>(PendingChange{.shadow = shadow});
+  publish_table();
+  for (const KeySpace key_space : {shadow.key_map, shadow.table.indexes[0].key_space}) {
+    const kv::KeyDescription description = executor->describe_key(
+        make_key_prefix(key_space) + make_point(1042).begin.substr(kv::key_space_size), view);
+    EXPECT_EQ(description.table_name + description.key_text, "slots(1042)");
+  }
+}
+
+TEST_F(CatalogTest, UpdateDuringARewriteExcludesAChunkBeforeItReserves) {
+  const ProgramDefinition definition{
+      .kind = ProgramKind::update,
+      .assignments = {make_assignment(2, make_call("-", get_column(2), make_integer(1)))}};
+  table.pending =
+      std::make_shared<const PendingChange>(PendingChange{.shadow = ShadowTable{.table = table}});
+  const UpdatePlan plan(table, definition);
+  ASSERT_TRUE(plan.reserving);
+  const kv::Access access = plan.get_initial_access();
+  EXPECT_TRUE(access.omit_reservation().conflicts_with(kv::Access::for_update));
+  EXPECT_FALSE(access.conflicts_with(access));
 }
 
 }  // namespace
