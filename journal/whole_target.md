@@ -74,3 +74,23 @@ The faults ran at 12,000 bookings/s and 30,000 searches/s, for 400 s. There was 
    call "unknown", probably the shadow table. Neither was traced. They are the first leads for the [job's cost to bookings](background_work.md).
 4. **The takeover itself is quick,** once no job runs beside it.
 5. `interlock_table_sizes` estimated 17.7 million rows for 40 million.
+
+## Why searches delay bookings
+
+**The question that needs separate machines.** In a profile of two local sites with 40 million rows each, a search takes about 130 µs, so 15,000 a second need two of a site's 24 cores. That cannot explain the second run.
+What saturates when each node has its own cores and a real network? Three sites at the target's load for each site are the smallest cluster with `standby`.
+
+Fifteen machines ran three sites of 40 million mirrored rows, 80 to 120 ms apart, with 1,500 bookings/s each. Voters had 8 cores. **Each row is one run,** and gives the range over the sites.
+
+| Searches/s for each site | Bookings' p99, ms | Searches' p99, ms | A voter's `sql` threads, cores |
+|---|---|---|---|
+| 15,000, for 35 s | 480 to 530 | 12 to 33 | 1.2 to 1.9 |
+| 35,000, for 35 s | 490 to 500 | 11 to 46 | 1.9 to 2.7 |
+| 15,000, in the 30 s after every page cache was dropped | 540 to 730 | 24 to 170 | 0.9 to 2.0, and up to 2.4 for workers |
+| 15,000, while one leader was stopped for 60 ms in every 140 | 550 to 770 | 10 to 82 | |
+
+Every offered booking and search finished in each. **So the searches' own cost does not delay bookings,** at more than twice the target's rate. A further search takes about 120 µs. The profile is flat: apart from `memcmp`, with 7%, no function of the server has 2%.
+The largest parts of the search's plan are the mirror's blocks (16%), RocksDB's seek (12%), and the seeks in the unflushed writes of both stores (8% each). None was changed.
+A cold page cache does delay bookings, because their statements then share the workers with the searches.
+
+The rehearsal of a region's loss on those machines found that [an empty standby served clients](bugs/empty_standby_served_clients.md).

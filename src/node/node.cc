@@ -122,7 +122,7 @@ class Node {
     }
     // A takeover would lose the results of a standby's clients.
     // A standby does not know its role while it replaces its data.
-    const bool refuses_clients = report.status.is_replaced || report.status.is_standby ||
+    const bool refuses_clients = report.status.is_replaced || report.is_standby(address_) ||
                                  (sql_server_.is_leaving() && !report.status.is_serving);
     if (refuses_clients != sql_server_.is_leaving()) {
       spdlog::info(

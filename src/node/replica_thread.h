@@ -24,6 +24,15 @@
 namespace interlock::node {
 
 struct ReplicaReport {
+  // True if this node, at `address`, is a standby. Until it has caught up, its own data may not
+  // tell that, but the region of its leader does.
+  bool is_standby(NodeAddress address) const {
+    const raft::Status& raft = status.raft;
+    return status.is_standby ||
+           (topology->survival == kv::Survival::standby && !raft.is_caught_up &&
+            topology->are_in_different_regions(address, {address.site, raft.leader}));
+  }
+
   site::ReplicaStatus status;
   net::PeerCounters peer_counters;
   std::shared_ptr<const kv::Topology> topology;  // The newest that this node knows.
