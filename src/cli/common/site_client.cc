@@ -64,15 +64,20 @@ kv::Topology ClusterEndpoints::fetch_topology() const {
 template <typename Query>
 auto ClusterEndpoints::query_any_endpoint(std::optional<SqlConnection>& connection,
                                           Query query) const {
-  for (std::size_t index = 0;;) {
-    try {
-      if (!connection) connection.emplace(connection_strings_[index++], response_timeout);
-      return query(*connection);
-    } catch (const Error& error) {
-      connection.reset();
-      if (!is_transient_error(error) || index == connection_strings_.size()) throw;
+  decltype(query(*connection)) result{};
+  retry_initial_requests([&] {
+    for (std::size_t index = 0;;) {
+      try {
+        if (!connection) connection.emplace(connection_strings_[index++], response_timeout);
+        result = query(*connection);
+        return;
+      } catch (const Error& error) {
+        connection.reset();
+        if (!is_transient_error(error) || index == connection_strings_.size()) throw;
+      }
     }
-  }
+  });
+  return result;
 }
 
 kv::Topology ClusterEndpoints::fetch_topology(std::optional<SqlConnection>& connection) const {

@@ -6,11 +6,17 @@
 
 #include <array>
 #include <optional>
+#include <thread>
 
 #include "base/error.h"
+#include "net/event_loop.h"
 
 namespace interlock::cli {
 namespace {
+
+constexpr int max_initial_attempt_count = 3;
+constexpr Duration initial_retry_interval = 250ms;
+constexpr Duration initial_retry_period = 10s;
 
 PGconn* open_connection(const std::string& connection_string, bool has_timeout) {
   // The connection string overrides the keys before it, and an empty value is ignored.
@@ -176,6 +182,20 @@ void SqlConnection::check_sent(int status) const {
 bool is_transient_error(const Error& error) {
   return error.is_retryable() || error.code == error_code::statement_completion_unknown ||
          error.code.starts_with("08") || error.code.starts_with("57P");
+}
+
+void retry_initial_requests(const std::function<void()>& attempt) {
+  const TimePoint deadline = net::read_clock() + initial_retry_period;
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return attempt();
+    } catch (const Error& error) {
+      if (!is_transient_error(error) || attempt_count == max_initial_attempt_count ||
+          net::read_clock() > deadline)
+        throw;
+    }
+    std::this_thread::sleep_for(initial_retry_interval);
+  }
 }
 
 }  // namespace interlock::cli

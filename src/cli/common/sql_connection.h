@@ -2,6 +2,7 @@
 
 #include <libpq-fe.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -67,5 +68,10 @@ class SqlConnection {
 
 // True if `error` may end by itself, as after a failover.
 bool is_transient_error(const Error& error);
+
+// Runs the first requests of a command, and repeats them if their node fails meanwhile. `attempt`
+// must be repeatable, and open its own connection. The attempts are few, because a wrong password
+// or address is a connection_failure too.
+void retry_initial_requests(const std::function<void()>& attempt);
 
 }  // namespace interlock::cli

@@ -8,7 +8,9 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <thread>
+#include <utility>
 
 #include "base/error.h"
 #include "cli/common/parallel.h"
@@ -162,10 +164,16 @@ void advance_sequences_with_retries(const ImportSource& source, const CsvLayout&
   }
 }
 
-}  // namespace
+struct ImportPlan {
+  ImportSource source;
+  std::vector<Chunk> imported_chunks;
+  std::vector<Chunk> chunks;
+  ImportOptions load_options;
+};
 
-ImportResult import_file(const std::filesystem::path& path, const ImportOptions& options) {
-  const InputFile file(path, options.encoding);
+// It loads no row, so it is repeatable.
+ImportPlan plan_import(const std::filesystem::path& path, const InputFile& file,
+                       const ImportOptions& options) {
   std::size_t connection_index = 0;
   SqlConnection connection = connect_to_any(options.connection_strings, connection_index);
   const std::string table_name = resolve_table_name(options.table_name);
@@ -177,9 +185,9 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
                         return ImportLog(connection, table_name, std::filesystem::canonical(path));
                       })};
 
-  const std::vector<Chunk> imported_chunks =
+  std::vector<Chunk> imported_chunks =
       retry_aborts([&] { return read_imported_chunks(connection, source, options.is_restarted); });
-  const std::vector<Chunk> chunks =
+  std::vector<Chunk> chunks =
       plan_chunks(source.converter.make_reader(source.text, layout.first_record), imported_chunks,
                   options.chunk_row_count, std::bind_front(check_conversion, std::cref(source)));
   ImportOptions load_options = options;
@@ -187,8 +195,19 @@ ImportResult import_file(const std::filesystem::path& path, const ImportOptions&
   if (references_itself(connection, quoted_name)) load_options.job_count = 1;
   if (options.connection_strings.size() > 1)
     retry_aborts([&] { source.log.record_run(connection); });
+  return {std::move(source), std::move(imported_chunks), std::move(chunks),
+          std::move(load_options)};
+}
+
+}  // namespace
+
+ImportResult import_file(const std::filesystem::path& path, const ImportOptions& options) {
+  const InputFile file(path, options.encoding);
+  std::optional<ImportPlan> plan;
+  retry_initial_requests([&] { plan.emplace(plan_import(path, file, options)); });
+  const auto& [source, imported_chunks, chunks, load_options] = plan.value();
   load_chunks(file, source, chunks, load_options);
-  advance_sequences_with_retries(source, layout, options);
+  advance_sequences_with_retries(source, source.converter.get_layout(), options);
   return {count_rows(chunks), count_rows(imported_chunks)};
 }
 

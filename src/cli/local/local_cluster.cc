@@ -70,10 +70,16 @@ kv::Topology make_local_topology(SiteId site_count, const LocalClusterOptions& o
   return topology;
 }
 
+SqlConnection::Rows execute_initial_query(const std::string& connection_string, const char* sql) {
+  SqlConnection::Rows rows;
+  retry_initial_requests([&] { rows = SqlConnection(connection_string).execute(sql); });
+  return rows;
+}
+
 // Throws unless the client can log in, and every site answers and can reach all the others.
 void check_links(const std::string& connection_string) {
-  SqlConnection connection(connection_string);
-  const auto rows = connection.execute("SELECT site, unreachable_sites FROM interlock_sites");
+  const auto rows = execute_initial_query(connection_string,
+                                          "SELECT site, unreachable_sites FROM interlock_sites");
   for (const std::vector<std::string>& row : rows) {
     if (row[1].empty()) continue;
     throw_error(error_code::cannot_connect_now, "site {} cannot reach sites {}", row[0], row[1]);
@@ -449,7 +455,7 @@ void LocalCluster::wait_for_links(bool is_restored) const {
                      check_links(connection_string);
                      // It logs a commit, which a site refuses until its repair.
                      if (is_restored)
-                       SqlConnection(connection_string).execute("SELECT pg_current_xact_id()");
+                       execute_initial_query(connection_string, "SELECT pg_current_xact_id()");
                      return;
                    } catch (const Error& error) {
                      const bool is_transient =

@@ -197,16 +197,15 @@ SqlConnection& TopologyClient::get_connection() {
 }
 
 void TopologyClient::run_with_retries(Duration timeout, const std::function<void()>& attempt) {
+  // Without any login, the password or the file is more likely wrong than every node down.
+  if (connection_count_ == 0) retry_initial_requests([this] { get_connection(); });
   const TimePoint start_time = net::read_clock();
   // An attempt that times out on a lock has delayed other clients, so they get time to catch up.
   for (Duration backoff = poll_interval;; backoff = std::min(2 * backoff, max_backoff)) {
     try {
       return attempt();
     } catch (const Error& error) {
-      // Without any login, the password or the file is more likely wrong than every node down.
-      if (connection_count_ == 0 || !is_transient_error(error) ||
-          net::read_clock() - start_time > timeout)
-        throw;
+      if (!is_transient_error(error) || net::read_clock() - start_time > timeout) throw;
       if (error.code != std::exchange(last_error_code_, error.code))
         fmt::print(stderr, "Retrying: {}\n", error.message.substr(0, error.message.find('\n')));
       connection_.reset();
