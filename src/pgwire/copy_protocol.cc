@@ -140,8 +140,14 @@ Task<std::shared_ptr<const sql::Statement>> CommandProcessor::plan_copy(
     const sql::ParsedStatement& parsed, std::shared_ptr<const sql::Catalog> catalog) {
   const PgQuery__CopyStmt& copy = *parsed.node->copy_stmt;
   const auto prepare = [&] {
-    return (copy.is_from ? sql::prepare_copy_from : sql::prepare_copy_to)(
-        copy, parsed, sql::make_query_environment(catalog));
+    const sql::PrepareEnvironment environment = sql::make_query_environment(catalog);
+    try {
+      return (copy.is_from ? sql::prepare_copy_from : sql::prepare_copy_to)(copy, parsed,
+                                                                            environment);
+    } catch (const Error&) {
+      session_.get_transaction_catalog().set_failed_names(environment.names);
+      throw;
+    }
   };
   std::shared_ptr<const sql::Statement> plan;
   const auto step = [&] { run_with_batch_memory([&] { plan = session_.make_plan(prepare); }); };

@@ -14,10 +14,10 @@ bool Scheduler::has_pending_output() const {
 
 // True if the next output, or the effect of a task, may rest on an outdated catalog.
 bool Scheduler::needs_catalog_confirmation() const {
-  if (!session_.get_transaction_catalog().has_unconfirmed_reads()) return false;
-  return statements_.empty() ||
-         statements_.front()->get_state() != PendingStatement::State::failed ||
-         may_depend_on_catalog(statements_.front()->get_error());
+  const TransactionCatalog& catalog = session_.get_transaction_catalog();
+  if (statements_.empty() || statements_.front()->get_state() != PendingStatement::State::failed)
+    return catalog.has_unconfirmed_reads();
+  return catalog.needs_confirmation_of(statements_.front()->get_error());
 }
 
 Task<> Scheduler::confirm_catalog() {

@@ -93,18 +93,22 @@ std::vector<Row> execute_show(const Settings& settings, std::string_view name) {
 }
 
 // There are no dead rows to remove and no statistics to gather, so only the names are checked.
-void execute_vacuum(Session& session, const PgQuery__VacuumStmt& statement) {
+Task<> execute_vacuum(Session& session, const PgQuery__VacuumStmt& statement) {
   if (statement.is_vacuumcmd) session.check_outside_block("VACUUM");
   for (const PgQuery__Node* node : std::span(statement.rels, statement.n_rels)) {
-    const std::string name = session.get_catalog()->resolve_name(
-        NameKind::relation, get_qualified_name(*node->vacuum_relation->relation));
+    const QualifiedName relation = get_qualified_name(*node->vacuum_relation->relation);
+    std::string text = quote_identifier(relation.name);
+    if (!relation.schema.empty())
+      text = fmt::format("{}.{}", quote_identifier(relation.schema), text);
+    co_await session.get_transaction_catalog().prepare_effect(text, /*checks_privileges=*/false);
+    const std::string name = session.get_catalog()->resolve_name(NameKind::relation, relation);
     if (!session.get_catalog()->find_table(name)) {
       throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
     }
   }
 }
 
-void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& statement) {
+Task<> set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& statement) {
   warn_outside_block(session, "SET CONSTRAINTS");
   TransactionState& transaction = session.get_transaction();
   TransactionCatalog& catalog = session.get_transaction_catalog();
@@ -134,9 +138,13 @@ void set_constraint_modes(Session& session, const PgQuery__ConstraintsSetStmt& s
         throw_error(error_code::wrong_object_type, "constraint \"{}\" is not deferrable", name);
       }
     }
-    if (!is_found)
-      throw_error(error_code::undefined_object, "constraint \"{}\" does not exist", name);
+    if (is_found) continue;
+    // No relation was looked up, but a prepared change may add the constraint.
+    catalog.set_failed_names(std::make_shared<PlanNames>(catalog.get_current()->get_version()));
+    throw_error(error_code::undefined_object, "constraint \"{}\" does not exist", name);
   }
+  if (statement.n_constraints != 0 && catalog.has_prepared_change())
+    co_await catalog.validate_reads();
 }
 
 Task<> start_listening(Session& session, std::string channel) {
@@ -213,11 +221,11 @@ Task<> execute_command(Session& session, const PgQuery__Node& node,
       session.get_client().close_portal(node.close_portal_stmt->portalname);
       break;
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
-      set_constraint_modes(session, *node.constraints_set_stmt);
+      co_await set_constraint_modes(session, *node.constraints_set_stmt);
       co_await session.run_deferred_checks(false);
       break;
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
-      execute_vacuum(session, *node.vacuum_stmt);
+      co_await execute_vacuum(session, *node.vacuum_stmt);
       break;
     case PG_QUERY__NODE__NODE_LISTEN_STMT:
       co_await start_listening(session, node.listen_stmt->conditionname);

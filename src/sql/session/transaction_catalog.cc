@@ -407,6 +407,11 @@ Task<> TransactionCatalog::confirm_error(const Error& error, std::uint64_t plann
   if (get_committed()->get_version() != planned_version) throw_outdated_read();
 }
 
+bool TransactionCatalog::needs_confirmation_of(const Error& error) const {
+  if (has_unconfirmed_reads_) return may_depend_on_catalog(error);
+  return has_prepared_change() && !is_validated() && is_unknown_name(error);
+}
+
 void TransactionCatalog::mark_reads_confirmed() {
   if (!std::exchange(has_unconfirmed_reads_, false)) return;
   std::erase_if(pending_plans_, [](const PendingPlan& plan) { return plan.statement_number == 0; });

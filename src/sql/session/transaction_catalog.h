@@ -95,8 +95,9 @@ class TransactionCatalog {
   // confirm_decided(), it fails only for an undecided change of privileges, and only if
   // `checks_privileges`.
   Task<> refresh(bool checks_privileges);
-  // For a function on the sequence `name`, whose effect no abort undoes. Makes the catalog include
-  // each acknowledged change of that name, and of privileges if `checks_privileges`.
+  // For a function or command on the relation `name` that no round validates, such as nextval().
+  // Makes the catalog include each acknowledged change of that name, and of privileges if
+  // `checks_privileges`.
   Task<> prepare_effect(std::string_view name, bool checks_privileges);
   // True if get_current() is known to have each change that the client or a result may depend on.
   bool is_confirmed() const;
@@ -130,6 +131,9 @@ class TransactionCatalog {
   void discard_pending_calls() { pending_reads_.clear(); }
 
   bool has_unconfirmed_reads() const { return has_unconfirmed_reads_; }
+  // True if confirm() must precede the delivery of a statement's `error`. After refresh(), a
+  // function can miss a name that a prepared change creates.
+  bool needs_confirmation_of(const Error& error) const;
   // The client has received the results of the statements through `statement_number`. Without
   // `are_tables_checked`, no site has checked the versions of that statement's tables.
   void record_delivery(std::uint64_t statement_number, bool are_tables_checked);

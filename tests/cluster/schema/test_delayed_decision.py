@@ -1,0 +1,53 @@
+"""A schema change is acknowledged while a site with a slow disk has only prepared it."""
+
+import psycopg
+import pytest
+
+from fault_injection import inject_fault
+from local_cluster import wait_until
+from support import RETRYABLE_ABORTS, SUCCESS, try_statement
+
+SYNC_DELAY = "700ms"  # Above catalog_decision_timeout, after which some functions stop waiting.
+TABLE = "TABLE {} (id serial PRIMARY KEY, next integer CONSTRAINT {} REFERENCES {} DEFERRABLE)"
+CREATION = "CREATE " + TABLE.format("trains", "next_train", "trains")
+REMOVAL = "DROP TABLE wagons"
+
+# By test id: a change at site 1, the next statement at site 2, and that statement's SQLSTATE.
+CASES = {
+    "analyze": (CREATION, "ANALYZE public.trains", SUCCESS),
+    "analyze_dropped": (REMOVAL, "ANALYZE wagons", "42P01"),
+    "constraint": (CREATION, "SET CONSTRAINTS next_train DEFERRED", SUCCESS),
+    "constraint_dropped": (REMOVAL, "SET CONSTRAINTS next_wagon DEFERRED", "42704"),
+    "copy_to": (CREATION, "COPY trains TO STDOUT", SUCCESS),
+    "copy_from": ("ALTER TABLE wagons ADD note text", "COPY wagons (note) FROM STDIN", SUCCESS),
+    "serial_sequence": (CREATION, "SELECT pg_get_serial_sequence('trains', 'id')", SUCCESS),
+    "size": (CREATION, "SELECT pg_relation_size('trains')", SUCCESS),
+    "privilege": (CREATION, "SELECT has_table_privilege('trains', 'SELECT')", SUCCESS),
+    "execute": (CREATION, "DO $$ BEGIN EXECUTE 'TABLE trains'; END $$", SUCCESS),
+}
+
+
+def try_statement_or_copy(connection, sql):
+    if not sql.startswith("COPY"):
+        return try_statement(connection, sql)
+    try:
+        with connection.cursor().copy(sql) as copy:
+            if "STDOUT" in sql:
+                list(copy)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return SUCCESS
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_statement_sees_acknowledged_change(start_cluster, tmp_path, name):
+    change, statement, expected_sqlstate = CASES[name]
+    cluster = start_cluster(2)
+    migrator, application = cluster.connect(1), cluster.connect(2)
+    application.execute("CREATE " + TABLE.format("wagons", "next_wagon", "wagons"))
+    with inject_fault(cluster.pids[2, 1], "log-writer", "fdatasync", f"delay_enter={SYNC_DELAY}",
+                      tmp_path / "trace"):
+        wait_until(lambda: try_statement(migrator, change) == SUCCESS)
+        sqlstate = try_statement_or_copy(application, statement)
+    assert sqlstate in (expected_sqlstate, *RETRYABLE_ABORTS)
+    wait_until(lambda: try_statement_or_copy(application, statement) == expected_sqlstate)
