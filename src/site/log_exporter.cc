@@ -139,7 +139,11 @@ void LogExporter::send_start(const proto::LogPageRequest& request, Callback on_p
     start_page.add_prepared_ids(to_integer(id));
   }
   record_progress(request, index);
-  send_page(request, [start_page](proto::LogPage& page) { page = start_page; }, std::move(on_page));
+  // The other nodes keep the log only for readers that they have applied.
+  sweep_timeouts();
+  context_.log.append_barrier([this, request, start_page, on_page = std::move(on_page)] {
+    send_page(request, [start_page](proto::LogPage& page) { page = start_page; }, on_page);
+  });
 }
 
 void LogExporter::send_rows(const proto::LogPageRequest& request, Callback on_page) {

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from fault_support import execute_with_retries
 from feed_cursors import fetch_cursor, fetch_first_changes
 from local_cluster import EXECUTABLE, wait_until
 from support import SUCCESS, try_statement
@@ -54,3 +55,14 @@ def test_readers_resume_after_each_node_restarts(start_cluster, tmp_path, replac
     changes = fetch_first_changes(cluster, cursor)
     assert [change["key"] for change in changes] == [{"id": "400"}]
     update_archive(cluster, tmp_path / "archive")
+
+
+def test_next_leader_knows_a_reader_that_has_its_start_position(start_cluster):
+    cluster = start_cluster(1, 3)
+    leader = cluster.wait_for_leader(1)
+    # A request without a position is the first call of a feed or an archive.
+    assert cluster.poll_query("SELECT interlock_call_site(1, 'read_log_page', '', NULL)",
+                              node=leader["node"], timeout_s=60)
+    cluster.kill_process(leader["pid"])
+    wait_until(lambda: not is_serving(cluster, leader["node"]))
+    assert execute_with_retries(cluster, "SELECT count(*) FROM interlock_log_readers") == [["1"]]

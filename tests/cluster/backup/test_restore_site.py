@@ -291,7 +291,7 @@ def test_schema_and_nodes_that_changed_after_the_backup(start_cluster, tmp_path)
     cluster.execute("CREATE TABLE fares (id serial PRIMARY KEY) WITH (replicated = true);"
                     "CREATE USER clerk PASSWORD 'secret'")
     cluster.execute("INSERT INTO fares DEFAULT VALUES")
-    cluster.run_command("add-node", "--replace", 1, site=1)
+    cluster.add_nodes(1, replaced_nodes=[1])
     for fare_count in (2, 3):  # The second restore uses a backup from before the first.
         cluster.run_command("kill", site=1)
         restore_sites(cluster, tmp_path, [1], has_archive=False)

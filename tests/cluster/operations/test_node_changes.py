@@ -8,7 +8,8 @@ import psycopg
 import pytest
 
 from fault_support import check_history, execute_with_retries, run_process
-from local_cluster import EXECUTABLE, poll_until, wait_until
+from local_cluster import EXECUTABLE, LocalCluster, compute_port_count, poll_until, wait_until
+from port_reservation import reserve_ports
 from servers import run_interlock
 from support import BY_SITE
 
@@ -246,15 +247,28 @@ def test_node_numbers_above_nine_have_sessions_of_their_own(start_cluster):
         [victim.info.backend_pid]).fetchall() == [(1, 10, True)]
 
 
+def test_new_node_takes_the_ports_after_those_of_the_cluster(tmp_path):
+    port_count = compute_port_count(1, 1)
+    with reserve_ports(port_count + 3) as port:
+        cluster = LocalCluster(tmp_path / "cluster", port, site_count=1, nodes_per_site=1)
+        cluster.start()
+        try:
+            output = cluster.run_command("add-node", site=1)
+        finally:
+            cluster.stop()
+    assert f"node 2 has sql_port={port + port_count} " in output
+
+
 def test_mistaken_command_is_refused_and_changes_nothing(start_cluster):
     cluster = start_cluster(2, 2)
     cluster.remove_nodes(2, 1)
     config_text = (cluster.directory / "cluster.toml").read_text()
+    free_ports = f"--base-port={cluster.reserve_node_ports(8)}"
     for command, arguments, message in [
-            ("add-node", ["--site=3"], "site 3 does not exist"),
-            ("add-node", ["--site=1", "--nodes=8"], "a site can have 9 nodes"),
-            ("add-node", ["--site=1", "--region=2"], "must be in one region"),
-            ("add-node", ["--site=1", "--replace=7"], "site 1 has no node 7"),
+            ("add-node", ["--site=3", free_ports], "site 3 does not exist"),
+            ("add-node", ["--site=1", "--nodes=8", free_ports], "a site can have 9 nodes"),
+            ("add-node", ["--site=1", "--region=2", free_ports], "must be in one region"),
+            ("add-node", ["--site=1", "--replace=7", free_ports], "site 1 has no node 7"),
             ("add-node", ["--site=1", "--base-port", cluster.base_port], "in use"),
             ("remove-node", ["--site=1", "--node=3"], "site 1 has no node 3"),
             ("remove-node", ["--site=1", "--node=1,2"], "site 1 would have no node left"),
