@@ -79,3 +79,9 @@ On real processes only the whole release was measured against 0.3.0: `booking` l
 
 **Tests.** `tests/cluster/transactions/test_retry_starvation.py`, `tests/unit/simulation/starvation_test.cc`, `tests/unit/txn/starvation_tracker_test.cc`, and
 `simulate --progress-clients` with the planted defect `progress_no_pattern_age`.
+
+## Still open
+
+At b8dd0b2c, `simulate --progress-clients --seeds 1002029:1002029` reports `starvation`: 3 sites, 160 ms apart, with 30 ms disks and a first lock timeout of 5 ms.
+A transfer that reconnected for each retry committed after 26.8 s and 31 aborts, against a bound of 26.7 s. Three other clients committed four transfers each meanwhile, so its age did not give it priority.
+Why was not traced. Any change of the code gives the seed another run, so no test keeps it.
