@@ -5,7 +5,7 @@ import psycopg
 import pytest
 
 from local_cluster import poll_until, wait_until
-from log_readers import create_backup
+from log_readers import create_backup, follow_changes
 from support import (BY_SITE, RETRYABLE_ABORTS, SUCCESS, fetch_value, format_result, run_replica,
                      start_call, try_statement)
 
@@ -181,6 +181,22 @@ def test_mirrors_are_ready_at_the_switch(start_cluster, actions):
     reader = cluster.connect(2)
     reader.execute("SET interlock.max_staleness = '1s'")
     wait_until(lambda: read_tickets(reader) == read_tickets(connection))
+
+
+def test_feed_omits_the_step_that_mirrors_the_copies(start_cluster):
+    cluster, connection = create_tickets(start_cluster, 12)
+
+    def list_table_operations():
+        with follow_changes(cluster) as feed:
+            connection.execute("ALTER TABLE tickets ALTER price TYPE text USING price || ''")
+            operations = []
+            while "drop" not in operations:
+                operations += [change["operation"] for change in feed.read_changes()]
+        return [operation for operation in operations if operation != "upsert"]
+
+    expected = list_table_operations()
+    connection.execute("ALTER TABLE tickets SET (mirrored = true)")
+    assert list_table_operations() == expected
 
 
 def test_chunk_locks_its_rows_before_their_copies(start_cluster):
