@@ -20,6 +20,7 @@
 | `1 / x = 1 OR true` failed; a row that `OFFSET` skips did not | Evaluation order | The constant decides; fallible outputs are computed below the limit |
 | A skipped `CREATE TABLE AS` had the tag `SELECT 0` | The tag was fixed when it was prepared | The result can replace it |
 | `interval[]::text[]` ignored `IntervalStyle` | Only casts to a string followed it | The array is cast through its text |
+| So did an online rewrite, the existing rows' value of an added column, and a cast to `citext` | The first two are evaluated outside a plan, and `citext` did not count as a string | They are simplified as a plan's expressions are, and it does |
 | `SELECT nextval()` ran although an earlier statement of its batch failed | The call did not wait for the batch's round | In a statement that does not write, it waits. That costs a round if earlier statements are pending |
 | `ARRAY[int2vector]` and `array_agg()` merged vectors into one | Vectors stacked as arrays do | They get 0A000 |
 | `pg_type` had two rows `_f` if the enums `_f` and `f` existed | An array's name had one underscore | It gets more until it is unique |

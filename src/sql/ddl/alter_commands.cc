@@ -9,6 +9,7 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/expression/evaluator.h"
 #include "sql/plan/work_limit.h"
+#include "sql/rewrite/simplification.h"
 
 namespace interlock::sql {
 namespace {
@@ -23,7 +24,8 @@ void add_column(SchemaContext& context, TableEditor& editor, const PgQuery__Colu
   } else if (column.default_value) {
     Environment& environment = context.get_session().get_environment();
     const ScopedWorkLimit limit(500ms, environment, context.get_session().get_query_resources());
-    column.missing_value = evaluate_expression(*column.default_value, {.environment = environment});
+    column.missing_value = evaluate_expression(simplify_expression(*column.default_value),
+                                               {.environment = environment});
   }
   if (!column.missing_value.is_null()) editor.skip_not_null_validation(position);
   for (const PgQuery__Constraint& constraint : list_table_constraints(definition)) {

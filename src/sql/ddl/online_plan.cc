@@ -14,6 +14,7 @@
 #include "sql/expression/evaluator.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
+#include "sql/rewrite/simplification.h"
 
 namespace interlock::sql {
 namespace {
@@ -240,7 +241,7 @@ class OnlinePlanner {
     for (std::uint32_t position = 0; position < target_.columns.size(); ++position) {
       std::optional<Expression> value = find_new_value(position);
       if (!value) return false;
-      values.push_back(std::move(*value));
+      values.push_back(simplify_expression(std::move(*value)));
     }
     ShadowTable& shadow = add_shadow_table();
     shadow.values = std::move(values);

@@ -186,6 +186,11 @@ void simplify_expressions(LogicalPlan& plan) {
   for (Subquery& subquery : plan.subqueries) visit_tree(subquery.query, factor_node);
 }
 
+Expression simplify_expression(Expression expression) {
+  rewrite_nodes(expression, simplify_node);
+  return expression;
+}
+
 void limit_extreme_aggregates(LogicalPlan& plan) {
   visit_tree_and_subqueries(plan, plan.root, [&](LogicalNode& node) { limit_group(plan, node); });
 }

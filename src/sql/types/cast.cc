@@ -320,7 +320,8 @@ bool can_cast(TypeId from, TypeId to, CastContext context) {
 
 bool is_interval_output(Type from, Type to) {
   if (from.id == TypeId::interval_array && to.is_array()) to = to.get_element();
-  return (from.id == TypeId::interval || from.id == TypeId::interval_array) && is_string(to.id);
+  return (from.id == TypeId::interval || from.id == TypeId::interval_array) &&
+         (is_string(to.id) || to.id == TypeId::citext);
 }
 
 Value cast_value(const Value& value, Type from, Type to, CastContext context,

@@ -100,6 +100,26 @@ def test_job_has_the_result_of_one_transaction(start_cluster, name):
     assert describe_tickets(cluster, "public") == describe_tickets(cluster, "blocking")
 
 
+@pytest.mark.parametrize("actions, expected", [
+    ("ALTER span TYPE text", "P1DT3H"),
+    ("ALTER span TYPE citext", "P1DT3H"),
+    ("ALTER span TYPE text USING concat(span)", "P1DT3H"),
+    ("ALTER span TYPE text[] USING ARRAY[span]::text[]", "{P1DT3H}"),
+    ("DROP span, ADD span text DEFAULT (interval '1 day' * (1 + floor(random())))::text", "P1D"),
+    ("DROP span, ADD span text DEFAULT interval '1 day'::text", "P1D")])
+def test_new_values_follow_the_interval_style(start_cluster, actions, expected):
+    connection = start_cluster().connect()
+    connection.execute("CREATE EXTENSION citext")
+    connection.execute("SET IntervalStyle = iso_8601; SET interlock.job_step_rows = 1")
+    for row_count in (1, 12):  # Only the second table needs a job.
+        table = f"trips_{row_count}"
+        connection.execute(f"CREATE TABLE {table} (id integer PRIMARY KEY, span interval)")
+        connection.execute(f"INSERT INTO {table} SELECT generate_series(1, {row_count}), '1d 3h'")
+        connection.execute(f"ALTER TABLE {table} {actions}")
+        rows = connection.execute(f"SELECT DISTINCT span::text FROM {table}").fetchall()
+        assert rows == [(expected,)]
+
+
 def test_global_key_is_created_concurrently(start_cluster):
     _, connection = create_tickets(start_cluster, 12)
     connection.execute("CREATE UNIQUE INDEX CONCURRENTLY ON tickets ((-code)) WHERE id > 1")
