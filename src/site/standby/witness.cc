@@ -76,9 +76,10 @@ void Witness::receive_message(SiteId source, proto::SiteMessage message, bool is
 void Witness::receive_segment(SiteId site, proto::LogSegment segment) {
   Source& source = get_source(site);
   const proto::WitnessedSite& proposed = source.proposed;
-  // A new primary needs a round trip for its first lease.
-  if (segment.has_lease() || txn::get_takeover_epoch(source.message_term) >
-                                 txn::get_takeover_epoch(proposed.leader_term()))
+  // The primary of a new stream or epoch needs a round trip for its first lease.
+  if (segment.has_lease() || segment.stream_term() != proposed.stream_term() ||
+      txn::get_takeover_epoch(source.message_term) >
+          txn::get_takeover_epoch(proposed.leader_term()))
     source.lease_time = context_.now;
   const auto get_index = [&] {
     return segment.stream_term() == proposed.stream_term() ? proposed.position().index() : 0;
