@@ -18,3 +18,7 @@ A takeover is up to 2 s later if a witness's leader changes at the same time.
 | Restart of one primary within 200 ms | 20 | 0 |
 | Pause of all nodes for 1 to 3 s | 90 | 0 |
 | Loss of all packets for 1 to 3 s | 72 | 0 |
+
+**Related.** `simulate --standby --mirrors` failed in its setup, without a fault, on seeds 179 and 1127 at `a876d851`. A standby that had received only snapshots saw no leader with a lease,
+so it disconnected its clients in the first, and campaigned in the second. With `2fa1fced` applied to that commit, both pass.
+The second also showed that a witness did not count the first segment of a new stream, which it now does.

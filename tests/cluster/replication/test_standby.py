@@ -145,7 +145,15 @@ def test_batch_that_gets_40001_has_not_committed(start_cluster, first_statement)
     for connection in [cluster.connect() for _ in range(20)]:
         calls.append(start_call(insert_until_error, connection))
         time.sleep(0.013)  # The commits are spread over a round trip.
+    # A stall can synchronize the clients, so that no commit is between a witness and its receipt.
+    # Paused witnesses find every client's commit in their sockets, and cannot acknowledge it.
+    witness_pids = [cluster.pids[site, 1] for site in (2, 3)]
+    for pid in witness_pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.5)
     cluster.run_command("partition", "--region=1")
+    for pid in witness_pids:
+        os.kill(pid, signal.SIGCONT)
     sqlstates = dict(call.result() for call in calls)
     wait_for_takeover(cluster, 1, 1)
     rows = execute_with_retries(cluster, "SELECT id FROM items", site=2)
