@@ -89,6 +89,12 @@ class DependencyComparison {
   }
 
  private:
+  // False if another object has taken the name of `object`, which points into `before_`.
+  bool has_same_oid(CatalogObject object, std::string_view stored_name) const {
+    object.name = before_.split_name(stored_name);
+    return get_object_oid(before_, object) == get_object_oid(after_, object);
+  }
+
   bool has_enum(Type type) const {
     if (!type.is_user_defined()) return true;
     const TypeId id = type.is_array() ? get_element_type(type.id) : type.id;
@@ -109,20 +115,31 @@ class DependencyComparison {
     const auto get_result_types = [](const Routine& routine) {
       return routine.header ? routine.header->result_types : std::vector<Type>();
     };
-    return !earlier || (later && get_result_types(*earlier) == get_result_types(*later) &&
-                        std::ranges::equal(earlier->parameters, later->parameters, {},
-                                           &RoutineParameter::type, &RoutineParameter::type));
+    return !earlier ||
+           (later && has_same_oid({.kind = ObjectClass::routine, .routine = earlier.get()}, name) &&
+            get_result_types(*earlier) == get_result_types(*later) &&
+            std::ranges::equal(earlier->parameters, later->parameters, {}, &RoutineParameter::type,
+                               &RoutineParameter::type));
   }
 
   bool has_relation(const RelationBinding& binding) const {
     const std::string& name = binding.current_name;
     if (const auto view = before_.find_view(name)) {
       const auto later = after_.find_view(name);
-      return later &&
+      return later && has_same_oid({.kind = ObjectClass::view, .view = view.get()}, name) &&
              std::ranges::mismatch(view->columns, later->columns).in1 == view->columns.end();
     }
+    if (const auto sequence = before_.get_sequences().find_by_name(name)) {
+      const auto later = after_.get_sequences().find_by_name(name);
+      return later && later->id == sequence->id;
+    }
     const auto table = before_.find_table(name);
-    if (!table) return after_.has_object(NameKind::relation, name);
+    if (!table) {
+      const auto indexed_table = before_.find_indexed_table(name);
+      if (!after_.has_object(NameKind::relation, name)) return false;
+      return !indexed_table ||
+             has_same_oid({.kind = ObjectClass::index, .table = indexed_table.get()}, name);
+    }
     const auto later = after_.find_table(name);
     return later && later->id == table->id &&
            std::ranges::all_of(binding.columns, [&](const auto& entry) {

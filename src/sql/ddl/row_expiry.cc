@@ -33,11 +33,21 @@ constexpr std::uint64_t max_searched_row_count = 50'000;  // In one query withou
 constexpr std::size_t max_failed_deletion_count = 1000;
 constexpr std::size_t max_conflict_count = 100;  // A pass ends after this many aborted deletions.
 
+// True if `cast` keeps the order of times, and drops no time of day.
+bool preserves_time(const Expression& cast) {
+  const auto is_timestamp = [](TypeId id) {
+    return id == TypeId::timestamp || id == TypeId::timestamptz;
+  };
+  const TypeId source = cast.arguments.front().type.id;
+  return source == TypeId::date || (is_timestamp(source) && is_timestamp(cast.type.id));
+}
+
 // Returns a condition for the expired rows that an index of `table` can serve, or an empty string.
 // It needs an expiry that is a column, or a column plus a constant.
 std::string format_index_bound(const Catalog& catalog, const Table& table) {
   const Expression* value = &skip_assignment_cast(table.expiry->value);
-  if (value->kind == ExpressionKind::cast) value = &value->arguments.front();
+  if (value->kind == ExpressionKind::cast && preserves_time(*value))
+    value = &value->arguments.front();
   std::string bound = "now()";
   if (value->kind == ExpressionKind::call && value->function->name == "+" &&
       value->arguments.size() == 2 && value->arguments[1].kind == ExpressionKind::constant &&

@@ -73,12 +73,25 @@ std::shared_ptr<const Catalog> make_copy_catalog(const Catalog& catalog, const T
   return std::make_shared<const Catalog>(catalog.apply_change(change));
 }
 
-// Sites evaluate the checks, and a NOT VALID one does not apply to the rows that are copied.
-Table suspend_unvalidated_checks(Table table) {
+// Returns `table` as the sites see it during the copy, if that differs. They evaluate the checks,
+// and a NOT VALID one does not apply to the copied rows. They also report the rows for a foreign
+// key with a generated column, which the copy does not check.
+std::optional<Table> suspend_site_constraints(Table table) {
+  bool is_changed = false;
   for (CheckConstraint& check : table.checks) {
-    if (check.is_not_valid) check.condition = make_constant(Value(true), TypeId::boolean);
+    if (!check.is_not_valid) continue;
+    check.condition = make_constant(Value(true), TypeId::boolean);
+    is_changed = true;
   }
-  return table;
+  const auto is_generated = [&](std::uint32_t column) {
+    return table.columns[column].generated_value.has_value();
+  };
+  for (ForeignKey& key : table.foreign_keys) {
+    if (std::ranges::none_of(key.columns, is_generated)) continue;
+    key.columns.clear();
+    is_changed = true;
+  }
+  return is_changed ? std::optional(std::move(table)) : std::nullopt;
 }
 
 bool has_converted_column(const TableEdit& edit, const Table& child, const ForeignKey& key) {
@@ -132,7 +145,8 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
     completion.drop_table(source);
     copied_tables.push_back(source.name);
   }
-  change.put_table(suspend_unvalidated_checks(table));
+  const std::optional<Table> suspended_table = suspend_site_constraints(table);
+  change.put_table(suspended_table.value_or(table));
   // To a reader of the change stream, the table is truncated and filled again.
   change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
   std::vector<std::pair<std::uint64_t, std::string>> unvalidated_keys;  // Child id and key name.
@@ -154,9 +168,10 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
       context.run_query(format_copy(context.get_catalog(), edit, sources), std::move(copied_tables),
                         make_copy_catalog(context.get_catalog(), edit));
   co_await copy;
-  if (std::ranges::any_of(table.checks, &CheckConstraint::is_not_valid)) {
+  if (suspended_table) {
     Table completed = *context.get_catalog().find_table_by_id(table.id);
     completed.checks = table.checks;
+    completed.foreign_keys = table.foreign_keys;
     completed.version = context.draw_id();
     completion.put_table(completed);
   }

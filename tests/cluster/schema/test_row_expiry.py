@@ -33,6 +33,19 @@ def test_only_expired_rows_are_deleted(start_cluster):
     assert list_remainders() == expected
 
 
+def test_index_on_a_cast_column_hides_no_expired_row(start_cluster):
+    cluster = start_cluster()
+    for name, column_type, expression, value in (
+            ("texts", "text", "x::timestamptz", "'Jan 5 2000'"),
+            ("days", "timestamptz", "x::date", "now()::date + interval '23:59:59.999999'")):
+        cluster.execute(f"""
+            CREATE TABLE {name} (x {column_type} PRIMARY KEY)
+              WITH (ttl_expression = '{expression}');
+            INSERT INTO {name} VALUES ({value}), ('2999-01-01')""")
+    wait_until(lambda: cluster.execute("SELECT x::date::text FROM texts UNION ALL SELECT "
+                                       "x::date::text FROM days") == [("2999-01-01",)] * 2)
+
+
 def test_deletion_runs_triggers_and_foreign_keys(start_cluster):
     cluster = start_cluster()
     connection = cluster.connect()

@@ -77,6 +77,33 @@ def test_change_of_another_session_invalidates_only_its_dependents(start_cluster
     connection.execute("CREATE TEMP VIEW inner_view AS TABLE replaced; TABLE inner_view")
 
 
+def test_object_that_takes_the_name_of_a_dependency_is_not_used(start_cluster):
+    cluster = start_cluster()
+    definitions = """
+        CREATE VIEW labels AS SELECT '{0}' AS a; CREATE SEQUENCE numbers;
+        CREATE INDEX ids ON items (id); CREATE FUNCTION get_label() RETURNS text RETURN '{0}'"""
+    cluster.execute("""
+        CREATE TABLE items (id int); CREATE INDEX kept_ids ON items (id);
+        CREATE VIEW kept AS SELECT 'old' AS a; CREATE FUNCTION get_kept() RETURNS text RETURN 'old';
+        CREATE SEQUENCE kept_numbers;""" + definitions.format("old"))
+    connection = cluster.connect()
+    queries = {"of_view": "TABLE labels", "of_sequence": "SELECT nextval('numbers') + 0",
+               "of_index": "SELECT 'ids'::regclass", "of_function": "SELECT get_label()"}
+    for name, query in queries.items():
+        connection.execute(f"CREATE TEMP VIEW {name} AS {query}")
+    connection.execute("""CREATE TEMP VIEW of_kept AS SELECT a, get_kept(), nextval('kept_numbers'),
+                          'kept_ids'::regclass::text FROM kept""")
+    cluster.execute("""
+        ALTER VIEW labels RENAME TO old_labels; ALTER SEQUENCE numbers RENAME TO old_numbers;
+        ALTER INDEX ids RENAME TO old_ids; DROP FUNCTION get_label;
+        CREATE OR REPLACE VIEW kept AS SELECT 'new' AS a;
+        CREATE OR REPLACE FUNCTION get_kept() RETURNS text RETURN 'new';"""
+                    + definitions.format("new"))
+    assert {name: try_statement(connection, f"TABLE {name}")
+            for name in queries} == dict.fromkeys(queries, "55000")
+    assert connection.execute("TABLE of_kept").fetchall() == [("new", "new", 1, "kept_ids")]
+
+
 def test_privileges_and_the_search_path_of_a_definer(start_cluster):
     cluster = start_cluster()
     cluster.execute("""

@@ -23,6 +23,24 @@ ALTER TABLE spans ALTER low TYPE text, ALTER high TYPE text
 INSERT INTO spans VALUES ('9', '10')
 -- expected: ERROR 23514
 """,
+    "rewrite_keeps_foreign_key_of_generated_column": """
+CREATE TABLE parents (id integer PRIMARY KEY)
+INSERT INTO parents VALUES (2), (4)
+CREATE TABLE children (id integer PRIMARY KEY, half integer)
+INSERT INTO children VALUES (1, 1)
+ALTER TABLE children ADD parent integer GENERATED ALWAYS AS (half * 3) STORED REFERENCES parents
+-- expected: ERROR 23503
+ALTER TABLE children ADD parent integer GENERATED ALWAYS AS (half * 2) STORED REFERENCES parents
+COMMENT ON CONSTRAINT children_parent_fkey ON children IS 'kept'
+ALTER TABLE children ALTER id TYPE text
+SELECT obj_description(oid) FROM pg_constraint WHERE conname = 'children_parent_fkey'
+-- expected: kept
+INSERT INTO children VALUES ('b', 2)
+INSERT INTO children VALUES ('c', 3)
+-- expected: ERROR 23503
+DELETE FROM parents WHERE id = 2
+-- expected: ERROR 23503
+""",
     "widening_validates_check": """
 CREATE TABLE tags (code integer CHECK (length(to_hex(code)) <= 8))
 INSERT INTO tags VALUES (-1)
