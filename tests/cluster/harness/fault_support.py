@@ -6,6 +6,8 @@ import subprocess
 import threading
 from unittest import mock
 
+import psycopg
+
 from faults.checker import Checker
 from faults.client import FEATURES
 from faults.connection import Connection
@@ -15,6 +17,7 @@ from faults.run import RunOptions, record_local_history
 from local_cluster import get_endpoint, wait_until
 
 ENVIRONMENT_LOCK = threading.Lock()
+MAX_LOGIN_COUNT = 3
 LIGHT_LOAD = RunOptions(clients_per_node=1, process_count=2, booking_clients=6, rows_per_site=5000)
 
 
@@ -46,6 +49,10 @@ def connect_to_node(cluster, node):
 
 
 def connect_to_site(cluster, site):
+    """Connects to the leader, which may stop between its selection and the login."""
+    for _ in range(MAX_LOGIN_COUNT - 1):
+        with contextlib.suppress(psycopg.OperationalError):
+            return connect_to_node(cluster, cluster.wait_for_leader(site))
     return connect_to_node(cluster, cluster.wait_for_leader(site))
 
 
