@@ -32,6 +32,76 @@ bool is_binding(const Table& child, const ForeignKey& key, const Table& parent) 
          key.columns[column - key.parent_columns.begin()] == get_site_position(child);
 }
 
+// The columns that a move can change through a cascade or a generation expression.
+class DerivedChanges {
+ public:
+  explicit DerivedChanges(const Catalog& catalog) : catalog_(catalog) {
+    for (std::size_t previous_count = SIZE_MAX; previous_count != count_findings();) {
+      previous_count = count_findings();
+      for (const auto& table : catalog.list_cluster_tables()) {
+        if (table->is_internal()) continue;
+        add_generated_columns(*table);
+        for (const ForeignKey& key : table->foreign_keys) add_foreign_key(*table, key);
+      }
+    }
+  }
+
+  // True if the binding keys of `table` must be enforced: the move can change one of them, or a
+  // primary key by which it identifies their rows, in this table or in one that is bound to it.
+  bool needs_key_checks(const Table& table) const { return checked_table_ids_.contains(table.id); }
+
+  // A cascade cannot assign a generated column, and does not check its own key afterwards.
+  bool can_cascade(const Table& child, const ForeignKey& key) const {
+    return std::ranges::none_of(key.columns, [&](std::uint32_t column) {
+      return child.columns[column].generated_value && columns_.contains({child.id, column});
+    });
+  }
+
+ private:
+  std::size_t count_findings() const { return columns_.size() + checked_table_ids_.size(); }
+
+  bool may_change(const Table& table, std::uint32_t column) const {
+    return columns_.contains({table.id, column}) ||
+           (has_site_column(table) && column == get_site_position(table));
+  }
+
+  bool has_derived_column(const Table& table, const std::vector<std::uint32_t>& key_columns) const {
+    const auto is_derived = [&](std::uint32_t column) {
+      return columns_.contains({table.id, column});
+    };
+    return std::ranges::any_of(key_columns, is_derived) ||
+           std::ranges::any_of(table.get_primary_key().columns, is_derived);
+  }
+
+  void add_generated_columns(const Table& table) {
+    for (std::uint32_t position = 0; position < table.columns.size(); ++position) {
+      const std::optional<Expression>& value = table.columns[position].generated_value;
+      if (value && std::ranges::any_of(get_used_columns(*value), [&](std::uint32_t input) {
+            return may_change(table, input);
+          }))
+        columns_.emplace(table.id, position);
+    }
+  }
+
+  void add_foreign_key(const Table& child, const ForeignKey& key) {
+    const Table& parent = *catalog_.find_table_by_id(key.parent_id);
+    const bool is_bound = is_binding(child, key, parent);
+    for (std::size_t index = 0; index < key.columns.size(); ++index) {
+      const bool is_site_pair = is_bound && key.parent_columns[index] == get_site_position(parent);
+      if (!is_site_pair && may_change(parent, key.parent_columns[index]))
+        columns_.emplace(child.id, key.columns[index]);
+    }
+    if (is_bound &&
+        (has_derived_column(child, key.columns) || has_derived_column(parent, key.parent_columns) ||
+         needs_key_checks(child) || needs_key_checks(parent)))
+      checked_table_ids_.insert({child.id, parent.id});
+  }
+
+  const Catalog& catalog_;
+  std::set<std::pair<std::uint64_t, std::uint32_t>> columns_;  // Table ids and positions.
+  std::set<std::uint64_t> checked_table_ids_;
+};
+
 // Returns `pattern` for each of the names of `columns`, separated by commas.
 std::string format_columns(const Table& table, const std::vector<std::uint32_t>& columns,
                            fmt::format_string<std::string> pattern = "{}") {
@@ -60,6 +130,7 @@ std::vector<std::string> format_key_conditions(const Table& table,
 
 RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
     : source_(source), target_(target) {
+  const DerivedChanges derived_changes(catalog);
   CatalogChange change;
   std::multimap<std::uint64_t, std::uint64_t> parent_ids;
   for (const auto& original : catalog.list_cluster_tables()) {
@@ -68,14 +139,17 @@ RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
     table.triggers.clear();
 
     std::erase_if(table.foreign_keys, [&](const ForeignKey& key) {
-      if (!is_binding(*original, key, *catalog.find_table_by_id(key.parent_id))) return false;
+      parent_ids.emplace(table.id, key.parent_id);
+      if (!is_binding(*original, key, *catalog.find_table_by_id(key.parent_id)) ||
+          derived_changes.needs_key_checks(table))
+        return false;
       links_.emplace(table.id, Link{key.columns, key.parent_id, key.parent_columns});
       links_.emplace(key.parent_id, Link{key.parent_columns, table.id, key.columns});
-      parent_ids.emplace(table.id, key.parent_id);
       return true;
     });
     for (ForeignKey& key : table.foreign_keys) {
-      key.update_action = ReferentialAction::cascade;
+      key.update_action = derived_changes.can_cascade(table, key) ? ReferentialAction::cascade
+                                                                  : ReferentialAction::no_action;
       key.is_deferrable = key.is_initially_deferred = false;
     }
     change.put_table(table);
@@ -89,7 +163,8 @@ RowMover::RowMover(const Catalog& catalog, SiteId source, SiteId target)
     if (!listed_ids.insert(id).second) return;
     for (auto [parent, end] = parent_ids.equal_range(id); parent != end; ++parent)
       list_table(parent->second);
-    tables_.push_back(catalog_->find_table_by_id(id));
+    if (auto table = catalog_->find_table_by_id(id); has_site_column(*table))
+      tables_.push_back(std::move(table));
   };
   for (const auto& table : catalog_->list_cluster_tables()) {
     if (has_site_column(*table)) list_table(table->id);

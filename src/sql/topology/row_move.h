@@ -15,7 +15,8 @@ namespace interlock::sql {
 //
 // A foreign key *binds* two tables if it relates their site columns. A row can move only together
 // with every row that such keys connect it to. Any other key that references a site column follows
-// as if it had ON UPDATE CASCADE. No trigger fires. The tasks throw Error.
+// as if it had ON UPDATE CASCADE. So do binding keys if the move can change more of them than the
+// site column. No trigger fires. The tasks throw Error.
 class RowMover {
  public:
   RowMover(const Catalog& catalog, SiteId source, SiteId target);
@@ -45,7 +46,7 @@ class RowMover {
 
   const SiteId source_;
   const SiteId target_;
-  std::shared_ptr<const Catalog> catalog_;  // Without triggers and binding keys.
+  std::shared_ptr<const Catalog> catalog_;  // Without triggers and the keys of links_.
   std::map<DatabaseId, std::shared_ptr<const Catalog>> database_catalogs_;  // Its selections.
   std::vector<std::shared_ptr<const Table>> tables_;
   std::multimap<std::uint64_t, Link> links_;  // By table id.

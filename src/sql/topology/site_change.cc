@@ -307,7 +307,8 @@ Task<> check_site_removal(std::function<std::unique_ptr<JobTransaction>()> begin
     try {
       co_await mover.move_batch(*transaction, *table, std::string(), 1);
     } catch (const Error& error) {
-      if (is_removal_failure(error)) throw;
+      // The row may be one that the job moves with its parent, through a cascade.
+      if (is_removal_failure(error) && error.code != error_code::foreign_key_violation) throw;
     }
   }
 }
