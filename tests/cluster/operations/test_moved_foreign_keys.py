@@ -1,7 +1,12 @@
 """`remove-site --move-to` keeps each foreign key true, or is reversed."""
+import os
+import random
+
 import pytest
 
-from support import BY_SITE
+from support import BY_SITE, SUCCESS, try_statement
+
+SCHEMA_COUNT = int(os.environ.get("INTERLOCK_GENERATOR_COUNT", 10))
 
 STATIONS = f"""
     CREATE TABLE stations (site int, id int, PRIMARY KEY (site, id)) {BY_SITE};
@@ -61,3 +66,47 @@ def test_generated_column_that_cannot_follow_reverses_the_removal(start_cluster,
         cluster.remove_site(2, "--move-to", 1)
     assert cluster.execute("SELECT site, id FROM stations JOIN children "
                            "ON (site, id) = (to_site, to_id)") == [(2, 8)]
+
+
+def create_random_tables(connection, generator):
+    """Returns the foreign keys as (child, columns, parent, parent_columns). Every value is a site
+    number, so any columns can match. The server rejects some of the keys and rows."""
+    tables, keys = [], []
+    for index in range(generator.randint(3, 5)):
+        table = f"t{generator.randrange(100)}_{index}"
+        source = generator.choice([None, None, None, "site", "a"])
+        generation = f"GENERATED ALWAYS AS ({source}) STORED" if source else ""
+        primary_key = generator.choice(["site, id", "site, a, id", "site, a"])
+        placement = generator.choice([BY_SITE] * 4 + ["WITH (replicated = true)", ""])
+        connection.execute(f"CREATE TABLE {table} (site int, id int, a int, b int {generation}, "
+                           f"PRIMARY KEY ({primary_key})) {placement}")
+        tables.append(table)
+        for _ in range(generator.randint(1, 2)):
+            parent = generator.choice(tables if generator.random() < 0.15 or not index
+                                      else tables[:-1])
+            column_count, is_binding = generator.randint(2, 3), generator.random() < 0.6
+            columns, parent_columns = (", ".join(
+                ["site", *generator.sample(["id", "a", "b"], column_count - 1)] if is_binding
+                else generator.sample(["site", "id", "a", "b"], column_count)) for _ in range(2))
+            try_statement(connection, f"ALTER TABLE {parent} ADD UNIQUE ({parent_columns})")
+            if try_statement(connection, f"ALTER TABLE {table} ADD FOREIGN KEY ({columns}) "
+                                         f"REFERENCES {parent} ({parent_columns})") == SUCCESS:
+                keys.append((table, columns, parent, parent_columns))
+        for row in [(2, 2, 2, 2), *(tuple(generator.choices([2, 3], k=4)) for _ in range(8))]:
+            try_statement(connection, f"INSERT INTO {table} VALUES {row[:3] if source else row}")
+    return keys
+
+
+@pytest.mark.parametrize("seed", range(SCHEMA_COUNT))
+def test_random_schema_has_no_orphan_after_a_move_or_its_reversal(start_cluster, seed):
+    cluster = start_cluster(3, rtt_ms="1:1")
+    connection = cluster.connect()
+    keys = create_random_tables(connection, random.Random(seed))
+    assert keys
+    try:
+        cluster.remove_site(2, "--move-to", 1)
+    except RuntimeError as error:
+        assert "violates" in str(error)
+    for child, columns, parent, parent_columns in keys:
+        assert connection.execute(f"SELECT {columns} FROM {child} EXCEPT "
+                                  f"SELECT {parent_columns} FROM {parent}").fetchall() == []
