@@ -3,10 +3,11 @@
 **Symptom.** `CREATE TABLE` succeeded at one site, and the next `ANALYZE` at another got 42P01. A test showed it once, on an overloaded machine.
 
 **Cause.** A change is acknowledged before the other sites have logged its decision. A plan's names are compared with the prepared catalog,
-but three kinds of look-up were not:
+but these look-ups were not:
 
 - `ANALYZE`, `VACUUM` and `SET CONSTRAINTS` have no plan.
-- `COPY` did not keep the names of a plan that had failed.
+- `COPY` did not keep the names of a plan that had failed, nor `PREPARE` those of its parameter types.
+- A login waited 500 ms for the decision, and then missed a new database.
 - A function such as `pg_relation_size()` waits 500 ms for the decision and then continues. Its read was recorded, but no round followed its error to validate it.
 
 **Search.** With each `fdatasync()` of the second site delayed, about 60 kinds of statement ran just after the change that they depend on, and were

@@ -114,6 +114,8 @@ Task<> CommandProcessor::execute_client_command(sql::CachedStatement& statement,
     description.command = "PREPARE";
     const auto prepare = [&] { execute_prepare(statement.get_parsed()); };
     if (Task<> planning = session_.run_planning_step(prepare)) co_await planning;
+    // It validates the plan's names, which a prepared change may drop.
+    if (session_.get_transaction_catalog().has_prepared_change()) co_await session_.flush_results();
   } else {
     description.command = "DECLARE CURSOR";
     co_await declare_cursor(statement, std::move(parameters), ends_batch);
@@ -125,15 +127,21 @@ Task<> CommandProcessor::execute_client_command(sql::CachedStatement& statement,
 void CommandProcessor::execute_prepare(const sql::ParsedStatement& parsed) {
   const PgQuery__PrepareStmt& prepare = *parsed.node->prepare_stmt;
   const sql::PrepareEnvironment environment =
-      sql::make_prepare_environment(session_.get_planning_catalog());
+      sql::make_query_environment(session_.get_planning_catalog());
   sql::BindBudget budget;
   const sql::BindContext context{*environment.catalog, *environment.system_objects, budget,
                                  parsed.query};
+  context.shared->names = environment.names;
   std::vector<sql::Type> types;
-  for (const PgQuery__Node* type : sql::NodeList(prepare.argtypes, prepare.n_argtypes)) {
-    // As in PostgreSQL, only a domain keeps its length or scale.
-    const sql::Type resolved = context.resolve_type(*type->type_name);
-    types.push_back(context.find_user_type(*type->type_name) ? resolved : sql::Type(resolved.id));
+  try {
+    for (const PgQuery__Node* type : sql::NodeList(prepare.argtypes, prepare.n_argtypes)) {
+      // As in PostgreSQL, only a domain keeps its length or scale.
+      const sql::Type resolved = context.resolve_type(*type->type_name);
+      types.push_back(context.find_user_type(*type->type_name) ? resolved : sql::Type(resolved.id));
+    }
+  } catch (const Error&) {
+    session_.get_transaction_catalog().set_failed_names(environment.names);
+    throw;
   }
   sql::ParsedStatement query = parsed;
   query.node = prepare.query;

@@ -173,18 +173,29 @@ Task<sql::Database> open_database(const StartupMessage& message, const Account& 
                                   sql::Engine& engine) {
   if (message.database_name == engine.database_name && account.has_direct_connect_privilege)
     co_return sql::Database{sql::initial_database, engine.database_name};
+  const std::string name = message.database_name == engine.database_name
+                               ? message.database_name
+                               : message.database_name.substr(0, max_database_name_bytes);
+  const auto find_id = [&](const sql::Catalog& source) {
+    const std::optional<sql::Database> found =
+        sql::find_database(source, engine.database_name, name);
+    return found ? std::optional(found->id) : std::nullopt;
+  };
   try {
     co_await sql::reload_catalog(engine);
+    // The client may have been told already that this change has committed.
+    if (const auto prepared = engine.catalog_cache.get_prepared_catalog();
+        prepared && find_id(*prepared) != find_id(*engine.catalog_cache.get_catalog())) {
+      std::optional<Error> error = co_await sql::reload_catalog(engine, sql::catalog_load_timeout);
+      if (error) throw std::move(*error);
+    }
   } catch (const Error& error) {
     throw_error(error_code::cannot_connect_now,
                 "could not read the lists of roles and databases: {}", error.message);
   }
   const sql::Catalog& catalog = *engine.catalog_cache.get_catalog();
   const std::optional<sql::Database> database =
-      sql::find_database(catalog, engine.database_name,
-                         message.database_name == engine.database_name
-                             ? message.database_name
-                             : message.database_name.substr(0, max_database_name_bytes));
+      sql::find_database(catalog, engine.database_name, name);
   if (!database) {
     Error error(error_code::invalid_catalog_name,
                 fmt::format("database \"{}\" does not exist", message.database_name));

@@ -76,7 +76,11 @@ Task<Value> get_relation_size(Session& session, Row arguments) {
   const bool is_name = argument.get_kind() == ValueKind::string;
   if (!is_name && argument.get_kind() != ValueKind::integer) co_return Value();
   const std::shared_ptr<const ClusterSizes> sizes = co_await get_cluster_sizes(session);
-  if (is_name) session.get_transaction_catalog().record_relation(argument.get_string());
+  if (is_name) {
+    TransactionCatalog& reads = session.get_transaction_catalog();
+    reads.record_relation(argument.get_string());
+    if (reads.has_prepared_change()) co_await reads.validate_reads();
+  }
   const Catalog& catalog = is_name ? *session.get_unrecorded_catalog() : *session.get_catalog();
   std::string name = is_name ? catalog.resolve_text(NameKind::relation, argument.get_string()) : "";
   if (const CatalogObject* object =

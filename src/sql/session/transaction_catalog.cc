@@ -20,7 +20,8 @@ constexpr Duration table_decision_timeout = 1s;
 bool is_unknown_name(const Error& error) {
   return error.code == error_code::undefined_table || error.code == error_code::undefined_column ||
          is_missing_function_error(error) || error.code == error_code::undefined_object ||
-         error.code == error_code::invalid_schema_name;
+         error.code == error_code::invalid_schema_name ||
+         error.code == error_code::invalid_catalog_name;
 }
 
 [[noreturn]] void throw_outdated_read() {

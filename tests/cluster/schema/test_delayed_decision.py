@@ -1,5 +1,7 @@
 """A schema change is acknowledged while a site with a slow disk has only prepared it."""
 
+import contextlib
+
 import psycopg
 import pytest
 
@@ -22,7 +24,12 @@ CASES = {
     "copy_from": ("ALTER TABLE wagons ADD note text", "COPY wagons (note) FROM STDIN", SUCCESS),
     "serial_sequence": (CREATION, "SELECT pg_get_serial_sequence('trains', 'id')", SUCCESS),
     "size": (CREATION, "SELECT pg_relation_size('trains')", SUCCESS),
+    "size_dropped": (REMOVAL, "SELECT pg_relation_size('wagons')", "42P01"),
+    "prepare_dropped": (REMOVAL, "PREPARE list_wagons AS TABLE wagons", "42P01"),
     "privilege": (CREATION, "SELECT has_table_privilege('trains', 'SELECT')", SUCCESS),
+    "parameter_type": ("CREATE TYPE state AS ENUM ('open')",
+                       "PREPARE check_state(state) AS SELECT $1; DEALLOCATE check_state", SUCCESS),
+    "database_size": ("CREATE DATABASE depot", "SELECT pg_database_size('depot')", SUCCESS),
     "execute": (CREATION, "DO $$ BEGIN EXECUTE 'TABLE trains'; END $$", SUCCESS),
 }
 
@@ -39,15 +46,43 @@ def try_statement_or_copy(connection, sql):
     return SUCCESS
 
 
+@contextlib.contextmanager
+def delay_decision(cluster, change, tmp_path):
+    """Commits `change` at site 1, and keeps the disk of site 2 slow."""
+    migrator = cluster.connect(1)
+    with inject_fault(cluster.pids[2, 1], "log-writer", "fdatasync", f"delay_enter={SYNC_DELAY}",
+                      tmp_path / "trace"):
+        wait_until(lambda: try_statement(migrator, change) == SUCCESS)
+        yield
+
+
 @pytest.mark.parametrize("name", CASES)
 def test_statement_sees_acknowledged_change(start_cluster, tmp_path, name):
     change, statement, expected_sqlstate = CASES[name]
     cluster = start_cluster(2)
-    migrator, application = cluster.connect(1), cluster.connect(2)
+    application = cluster.connect(2)
     application.execute("CREATE " + TABLE.format("wagons", "next_wagon", "wagons"))
-    with inject_fault(cluster.pids[2, 1], "log-writer", "fdatasync", f"delay_enter={SYNC_DELAY}",
-                      tmp_path / "trace"):
-        wait_until(lambda: try_statement(migrator, change) == SUCCESS)
+    with delay_decision(cluster, change, tmp_path):
         sqlstate = try_statement_or_copy(application, statement)
     assert sqlstate in (expected_sqlstate, *RETRYABLE_ABORTS)
     wait_until(lambda: try_statement_or_copy(application, statement) == expected_sqlstate)
+
+
+def try_login(cluster, database):
+    try:
+        cluster.connect(2, dbname=database).close()
+    except psycopg.OperationalError as error:
+        return "missing" if "does not exist" in str(error) else "unavailable"
+    return "connected"
+
+
+@pytest.mark.parametrize("change, database, expected", [
+    ("CREATE DATABASE depot", "depot", "connected"), ("DROP DATABASE yard", "yard", "missing"),
+], ids=["created", "dropped"])
+def test_login_sees_acknowledged_change(start_cluster, tmp_path, change, database, expected):
+    cluster = start_cluster(2)
+    cluster.execute("CREATE DATABASE yard", site=2)
+    with delay_decision(cluster, change, tmp_path):
+        outcome = try_login(cluster, database)
+    assert outcome in (expected, "unavailable")
+    wait_until(lambda: try_login(cluster, database) == expected)
