@@ -30,11 +30,12 @@ class LocalPostgreSQL:
 
 
 @contextlib.contextmanager
-def run_postgresql(settings: Mapping[str, object],
-                   password: str | None = None) -> Iterator[LocalPostgreSQL]:
+def run_postgresql(settings: Mapping[str, object], password: str | None = None,
+                   primary: LocalPostgreSQL | None = None) -> Iterator[LocalPostgreSQL]:
     """Yields a new server with UTF-8, byte-order collation and the time zone UTC.
 
     The setting ssl=on creates a self-signed P-256 certificate, the kind that Interlock uses.
+    With `primary`, which must have no password, the server is a streaming standby of it.
     """
     with (reserve_ports(1) as port,
           tempfile.TemporaryDirectory(prefix="postgresql-") as directory):
@@ -47,10 +48,15 @@ def run_postgresql(settings: Mapping[str, object],
                            env=os.environ | {"PGDATA": "data"}, stdout=subprocess.DEVNULL,
                            check=True)
 
-        Path(directory, "password").write_text(password or "unused")
-        run_program(POSTGRESQL_BIN / "initdb", "--no-sync", "--username=postgres",
-                    f"--auth={'scram-sha-256' if password else 'trust'}", "--pwfile=password",
-                    "--encoding=UTF8", "--lc-collate=C", "--locale=C.UTF-8")
+        if primary:
+            run_program(POSTGRESQL_BIN / "pg_basebackup", "--pgdata=data", "--checkpoint=fast",
+                        "--write-recovery-conf", "--host=127.0.0.1", f"--port={primary.port}",
+                        "--username=postgres")
+        else:
+            Path(directory, "password").write_text(password or "unused")
+            run_program(POSTGRESQL_BIN / "initdb", "--no-sync", "--username=postgres",
+                        f"--auth={'scram-sha-256' if password else 'trust'}", "--pwfile=password",
+                        "--encoding=UTF8", "--lc-collate=C", "--locale=C.UTF-8")
         if settings.get("ssl") == "on":
             run_program("openssl", "req", "-x509", "-subj", "/CN=localhost", "-nodes",
                         "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
