@@ -8,11 +8,16 @@ CXX_FILES = $(shell find src tests -name '*.cc' -o -name '*.h')
 PYTHON_COMMANDS := $(shell grep -rlx '.!/usr/bin/python3' tools --exclude='*.py')
 PYTHON_TOOLS = $(shell find tools -name '*.py') $(PYTHON_COMMANDS)
 
-.PHONY: build demo programs test planted-defects sanitizer-builds sanitize lint package configure
+.PHONY: build optimized demo programs test planted-defects sanitizer-builds sanitize lint package configure
 .NOTPARALLEL:
 
 build: configure
 	cmake --build build --parallel $(JOBS) --target interlock
+
+# It needs 10% less CPU time than `build`, but compiles twice and runs a cluster, and its output is not
+# reproducible. So the tests use `build`. See journal/profile_guided_build.md.
+optimized: packages-benchmark
+	tools/build_optimized $(JOBS)
 
 demo: build
 	build/interlock demo $(if $(PORT),--base-port $(PORT)) $(if $(DESTROY_REGION),--destroy-region $(DESTROY_REGION))
