@@ -14,7 +14,7 @@ PYTHON_TOOLS = $(shell find tools -name '*.py') $(PYTHON_COMMANDS)
 build: configure
 	cmake --build build --parallel $(JOBS) --target interlock
 
-# It needs 10% less CPU time than `build`, but compiles twice and runs a cluster, and its output is not
+# Its executable needs about 10% less CPU time, but it compiles twice, runs a cluster, and is not
 # reproducible. So the tests use `build`. See journal/profile_guided_build.md.
 optimized: packages-benchmark
 	tools/build_optimized $(JOBS)

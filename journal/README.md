@@ -79,6 +79,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 ## CPU time
 
 - [CPU per booking](cpu_per_booking.md)
+- [A profile-guided build, and why `procedure` costs more](profile_guided_build.md)
 - [Batching in the event loops](event_loop.md)
 - [The format of flat records](flat_records.md)
 - [A gateway's cost for each statement](gateway_statements.md)
