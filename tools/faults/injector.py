@@ -72,6 +72,17 @@ class Injector:
         return self._apply_commands("pause", "resume", nodes)
 
     @contextlib.contextmanager
+    def fail_site(self, site: int, command: str, repair: str) -> Iterator[None]:
+        """One `command` signals all nodes. Between several, the others could elect a leader."""
+        nodes = self.cluster.get_nodes(site)
+        with self.record_fault(command, *nodes):
+            self.cluster.run_command(command, site=site)
+            try:
+                yield
+            finally:
+                self.run_command(repair, *nodes)
+
+    @contextlib.contextmanager
     def partition_site(self, site: int) -> Iterator[None]:
         """Under survival `standby`, `site` has no witness then, and disconnects its clients."""
         nodes = self.cluster.get_nodes(site) if self.cluster.survival == "standby" else []
@@ -171,10 +182,10 @@ FAULTS: dict[str, Callable[[Injector, int], AbstractContextManager[None]]] = {
     "partition_site": Injector.partition_site,
     "pause_leader": lambda injector, site: injector.pause_nodes(
         injector.cluster.wait_for_leader(site)),
-    "kill_site": lambda injector, site: injector.kill_nodes(*injector.cluster.get_nodes(site)),
+    "kill_site": lambda injector, site: injector.fail_site(site, "kill", "restart"),
     "restart_leader": lambda injector, site: injector.restart_node(
         injector.cluster.wait_for_leader(site)),
-    "pause_site": lambda injector, site: injector.pause_nodes(*injector.cluster.get_nodes(site)),
+    "pause_site": lambda injector, site: injector.fail_site(site, "pause", "resume"),
     "empty_disk": lambda injector, site: injector.erase_disk(
         injector.cluster.wait_for_leader(site)),
     "old_disk": lambda injector, site: injector.roll_back_disk(injector.get_follower(site)),
