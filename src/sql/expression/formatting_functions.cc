@@ -154,6 +154,8 @@ Value format_record(const Call& call) {
 
 Value quote_argument(const Call& call) {
   if (call.is_null(0)) return Value(std::string("NULL"));
+  if (is_interval_output(call.get_type(0), text))  // It follows IntervalStyle.
+    return Value(quote_literal(call.format_argument(0)));
   return Value(quote_literal(cast_value(call.get_value(0), call.get_type(0), text,
                                         CastContext::explicit_cast, call.environment)
                                  .get_string()));

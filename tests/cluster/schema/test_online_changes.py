@@ -104,6 +104,7 @@ def test_job_has_the_result_of_one_transaction(start_cluster, name):
     ("ALTER span TYPE text", "P1DT3H"),
     ("ALTER span TYPE citext", "P1DT3H"),
     ("ALTER span TYPE text USING concat(span)", "P1DT3H"),
+    ("ALTER span TYPE text USING quote_literal(span)", "'P1DT3H'"),
     ("ALTER span TYPE text[] USING ARRAY[span]::text[]", "{P1DT3H}"),
     ("DROP span, ADD span text DEFAULT (interval '1 day' * (1 + floor(random())))::text", "P1D"),
     ("DROP span, ADD span text DEFAULT interval '1 day'::text", "P1D")])
