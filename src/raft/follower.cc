@@ -32,6 +32,12 @@ bool Follower::has_divergent_history() const {
 bool Follower::receive_leader_state(NodeId leader, const proto::RaftMessage& message,
                                     const IncarnationTable& incarnations) {
   const proto::RaftLeaderState& state = message.leader_state();
+  // The voters of an earlier configuration can repeat a term. What this node has matched with one
+  // of its two leaders proves nothing about the log of the other.
+  if (session_.leader != 0 && session_.leader != leader) {
+    reset_session();
+    snapshot_leader_term_ = 0;
+  }
   if (session_.leader == 0) {
     session_.initial_generation = message.generation().committed();
     session_.initial_configuration_index = message.generation().committed_index();

@@ -262,6 +262,8 @@ void Cluster::check_raft_invariants(Node& node) {
   // A node without an entry of its current term may still have the log of an earlier epoch.
   if (scenario_.has_standby) {
     if (log.entries.empty() || log.entries.back().term != status.term) return;
+    // A deposed group can repeat the term. Its nodes recover once they hear the serving leader.
+    if (!status.is_caught_up) return;
     const auto leader = nodes_.find({address.site, status.leader});
     if (leader == nodes_.end() || !leader->second.process) return;
     const site::ReplicaStatus leader_status = leader->second.process->get_status();

@@ -511,6 +511,29 @@ TEST_F(FormerSoleVoter, DiscardsItsOwnEntriesAtFirstContact) {
   expect_recovery();
 }
 
+TEST_F(FormerSoleVoter, LosesItsLearnerToTheRealLeaderOfTheSameTerm) {
+  site_.crash_node(1);
+  site_.set_target_voters({1, 2, 3}, {4});
+  site_.run_for(3s);
+  const SiteHistory history = std::exchange(site_.history, {});
+  site_.filter = [](const Envelope& envelope) {
+    constexpr NodeSet old_group{1, 4};
+    return old_group.contains(envelope.source) == old_group.contains(envelope.destination);
+  };
+  restart_with_disk(site_, 1, image_without_learners_);
+  site_.start_node(4);
+  ASSERT_TRUE(site_.run_until([&] { return site_.get_process(1).is_leading(); }));
+  for (int count = 0; count < 50; ++count) site_.get_process(1).propose("divergent");
+  ASSERT_TRUE(site_.run_until([&] { return site_.get_process(4).get_applied_count() == 50; }));
+  ASSERT_EQ(site_.get_status(4).term, site_.get_status(2).term);
+  site_.crash_node(1);
+  site_.run_for(100ms);
+  site_.history = history;
+  site_.heal_network();
+  site_.commit_entries(1);
+  EXPECT_TRUE(site_.run_until([&] { return site_.get_process(4).get_applied_count() == 6; }));
+}
+
 TEST_F(FormerSoleVoter, IsNotFollowedEvenInLaterTerm) {
   site_.wait_for_convergence();
   const SiteHistory history = std::exchange(site_.history, {});
