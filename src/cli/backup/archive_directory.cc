@@ -203,9 +203,11 @@ void visit_archived_pages(const fs::path& directory, SiteId site, PagePredicate 
 }
 
 void visit_readable_pages(const fs::path& directory, SiteId site,
-                          absl::FunctionRef<void(const proto::LogPage&)> visitor) {
+                          absl::FunctionRef<void(const proto::LogPage&)> visitor,
+                          const std::function<void()>& on_file_start) {
   read_archive_manifest(directory);
   for (const fs::path& path : list_segments(get_site_directory(directory, site))) {
+    if (on_file_start) on_file_start();
     try {
       visit_segment(path, [&](const proto::LogPage& page) {
         visitor(page);

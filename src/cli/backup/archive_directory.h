@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/ids.h"
@@ -25,9 +26,11 @@ std::uint32_t open_archive_manifest(const std::filesystem::path& directory,
 void visit_archived_pages(const std::filesystem::path& directory, SiteId site,
                           PagePredicate can_start_at, PagePredicate visitor);
 
-// Visits all pages of `site` in order, except those that follow damage in their file.
+// Visits all pages of `site` in order, except those that follow damage in their file. Calls
+// `on_file_start` before the pages of each file.
 void visit_readable_pages(const std::filesystem::path& directory, SiteId site,
-                          absl::FunctionRef<void(const proto::LogPage&)> visitor);
+                          absl::FunctionRef<void(const proto::LogPage&)> visitor,
+                          const std::function<void()>& on_file_start = nullptr);
 
 // Appends one site's pages. It never changes an existing file.
 class ArchiveWriter {

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/serialization.h"
 #include "cli/backup/archive_directory.h"
+#include "cli/backup/open_intents.h"
 #include "cli/common/log_follower.h"
 #include "kv/reservation.h"
 #include "kv/write_batch.h"
@@ -74,14 +75,17 @@ class Replay {
   Replay(LogicalTime target, kv::RowStore& rows, std::string_view state)
       : target_(target), rows_(rows), state_(rows, {}) {
     state_.restore_state(state);
+    for (const auto& [id, intent] : state_.get_standby().get_intents()) intents_.add_intent(intent);
   }
 
   const site::ReplicatedState& get_state() const { return state_; }
+  const OpenIntents& get_open_intents() const { return intents_; }
 
   void apply_entry(proto::EntryPayload& entry) {
     proto::EntryPayload part;
     part.set_format_version(entry.format_version());
     for (proto::Record& record : *entry.mutable_records()) {
+      intents_.add_record(record);
       if (!revise_record(record)) continue;
       // One at a time, because a revision reads what the earlier records wrote.
       *part.add_records() = std::move(record);
@@ -122,7 +126,8 @@ class Replay {
   }
 
   // The logged rows may include the updates of transactions that were left out. Those of a commit
-  // record cannot, because its timestamp exceeds all that are logged before it.
+  // record cannot: it has writes only without an intent, and its timestamp then exceeds all that
+  // are logged before it.
   std::string resolve_updates(const kv::SealedWrites& prepared,
                               const kv::CommitStamp& stamp) const {
     std::string updated_rows;
@@ -141,6 +146,7 @@ class Replay {
   const LogicalTime target_;
   const kv::RowReader& rows_;
   site::ReplicatedState state_;
+  OpenIntents intents_;  // Unlike those of `state_`, they end at an omitted commit too.
   google::protobuf::RepeatedField<std::uint64_t> acknowledged_ids_;  // Not applied yet.
 };
 
@@ -158,7 +164,8 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
   const auto has_reached_target = [&](LogicalTime closed_timestamp) {
     if (!has_passed_backup || closed_timestamp == 0) return false;
     is_target_after_backup = is_target_after_backup || closed_timestamp <= target.timestamp;
-    is_complete = closed_timestamp >= target.timestamp;
+    is_complete =
+        replay.get_open_intents().get_resolved_timestamp(closed_timestamp) >= target.timestamp;
     return is_complete;
   };
   const auto precedes_backup = [&](const proto::LogPage& page) {
@@ -202,7 +209,8 @@ kv::Checkpoint replay_archive(const RecoveryTarget& target, SiteId site, kv::Row
   }
   if (!is_complete) {
     throw_error(error_code::data_corrupted,
-                "the archive \"{}\" of site {} became shorter during the restore",
+                "the archive \"{}\" of site {} became shorter during the restore, or ends before "
+                "the outcome of a transaction that is open in the backup",
                 target.archive_directory.native(), site);
   }
   checkpoint.state = replay.get_state().capture_state()();

@@ -3,11 +3,13 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
 #include "base/error.h"
 #include "cli/backup/archive_directory.h"
+#include "cli/backup/open_intents.h"
 #include "cli/common/parallel.h"
 #include "site/log_page.h"
 #include "site/replicated_state.h"
@@ -22,11 +24,13 @@ namespace {
 // Orders one site's events: a log index, and the closed timestamp of a page that ends there.
 using EventPosition = std::pair<std::uint64_t, std::uint64_t>;
 
-// A commit record, or a closed timestamp. Each later commit of the site has a larger timestamp.
+// A commit record, or a closed timestamp.
 struct Event {
   bool is_commit = false;
   LogicalTime timestamp;
-  // It happened between these times, which are equal since cluster version 3.
+  // Of a closed timestamp: each later commit of the site has a larger timestamp than this.
+  LogicalTime resolved_timestamp;
+  // It happened between these times. They differ before cluster version 3, and during a takeover.
   WallTime earliest_time;
   WallTime latest_time;
   EventPosition position;
@@ -36,38 +40,50 @@ using EventPredicate = absl::FunctionRef<bool(const Event&)>;
 // Finds the events in consecutive pages of one site.
 class EventReader {
  public:
+  // `intents` are those that are open before the first page.
+  explicit EventReader(OpenIntents intents = {}) : intents_(std::move(intents)) {}
+
   // Returns false if `visitor` did.
   bool visit_events(const proto::LogPage& page, EventPredicate visitor) {
     const WallTime received_time{Duration(page.received_time_us())};
     EventPosition position{page.start().index(), 0};
+    Term term = page.start().term();
     const auto visit = [&](bool is_commit, LogicalTime timestamp, std::int64_t time_us) {
-      if (time_us != 0) earliest_time_ = WallTime(Duration(time_us));
-      return timestamp == 0 || visitor({is_commit, timestamp, earliest_time_,
-                                        time_us != 0 ? earliest_time_ : received_time, position});
+      const WallTime latest_time = time_us != 0 ? WallTime(Duration(time_us)) : received_time;
+      // An inherited intent may have committed at any time since the last event of its epoch.
+      if (time_us != 0 && !intents_.has_inherited_intent(term)) earliest_time_ = latest_time;
+      return timestamp == 0 ||
+             visitor({is_commit, timestamp, intents_.get_resolved_timestamp(timestamp),
+                      earliest_time_, latest_time, position});
     };
     if (page.start().history_id() != 0) history_id_ = page.start().history_id();
     for (const proto::LogPage::Entry& archived : page.entries()) {
       position.first = archived.position().index();
+      term = archived.position().term();
       if (archived.payload().empty()) continue;
       google::protobuf::Arena arena;
       const auto& entry = *site::ReplicatedState::parse_entry(archived.payload(), arena);
       for (const proto::Record& record : entry.records()) {
         if (record.has_lineage()) history_id_ = site::to_history_id(record.lineage());
         if (!visit(true, record.commit().timestamp(), entry.proposal_time_us())) return false;
+        intents_.add_record(record);
       }
       if (!visit(false, entry.closed_timestamp(), entry.proposal_time_us())) return false;
     }
     // Without the site's own times, only a page that reached the end of the log gives a lower
     // bound: it was requested after the previous one had arrived.
-    if (!page.has_more()) earliest_time_ = std::max(earliest_time_, previous_received_time_);
+    if (!page.has_more() && !intents_.has_inherited_intent(term))
+      earliest_time_ = std::max(earliest_time_, previous_received_time_);
     previous_received_time_ = received_time;
     position.second = page.closed_timestamp();
     return visit(false, page.closed_timestamp(), page.closed_time_us());
   }
 
   std::uint32_t get_history_id() const { return history_id_; }
+  OpenIntents& get_open_intents() { return intents_; }
 
  private:
+  OpenIntents intents_;
   WallTime earliest_time_;
   WallTime previous_received_time_;
   std::uint32_t history_id_ = 0;
@@ -146,14 +162,29 @@ class SiteSearch {
 
   // Returns how far the clock went back across the time. The later steps report the damage that
   // matters to them.
-  Duration read_clock_history() {
+  Duration read_history() {
     EventReader reader;
-    visit_readable_pages(directory_, site_, [&](const proto::LogPage& page) {
-      reader.visit_events(page, [&](const Event& event) {
-        clock_.add_event(event);
-        return true;
-      });
-    });
+    LogicalTime resolved_timestamp;
+    const auto add_event = [&](const Event& event) {
+      clock_.add_event(event);
+      if (!event.is_commit) {
+        resolved_timestamp = std::max(resolved_timestamp, event.resolved_timestamp);
+      } else if (event.timestamp <= resolved_timestamp) {
+        commits_without_intent_.push_back(event);
+      }
+      return true;
+    };
+    bool is_file_start = false;
+    std::uint64_t end_index = 0;
+    const auto add_page = [&](const proto::LogPage& page) {
+      // The missing pages may have the outcomes of the open intents.
+      if (page.start().index() != end_index) reader.get_open_intents() = {};
+      end_index = page.start().index() + page.entries_size();
+      if (std::exchange(is_file_start, false))
+        initial_intents_[page.start().index()] = reader.get_open_intents();
+      reader.visit_events(page, add_event);
+    };
+    visit_readable_pages(directory_, site_, add_page, [&] { is_file_start = true; });
     return clock_.get_max_backward_step();
   }
 
@@ -167,17 +198,22 @@ class SiteSearch {
     return closing;
   }
 
-  // Returns the largest closed timestamp, up to `timestamp`, that is below all later commits.
+  // Returns the largest resolved timestamp, up to `timestamp`, that is below all later commits.
   LogicalTime limit_timestamp(LogicalTime timestamp) {
-    LogicalTime closed_timestamp;
+    for (const Event& commit : commits_without_intent_) {
+      if (clock_.correct_times(commit).latest_time > time_)
+        timestamp = std::min(timestamp, commit.timestamp - 1);
+    }
+    LogicalTime resolved_timestamp;
     visit_events(timestamp, [&](const Event& event) {
-      if (!event.is_commit) closed_timestamp = std::max(closed_timestamp, event.timestamp);
+      if (!event.is_commit)
+        resolved_timestamp = std::max(resolved_timestamp, event.resolved_timestamp);
       if (event.is_commit && event.latest_time > time_) {
         timestamp = std::min(timestamp, event.timestamp - 1);
       }
-      return closed_timestamp < timestamp;
+      return resolved_timestamp < timestamp;
     });
-    return std::min(timestamp, closed_timestamp);
+    return std::min(timestamp, resolved_timestamp);
   }
 
   // Returns a time up to which no commit of the site has a timestamp above `timestamp`.
@@ -197,11 +233,16 @@ class SiteSearch {
   std::uint32_t get_history_id() const { return history_id_; }
 
  private:
+  EventReader make_reader(const proto::LogPage& first_page) const {
+    const auto found = initial_intents_.find(first_page.start().index());
+    return found == initial_intents_.end() ? EventReader() : EventReader(found->second);
+  }
+
   // Starts before both the time and `timestamp`.
   void visit_events(LogicalTime timestamp, EventPredicate visitor) {
     const auto can_start_at = [&](const proto::LogPage& page) {
       bool is_early = false;
-      EventReader().visit_events(page, [&](const Event& event) {
+      make_reader(page).visit_events(page, [&](const Event& event) {
         is_early = event.earliest_time == event.latest_time && event.latest_time <= time_ &&
                    event.timestamp <= timestamp && !event.is_commit &&
                    clock_.precedes_crossing(event);
@@ -209,18 +250,22 @@ class SiteSearch {
       });
       return is_early;
     };
-    EventReader reader;
+    std::optional<EventReader> reader;
     visit_archived_pages(directory_, site_, can_start_at, [&](const proto::LogPage& page) {
-      return reader.visit_events(
+      if (!reader) reader = make_reader(page);
+      return reader->visit_events(
           page, [&](const Event& event) { return visitor(clock_.correct_times(event)); });
     });
-    history_id_ = reader.get_history_id();
+    history_id_ = reader ? reader->get_history_id() : 0;
   }
 
   const std::filesystem::path& directory_;
   const SiteId site_;
   const WallTime time_;
   ClockHistory clock_;
+  std::map<std::uint64_t, OpenIntents> initial_intents_;  // By the start index of each file.
+  // Their intents precede the archive or a gap in it, so the resolved timestamps omit them.
+  std::vector<Event> commits_without_intent_;
   std::uint32_t history_id_ = 0;
 };
 
@@ -260,7 +305,7 @@ RecoveryTarget find_recovery_target(const std::filesystem::path& archive_directo
   };
 
   RecoveryTarget target{archive_directory};
-  const std::vector<Duration> clock_steps = search_sites(&SiteSearch::read_clock_history);
+  const std::vector<Duration> clock_steps = search_sites(&SiteSearch::read_history);
   const std::vector<Event> closings = search_sites(&SiteSearch::find_closing);
   const auto earliest = std::ranges::min_element(closings, {}, &Event::earliest_time);
   const SiteId earliest_site = ids[earliest - closings.begin()];

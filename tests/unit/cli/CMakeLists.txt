@@ -1,1 +1,1 @@
-interlock_add_test(cli interlock_cli)
+interlock_add_test(cli interlock_cli interlock_support)
