@@ -198,7 +198,10 @@ def test_mirrors_are_ready_at_the_switch(start_cluster, actions):
     expected = [(1, "tickets", True), (2, "tickets", True)]
     wait_until(lambda: cluster.execute(mirrors) == expected)
     connection.execute(f"ALTER TABLE tickets {actions}")
-    assert connection.execute(mirrors).fetchall() == expected
+    # Until site 2 has applied the switch, it also lists the rewritten table by its temporary name.
+    states = {(site, is_ready) for site, _, is_ready in connection.execute(mirrors)}
+    assert states == {(1, True), (2, True)}
+    wait_until(lambda: cluster.execute(mirrors) == expected)
     reader = cluster.connect(2)
     reader.execute("SET interlock.max_staleness = '1s'")
     wait_until(lambda: read_tickets(reader) == read_tickets(connection))
