@@ -3,6 +3,18 @@
 [Performance](../docs/performance.md) has the current figures. Unless stated, these are of 8 sites of 3 nodes, 80 to 120 ms apart, with 300 clients a site and the default settings.
 Latency includes retries, and every run checked its stored data.
 
+## `2c7e3195` at 12,000 bookings/s
+
+The [current method](../docs/performance.md#12000-bookingss-offered), on another machine of the same kind. The processors waited 24, 419 and 463 s for other tenants in the three rounds.
+No later commit aimed at this path's speed, so the differences from the current figures are presumably the hosts'.
+
+| Workload | Commits/s | p99, ms; target 450 | Server CPU per booking, µs | CPU target |
+|---|---|---|---|---|
+| `booking` | 11,995, 11,957, 12,033 | 294, 296, 348 | 686, 699, 845 | 380, **missed** |
+| `statements --mirrored` | 12,037, 8,260, 12,730 | 336, 5,763, 1,214, **missed** in two runs | 1,423, 1,897, 1,410 | 950, **missed** |
+| `service --mirrored` | 11,999, 5,659, 8,986 | 1,726, 7,985, 6,370, **missed** | 1,724, 2,479, 2,315 | 1,350, **missed** |
+| `procedure --mirrored` | 11,974, 11,971, 12,001 | 325, 368, 340 | 1,211, 1,274, 1,274 | 470, **missed** |
+
 ## `b024d6a3` against 0.3.1
 
 One virtual machine with 32 AMD EPYC cores runs all 24 nodes, the WAN proxy and the clients:
