@@ -115,7 +115,14 @@ Task<> CommandProcessor::execute_client_command(sql::CachedStatement& statement,
     const auto prepare = [&] { execute_prepare(statement.get_parsed()); };
     if (Task<> planning = session_.run_planning_step(prepare)) co_await planning;
     // It validates the plan's names, which a prepared change may drop.
-    if (session_.get_transaction_catalog().has_prepared_change()) co_await session_.flush_results();
+    if (session_.get_transaction_catalog().has_prepared_change()) {
+      try {
+        co_await session_.flush_results();
+      } catch (const Error&) {
+        statements_.assign(node.prepare_stmt->name, nullptr);
+        throw;
+      }
+    }
   } else {
     description.command = "DECLARE CURSOR";
     co_await declare_cursor(statement, std::move(parameters), ends_batch);

@@ -68,6 +68,17 @@ def test_statement_sees_acknowledged_change(start_cluster, tmp_path, name):
     wait_until(lambda: try_statement_or_copy(application, statement) == expected_sqlstate)
 
 
+def test_failed_prepare_leaves_no_statement(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    application = cluster.connect(2)
+    application.execute("CREATE TABLE wagons (id integer)")
+    with delay_decision(cluster, REMOVAL, tmp_path):
+        sqlstate = try_statement(
+            application, "SET LOCAL statement_timeout = 100; PREPARE list_wagons AS TABLE wagons")
+    assert sqlstate in ("57014", "42P01", *RETRYABLE_ABORTS)
+    assert try_statement(application, "DEALLOCATE list_wagons") == "26000"
+
+
 def try_login(cluster, database):
     try:
         cluster.connect(2, dbname=database).close()

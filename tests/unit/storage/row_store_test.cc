@@ -77,9 +77,9 @@ TEST_F(RowStoreTest, EstimatesTheRowCountOfCompressedFiles) {
   const auto store = open_store();
   store->apply_writes(make_puts(0, row_count, std::string(40, 'r')));
   save_checkpoint(*store, 1);
-  EXPECT_NEAR(store->estimate_row_count(all_keys), row_count, row_count / 10);
-  EXPECT_NEAR(store->estimate_row_count({make_key(0), make_key(row_count / 3)}), row_count / 3,
-              row_count / 15);
+  EXPECT_NEAR(store->estimate_row_count(all_keys), row_count, row_count / 10.0);
+  EXPECT_NEAR(store->estimate_row_count({make_key(0), make_key(row_count / 3)}), row_count / 3.0,
+              row_count / 15.0);
   EXPECT_LT(store->estimate_byte_count(all_keys), row_count * 40 / 2);
 }
 
