@@ -89,8 +89,12 @@ Fifteen machines ran three sites of 40 million mirrored rows, 80 to 120 ms apart
 | 15,000, in the 30 s after every page cache was dropped | 540 to 730 | 24 to 170 | 0.9 to 2.0, and up to 2.4 for workers |
 | 15,000, while one leader was stopped for 60 ms in every 140 | 550 to 770 | 10 to 82 | |
 
-Every offered booking and search finished in each. **So the searches' own cost does not delay bookings,** at more than twice the target's rate. A further search takes about 120 µs. The profile is flat: apart from `memcmp`, with 7%, no function of the server has 2%.
+Every offered booking and search finished in each. **So the searches' own cost does not delay bookings,** at more than twice the target's rate. A further search takes about 110 µs. The profile is flat: apart from `memcmp`, with 7%, no function of the server has 2%.
 The largest parts of the search's plan are the mirror's blocks (16%), RocksDB's seek (12%), and the seeks in the unflushed writes of both stores (8% each). None was changed.
 A cold page cache does delay bookings, because their statements then share the workers with the searches.
 
 The rehearsal of a region's loss on those machines found that [an empty standby served clients](bugs/empty_standby_served_clients.md).
+
+## The third run
+
+**The question.** Three sites hold the target's load for each site. Do eight, for 30 minutes and with every fault? Each node then has seven mirrors and not two, and each leader logs eight sites' entries.
