@@ -98,3 +98,68 @@ The rehearsal of a region's loss on those machines found that [an empty standby 
 ## The third run
 
 **The question.** Three sites hold the target's load for each site. Do eight, for 30 minutes and with every fault? Each node then has seven mirrors and not two, and each leader logs eight sites' entries.
+
+Commit b33f753b ran on 40 machines as in the second run, with 1,000 connections for bookings and 250 for searches at each site. Loading and mirroring took 395 s, and each voter read its files into the page cache before the load. **Each figure is one run.**
+In the first ten minutes other tenants took 3 to 20% of each voter's time, and up to 65% for 5 s. They took 34% of the time of site 1's client. Replacing four slow machines did not help, because other machines were slow next.
+
+12,000 bookings/s and 120,000 searches/s were offered for 30 minutes. While region 2 was gone, its bookings and a third of its searches came from the next region, to the site's one standby of 8 cores.
+A booking that has not started within 60 s fails, and so does a search after 5 s. Latencies omit those, so a p99 near either timeout means that some failed.
+
+| Period | Bookings/s | Their median and p99, s | Searches/s | Their median and p99, ms |
+|---|---|---|---|---|
+| The first 10 minutes, without the warm-up and the 15 s after each fault | 11,992 | 0.25, 3.8. By site, a p99 of 0.83 to 5.6 | 118,383 | 4.6, 5,100. By site, a p99 of 32 to 5,100 |
+| The best of those minutes | 11,993 | 0.23, 0.80 | 119,947 | 3.8, 27 |
+| 405 s of `ALTER COLUMN TYPE` on the hottest table, of 240 million rows | 11,771 | 2.6, 50 | 118,131 | 7.7, 5,100 |
+| 78 s of that and a backup | 10,501 | 11, 60 | 118,755 | 7.3, 2,300 |
+| 394 s without region 2, beside the type change and mostly the backup | 6,713, of which site 2 had 72 | 61, 64 | 94,374 | 12, 5,100 |
+| 278 s after the failback, beside the type change | 12,491, with the backlog | 49, 62 | 113,166 | 9.2, 5,100 |
+| All 30 minutes | 10,674 | 1.4, 63 | 111,525 | 6.8, 5,100 |
+
+| 15 s after | Bookings/s | Their p99, s | Searches/s |
+|---|---|---|---|
+| A leader loses power | 11,998 | 2.2 | 115,615 |
+| One voter of every site restarts, three times | 11,984 to 12,011 | 2.6 to 3.0 | 120,030 to 120,472 |
+| Every standby restarts | 12,011 | 0.89 | 120,019 |
+| The type change starts. It took 1,198 s | 7,901 | 11 | 111,837 |
+| The backup starts. It took 338 s for 11 GB, and began again after the region's loss | 10,539 | 50 | 120,107 |
+| Region 2 is cut off and loses power. Its standby accepted clients after 3.5 s | 4,984 | 62 | 48,097 |
+| Its nodes start empty, 58 s later | 3,351 | 66 | 13,151 |
+| The site fails back, which took 6 s | 8,359 | 63 | 100,547 |
+
+The script had left the mirrors of the empty nodes on a volume that was too small. Those nodes deleted some, and were restarted with more space before the failback. The type change then waited at 99% for over 5 minutes, while mirrors were copied.
+
+### The region's loss alone
+
+The same cluster then lost region 2 again, at the same load but with no job or backup. The other sites were offered 10,500 bookings/s, and some were behind before the loss.
+
+| Period | The other sites' bookings/s | Their median and p99, s | Site 2's bookings/s, of 1,500 |
+|---|---|---|---|
+| 45 s before | 10,135 | 0.34, 12 | |
+| 15 s after. The standby accepted clients after 3.1 s | 8,399 | 2.9, 21 | 196. The first of 1,250 new connections committed in the tenth second |
+| The next 345 s, in which the empty nodes caught up | 10,549 | 0.31, 24 | 1,310, with a median of 42 s |
+| 15 s after the failback, which took 4 s | 9,950 | 0.62, 21 | 803 |
+
+**Nothing was lost, and no search returned a wrong row.** In the 30 minutes, 19,563,353 of 21,576,770 bookings were acknowledged, 2,012,744 failed, and 673 had an unknown outcome. In the second loss, 5,669,961 were acknowledged, 84,897 failed and 311 were unknown.
+Every acknowledged one is stored, no failed one is, and the sums over all 29,720,734 stored bookings match. The type change and the backup succeeded across the loss. The backup was not restored.
+
+### Capacity without contention
+
+`pgbench` ran `tools/workload.py --skew 1 --pool-scale 1000 --print-script` on every voter, with `standby` and mirrors. Each row is 20 s of one run. The count of stored bookings equals that of the acknowledged ones.
+
+| Style | Connections | Bookings/s | Target |
+|---|---|---|---|
+| Statement by statement | 8,400 | 29,900 | 60,000, missed |
+| The same | 15,600 | 29,700 | |
+| One batch | 15,600 | 36,500 | 100,000, missed |
+
+The leaders' replica threads were the busiest, with 72 to 87% of a core. In the last two rows, site 1 committed under 750/s while other tenants took half of its leader's machine.
+The first row had 9,600 connections at its start. Three `pgbench` processes ended with duplicate keys in their first transactions, evidently because they had a sibling's seed, which is the time. Pass `--random-seed=rand`.
+
+### What it shows
+
+1. **The rates hold without a job, and the latencies do not.** Site 1, whose client lost the most time, had the worst p99. About one booking in ten had a lock timeout on a wagon, against one in 80 on the three quieter sites.
+   The likely cause is that one slow gateway or client holds wagons that every site needs. No run on undisturbed machines separates that from the cost of eight sites.
+2. **A type change at this load is paced too little.** It yields enough to take 20 minutes, and the slowest site still fell 50 s behind. RocksDB's compactions took about a core of most voters in one sample.
+3. **One standby does not carry three voters' clients.** It starts with a cold page cache, and other tenants took 20 to 60% of its machine during the first loss. Beside the type change and the backup it committed 72 bookings/s.
+   Its overload then held the other sites at about 60% of their rate, probably because their connections waited for it.
+4. **Searches have little slack.** A pool of 250 connections serves 15,000/s only below a mean of 17 ms, so any episode in which searches leave their node fills it. Those episodes were not traced.
