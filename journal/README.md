@@ -131,6 +131,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 - [A generator of combined writes](write_generator.md)
 - [Layout and scheduling of the cluster tests](test_layout.md)
 - [Making CI faster](faster_ci.md)
+- [Intermittent test failures](intermittent_failures.md)
 - [The local cluster, the WAN proxy and the build](local_cluster.md)
 - [Checking the promises with real processes](fault_checks.md)
 - [An independent check of `standby`](standby_fault_check.md)

@@ -54,6 +54,7 @@ It omits `-fno-plt`, trains on searches and `framework` too, and adds `-fprofile
 
 It is not the default. It compiles twice and starts clusters, which took 375 s on 32 cores beside another build. Its profile depends on timing, so no two builds are equal, and GCC 12 has miscompiled this project's coroutines before
 (see `CMakeLists.txt`). One such build passed all of `tests/cluster`, in one run. The simulation does not cover it. A comparison on scans, `COPY` and `CREATE INDEX` did not finish within its timeout, so those are unmeasured.
+Its run of the optimized build then hung, and the cause was not found.
 
 ## Connections
 

@@ -17,3 +17,5 @@ compared with the same statements at the changing site.
 beside a prepared change. `tests/cluster/schema/test_delayed_decision.py` covers each kind.
 
 **Rejected.** Validating every function's read beside a prepared change. Monitoring functions read the whole catalog, so any in-doubt change would fail them.
+
+A reviewer (a model) found that the new wait of `PREPARE` came after the statement was registered, so a failure there left it behind, and a retry got 42P05. The failure now removes it.
