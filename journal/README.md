@@ -137,6 +137,7 @@ A page describes the product as it was then. The README lists the [bugs that are
 - [An independent check of `standby`](standby_fault_check.md)
 - [An independent check of loads, exclusion constraints, searches and routines](feature_fault_check.md)
 - [An independent check of databases, temporary objects and searches](database_fault_check.md)
+- [An independent check of 0.4.0](release_fault_check.md)
 - [The independent defect tests](defect_suite.md)
 - [Wrong answers: a comparison with PostgreSQL](wrong_answers.md)
 - [A new user's run](new_user_run.md)
