@@ -14,11 +14,12 @@ enum class ClusterVersion : std::uint32_t {
   v3 = 3,
   v4 = 4,
   v5 = 5,
+  v6 = 6,
 };
 
 // Stored data may be older, but no running node: a leader activates this version as it starts.
 inline constexpr ClusterVersion min_active_cluster_version = ClusterVersion::v4;
-inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v5;
+inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v6;
 
 constexpr std::uint32_t to_integer(ClusterVersion version) {
   return static_cast<std::uint32_t>(version);
