@@ -433,8 +433,13 @@ Table decode_table(std::string_view row) {
   table.referenced_columns = decode_list(encoded.referenced_columns());
   table.indexed_table_name = encoded.indexed_table_name();
   for (const auto& trigger : encoded.triggers()) table.triggers.push_back(decode_trigger(trigger));
-  if (encoded.has_pending())
-    table.pending = std::make_shared<const PendingChange>(decode_pending_change(encoded.pending()));
+  if (encoded.has_pending()) {
+    PendingChange pending = decode_pending_change(encoded.pending());
+    // Release 0.4.0 could remove a foreign key without counting that.
+    pending.foreign_key_count =
+        std::min<std::uint32_t>(pending.foreign_key_count, table.foreign_keys.size());
+    table.pending = std::make_shared<const PendingChange>(std::move(pending));
+  }
   table.feed_id = encoded.feed_id();
   table.commit_action = static_cast<CommitAction>(encoded.commit_action());
   table.database_id = DatabaseId{encoded.database_id()};

@@ -86,9 +86,10 @@ std::shared_ptr<const Catalog> hide_pending_changes(std::shared_ptr<const Catalo
   return std::make_shared<const Catalog>(catalog->apply_change(change));
 }
 
-std::shared_ptr<const Table> find_busy_table(const Catalog& catalog, const CatalogChange& change) {
-  for (const auto& [name, table] : catalog.get_tables()) {
-    if (!table->pending) continue;
+std::shared_ptr<const Table> find_busy_table(const Catalog& catalog, const CatalogChange& change,
+                                             std::optional<JobId> job_id) {
+  for (const std::shared_ptr<const Table>& table : catalog.list_cluster_tables()) {
+    if (!table->pending || table->pending->job_id == job_id) continue;
     const auto write = change.writes.find(make_table_key(table->id));
     if (write == change.writes.end() || !write->second) continue;
     Table changed = decode_table(*write->second);

@@ -89,8 +89,10 @@ Table remove_pending_change(Table table);
 std::shared_ptr<const Catalog> hide_pending_changes(std::shared_ptr<const Catalog> catalog);
 
 // Returns a table of `catalog` with a pending change that `change` alters, or null. Dropping it
-// does not count, and neither does a change of the foreign keys that refer to it.
-std::shared_ptr<const Table> find_busy_table(const Catalog& catalog, const CatalogChange& change);
+// does not count, and neither does a change of the foreign keys that refer to it, or one by its
+// own job `job_id`.
+std::shared_ptr<const Table> find_busy_table(const Catalog& catalog, const CatalogChange& change,
+                                             std::optional<JobId> job_id = std::nullopt);
 // Returns error 40001, for a statement that cannot wait for the pending change of `table`.
 Error make_busy_table_error(const Table& table);
 

@@ -202,10 +202,9 @@ void TableEditor::finish_type_changes() {
     }
     if (!is_stale) continue;
     check_index_is_built(index);
-    edit_.dropped_indexes.push_back(
-        std::exchange(index.key_space, context_.draw_key_space(edit_.table)));
+    edit_.dropped_indexes.push_back(index.key_space);
+    context_.replace_key_space(table, index);
     edit_.added_indexes.push_back(index.key_space);
-    index.state = IndexState::ready;
   }
 }
 

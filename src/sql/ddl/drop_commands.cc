@@ -111,8 +111,7 @@ Task<> truncate_tables(SchemaContext& context) {
     for (Index& index : table.indexes) {
       check_index_is_built(index);
       change.drop_key_space(index.key_space);
-      index.key_space = context.draw_key_space(table);
-      index.state = IndexState::ready;
+      context.replace_key_space(table, index);
     }
     change.writes[make_truncation_marker_key(table.id)] = std::nullopt;
     table.version = context.draw_id();

@@ -76,7 +76,8 @@ Task<> run_online_change(SchemaContext& context, const OnlinePlan& plan) {
                            .step_row_count = session.get_job_step_row_count()};
   // This reports the errors and notices that the switch would have now.
   CatalogChange final_change = make_switch_change(context, plan);
-  context.complete_change(final_change);
+  if (const std::shared_ptr<const Table> busy_table = context.complete_change(final_change))
+    co_await wait_for_pending_change(context, busy_table);
 
   definition.recovery_epoch = co_await read_recovery_epoch(job_context, definition.site);
   CatalogChange change = make_start_change(plan);

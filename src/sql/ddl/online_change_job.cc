@@ -10,6 +10,7 @@
 #include "base/serialization.h"
 #include "proto/online_change.pb.h"
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/change_validation.h"
 #include "sql/catalog/databases.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/job_chunks.h"
@@ -25,7 +26,7 @@ namespace interlock::sql {
 namespace {
 
 constexpr double max_fraction = 0.99;  // Of a running job. The estimate of rows may be too low.
-constexpr Duration table_lease_poll_interval = 500ms;
+constexpr Duration switch_poll_interval = 500ms;
 constexpr Duration mirror_poll_interval = 200ms;
 // The switch does not wait for a site whose mirrors have copied nothing for this long.
 constexpr Duration mirror_progress_timeout = 30s;
@@ -103,8 +104,13 @@ class OnlineChangeJob final : public Job {
       const SiteSet sites = context_.get_site_map(*catalog_).get_catalog_sites();
       for (const SiteId site : sites) co_await wait_for_mirrors(steps, site);
     }
-    co_await wait_for_table_leases(steps);
-    co_await switch_table(steps);
+    while (true) {
+      co_await wait_for_table_leases(steps);
+      const bool has_switched = co_await try_switch_table(steps);
+      if (has_switched) co_return;
+      co_await commit_waiting_step(steps, SiteOperations());
+      co_await context_.sleep_for(switch_poll_interval);
+    }
   }
 
   Task<> roll_back(JobSteps& steps) override {
@@ -273,25 +279,28 @@ class OnlineChangeJob final : public Job {
           make_lease_operations(AdvisoryLockRequest::Action::inspect));
       if (std::ranges::none_of(results, has_holder)) co_return;
       co_await commit_waiting_step(steps, SiteOperations());
-      co_await context_.sleep_for(table_lease_poll_interval);
+      co_await context_.sleep_for(switch_poll_interval);
     }
   }
 
-  Task<> switch_table(JobSteps& steps) {
+  // Returns false if the switch would alter a table that another job is changing.
+  Task<bool> try_switch_table(JobSteps& steps) {
     const std::shared_ptr<void> schema_lock = co_await context_.share_schema_lock();
     co_await load_existing_table(steps);
     Environment environment = make_job_environment(context_, job_.statement());
     const std::unique_ptr<JobTransaction> transaction = begin_schema_transaction(environment);
-    Task<> commit = steps.commit_last_step(
-        make_change_operations(plan_switch(*transaction, steps.get_job_id()),
-                               make_lease_operations(AdvisoryLockRequest::Action::exclude)));
+    std::optional<CatalogChange> change = plan_switch(*transaction, steps.get_job_id());
+    if (!change) co_return false;
+    Task<> commit = steps.commit_last_step(make_change_operations(
+        std::move(*change), make_lease_operations(AdvisoryLockRequest::Action::exclude)));
     co_await commit;
+    co_return true;
   }
 
   // Plans the statement again, on the present catalog. So every change that has committed since the
   // start counts as earlier, such as a new view or a REVOKE. The rows are prepared for the result
-  // only if it has the same pending change.
-  CatalogChange plan_switch(JobTransaction& transaction, JobId job_id) {
+  // only if it has the same pending change. Returns nullopt if it would alter a busy table.
+  std::optional<CatalogChange> plan_switch(JobTransaction& transaction, JobId job_id) {
     const proto::JobStatement& statement = job_.statement();
     CatalogChange removal{.version = catalog_->get_version()};
     removal.put_table(remove_pending_change(*table_));
@@ -313,7 +322,7 @@ class OnlineChangeJob final : public Job {
       fail_online_change("another schema change has altered the meaning of the statement");
     schema.end_replay();
     CatalogChange change = make_switch_change(schema, *plan);
-    schema.complete_change(change);
+    if (schema.complete_change(change) != nullptr) return std::nullopt;
     return change;
   }
 
@@ -325,6 +334,7 @@ class OnlineChangeJob final : public Job {
 
   // Appends them to `operations`.
   SiteOperations make_change_operations(CatalogChange change, SiteOperations operations = {}) {
+    validate_catalog_change(*catalog_, change, table_->pending->job_id);
     change.version = catalog_->make_next_version(context_.get_environment().draw_random_bits());
     add_history_row(*catalog_, change);
     const proto::Operation operation = make_catalog_change_operation(*catalog_, change);

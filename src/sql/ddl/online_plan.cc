@@ -196,10 +196,7 @@ class OnlinePlanner {
     if (target_.fixed_site == 0) add_site_check();
     ShadowTable& shadow = add_shadow_table();
     shadow.moves_rows = true;
-    for (Index& index : target_.indexes) {
-      index.key_space = context_.draw_key_space(original_);
-      index.state = IndexState::ready;
-    }
+    for (Index& index : target_.indexes) context_.replace_key_space(original_, index);
     shadow.table.indexes = target_.indexes;
     return true;
   }

@@ -1,12 +1,14 @@
 #include "sql/ddl/schema_context.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <string>
 
 #include "base/big_endian.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/change_validation.h"
 #include "sql/catalog/keys.h"
 #include "sql/catalog/objects.h"
 #include "sql/catalog/pending_change.h"
@@ -128,6 +130,12 @@ KeySpace SchemaContext::draw_key_space(const Table& table) {
   return make_key_space(draw_id(), table.is_temporary());
 }
 
+void SchemaContext::replace_key_space(const Table& table, Index& index) {
+  index.key_space = draw_key_space(table);
+  index.state = IndexState::ready;
+  if (index.is_global()) index.global_site_count = session_.get_site_map().get_modulus();
+}
+
 const Table& SchemaContext::get_current_table(std::string_view name) const {
   if (const std::shared_ptr<const Table> table = catalog_->find_table(name)) return *table;
   throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name);
@@ -199,22 +207,35 @@ PrepareEnvironment SchemaContext::make_environment() const {
           .checks_function_bodies = checks_function_bodies_};
 }
 
-void SchemaContext::complete_change(CatalogChange& change) {
-  if (is_change_complete) return catalog_->check_size(change);
+std::shared_ptr<const Table> SchemaContext::complete_change(CatalogChange& change) {
+  std::shared_ptr<const Table> busy_table =
+      is_change_complete ? find_busy_table(*catalog_, change) : add_implied_changes(change);
+  if (busy_table) return busy_table;
+  validate_catalog_change(*catalog_, change);
+  catalog_->check_size(change);
+  return nullptr;
+}
+
+// A pending change refers to the parts of its table by position. So once a step has altered a busy
+// table, no later step may read it.
+std::shared_ptr<const Table> SchemaContext::add_implied_changes(CatalogChange& change) {
   if (!is_load) check_change_permitted(*this, change);
-  update_sequences(*this, change);
-  update_temporary_objects(*catalog_, change);
-  update_foreign_keys(*this, change);
-  update_entry_tables(*this, change);
-  update_arbiter_names(*this, change);
-  update_dependents(*this, change);
-  update_triggers(*this, change);
+  if (auto busy_table = find_busy_table(*catalog_, change)) return busy_table;
+  const auto update_temporary = [](SchemaContext& context, CatalogChange& updated) {
+    update_temporary_objects(context.get_catalog(), updated);
+  };
+  for (const auto update_objects : std::to_array<void (*)(SchemaContext&, CatalogChange&)>(
+           {update_sequences, update_temporary, update_foreign_keys, update_entry_tables,
+            update_arbiter_names, update_dependents, update_triggers})) {
+    update_objects(*this, change);
+    if (auto busy_table = find_busy_table(*catalog_, change)) return busy_table;
+  }
   if (catalog_->has_temporary_objects()) update_temporary_objects(*catalog_, change);
   update_object_records(*catalog_, change,
                         get_node().node_case == PG_QUERY__NODE__NODE_RENAME_STMT);
   update_access(*this, change);
   update_relation_names(*catalog_, session_.get_cluster_version(), change);
-  catalog_->check_size(change);
+  return nullptr;
 }
 
 Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& change) {
@@ -224,7 +245,8 @@ Task<SiteOperations> SchemaContext::build_change_operations(CatalogChange& chang
     if (std::ranges::count(catalog_->list_database_ids(), database) == 0)
       throw Error(error_code::invalid_catalog_name, "the database of this session was dropped");
   }
-  complete_change(change);
+  if (const std::shared_ptr<const Table> busy_table = complete_change(change))
+    co_await wait_for_pending_change(*this, busy_table);
   CatalogChange temporary = extract_temporary_writes(change);
   refuse_if(!temporary.writes.empty() && session_.get_cluster_version() < ClusterVersion::v5,
             "a temporary object before cluster version 5");
@@ -274,8 +296,6 @@ bool SchemaContext::holds_locks(const CatalogChange& change) const {
 }
 
 Task<SiteOperations> SchemaContext::build_shared_operations(CatalogChange& change) {
-  if (const std::shared_ptr<const Table> busy_table = find_busy_table(*catalog_, change))
-    co_await wait_for_pending_change(*this, busy_table);
   change.version = catalog_->make_next_version(draw_id());
   add_history_row(*catalog_, change);
   if (session_.is_whole_transaction()) change.writes[make_standalone_marker_key()] = std::nullopt;

@@ -38,6 +38,8 @@ class SchemaContext {
   // Returns a new id or version.
   std::uint64_t draw_id();
   KeySpace draw_key_space(const Table& table);
+  // Makes `index` of `table` empty. A global key then spreads its entries over the present sites.
+  void replace_key_space(const Table& table, Index& index);
   // Returns an id for the new table or sequence `stored_name`.
   std::uint64_t draw_object_id(std::string_view stored_name) {
     return make_object_id(stored_name, draw_id());
@@ -86,15 +88,16 @@ class SchemaContext {
                              const std::vector<std::string>& exempt_tables) const;
   Task<> run_access_statement(ParsedStatement parsed);
   PrepareEnvironment make_environment() const;
-  // Adds to `change` what it implies for other objects, and checks that it is permitted.
-  void complete_change(CatalogChange& change);
+  // Adds to `change` what it implies for other objects, and checks that it is permitted and valid.
+  // Returns null, or a table of find_busy_table(), in which case `change` must be discarded.
+  [[nodiscard]] std::shared_ptr<const Table> complete_change(CatalogChange& change);
   // The two halves of apply_change(), for a statement that runs its own transactions. The first
   // completes `change`, and waits until no read-only transaction has locked one of its tables.
   Task<SiteOperations> build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
 
   bool is_load = false;             // It only publishes rows, so its role need not own the table.
-  bool is_change_complete = false;  // complete_change() only checks the size of its change.
+  bool is_change_complete = false;  // complete_change() only validates its change.
   std::uint64_t row_count = 0;      // For the command tag.
   std::string_view tag;             // See StatementResult::tag.
   // The foreign keys whose values the statement converts. A deferred check has the old values, so
@@ -102,6 +105,7 @@ class SchemaContext {
   std::set<std::uint64_t> converted_key_ids;
 
  private:
+  std::shared_ptr<const Table> add_implied_changes(CatalogChange& change);
   Task<SiteOperations> build_shared_operations(CatalogChange& change);
   bool holds_locks(const CatalogChange& change) const;
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/catalog/catalog_history.h"
+#include "sql/catalog/change_validation.h"
 #include "sql/ddl/global_keys.h"
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/online_change_job.h"
@@ -134,6 +135,7 @@ Task<> StagedLoad::create_job() {
     CatalogChange change{.version = catalog->make_next_version(schema.draw_id())};
     change.put_table(staging_);
     update_entry_tables(schema, change);
+    validate_catalog_change(*catalog, change);
     catalog->check_size(change);
     add_history_row(*catalog, change);
     const proto::Operation operation = make_catalog_change_operation(*catalog, change);

@@ -258,8 +258,12 @@ void TableEditor::place_unique_key(Index& index) {
   const bool is_global =
       index.is_unique && table.fixed_site == 0 &&
       std::ranges::count(index.columns, table.get_primary_key().columns.front()) == 0;
-  index.global_site_count =
-      is_global ? context_.get_session().get_site_map().get_modulus() : SiteId{};
+  // The entries that the key has stay at the sites of its old modulus.
+  const auto stored = std::ranges::find(original_.indexes, index.key_space, &Index::key_space);
+  const SiteId modulus = stored != original_.indexes.end() && stored->is_global()
+                             ? stored->global_site_count
+                             : context_.get_session().get_site_map().get_modulus();
+  index.global_site_count = is_global ? modulus : SiteId{};
   for (const Expression& key : index.list_keys(table)) {
     refuse_if(is_global && key.type.is_array(), "an array in a unique key without the site column");
   }

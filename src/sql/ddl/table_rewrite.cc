@@ -135,8 +135,7 @@ Task<> rewrite_table(SchemaContext& context, TableEdit edit) {
   for (Column& column : table.columns) column.missing_value = Value();
   for (Index& index : table.indexes) {
     check_index_is_built(index);
-    index.key_space = context.draw_key_space(table);
-    index.state = IndexState::ready;
+    context.replace_key_space(table, index);
   }
   std::vector<std::string> copied_tables = {table.name};
   CatalogChange completion;

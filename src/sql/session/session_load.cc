@@ -6,6 +6,7 @@
 
 #include "kv/size_limit_hint.h"
 #include "sql/catalog/name_reads.h"
+#include "sql/catalog/pending_change.h"
 #include "sql/ddl/commands.h"
 #include "sql/ddl/job_chunks.h"
 #include "sql/ddl/ownership.h"
@@ -112,7 +113,8 @@ void SessionLoad::plan_statement(std::span<const Type> parameter_types) {
     // This reports the errors that the publication would have now.
     CatalogChange creation;
     creation.put_table(*created_table);
-    schema.complete_change(creation);
+    if (const auto busy_table = schema.complete_change(creation))
+      throw make_busy_table_error(*busy_table);
     const TableQuery query = make_table_query(schema, *created_table);
     environment.catalog = query.catalog;
     exempt_tables_ = {query.table_name};
