@@ -33,6 +33,12 @@ constexpr std::uint64_t max_searched_row_count = 50'000;  // In one query withou
 constexpr std::size_t max_failed_deletion_count = 1000;
 constexpr std::size_t max_conflict_count = 100;  // A pass ends after this many aborted deletions.
 
+constexpr std::chrono::hours westernmost_zone_offset{12};
+
+Duration get_expiry_delay(const Table& table) {
+  return uses_local_time(table.expiry->value) ? westernmost_zone_offset : 0h;
+}
+
 // True if `cast` keeps the order of times, and drops no time of day.
 bool preserves_time(const Expression& cast) {
   const auto is_timestamp = [](TypeId id) {
@@ -87,8 +93,9 @@ class ExpiryPass {
         catalog_(std::move(catalog)),
         table_(reveal_hidden_columns(table)),
         is_expired_(fmt::format(
-            "({}) <= now()",
-            format_expression(*catalog_, table.expiry->value, table.expiry->text, table, false))) {
+            "({}) <= now() - interval '{} hours'",
+            format_expression(*catalog_, table.expiry->value, table.expiry->text, table, false),
+            get_expiry_delay(table) / 1h)) {
     CatalogChange change{.version = catalog_->get_version()};
     change.put_table(table_);
     search_catalog_ = std::make_shared<const Catalog>(catalog_->apply_change(change));
@@ -158,6 +165,8 @@ class ExpiryPass {
     Task<std::vector<Row>> search = select_rows(columns, format_chunk_condition(table_, chunk));
     std::vector<Row> rows = co_await search;
     Environment environment = make_environment();
+    const std::int64_t max_time =
+        environment.transaction_timestamp - get_expiry_delay(table_) / 1us;
     Row values(table_.columns.size());
     std::vector<Row> keys;
     for (Row& row : rows) {
@@ -167,8 +176,7 @@ class ExpiryPass {
       try {
         const Value time =
             evaluate_expression(expiry_time, {.columns = values, .environment = environment});
-        if (!time.is_null() && time.get_integer() <= environment.transaction_timestamp)
-          keys.push_back(std::move(row));
+        if (!time.is_null() && time.get_integer() <= max_time) keys.push_back(std::move(row));
       } catch (const Error& error) {
         if (!refusal_) refusal_ = error;
       }
@@ -269,6 +277,19 @@ class ExpiryPass {
 };
 
 }  // namespace
+
+bool uses_local_time(const Expression& expiry) {
+  const auto is_local_time = [](const Expression& value) {
+    return (value.type.id == TypeId::timestamp || value.type.id == TypeId::date) &&
+           !get_used_columns(value).empty();
+  };
+  bool is_used = is_local_time(expiry);
+  visit_nodes(expiry, [&](const Expression& node) {
+    is_used |= node.kind == ExpressionKind::cast && node.type.id == TypeId::timestamptz &&
+               is_local_time(node.arguments.front());
+  });
+  return is_used;
+}
 
 bool ExpiryDetector::has_expiring_table(const kv::RowReader& store) {
   std::string version;

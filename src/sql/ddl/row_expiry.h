@@ -13,6 +13,10 @@
 // does so for its own rows. A deletion is idempotent, so it stores no progress and is no job.
 namespace interlock::sql {
 
+// True if `expiry`, a ttl_expression, takes a timestamp or date of the row for an instant. The time
+// zone of its writer is unknown, so the row expires once that time has passed in every zone.
+bool uses_local_time(const Expression& expiry);
+
 // Tells without a transaction whether a site needs RowExpiry, so that an idle cluster runs none.
 class ExpiryDetector {
  public:

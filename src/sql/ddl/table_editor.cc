@@ -7,6 +7,7 @@
 #include "sql/bind/write_binder.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/enum_conversion.h"
+#include "sql/ddl/row_expiry.h"
 #include "sql/ddl/sequence_commands.h"
 #include "sql/ddl/trigger_condition.h"
 #include "sql/expression/evaluator.h"
@@ -185,6 +186,11 @@ void TableEditor::check_expiry() const {
   if (is_volatile(value) || get_used_columns(value).empty()) {
     throw Error(error_code::invalid_parameter_value,
                 "ttl_expression must use a column, and no volatile function");
+  }
+  if (uses_local_time(value) && (!original_.expiry || original_.expiry->value != value)) {
+    context_.get_session().add_warning(
+        "ttl_expression uses a time without a time zone, so rows expire 12 hours after that time "
+        "in UTC: use timestamptz or AT TIME ZONE for an exact time");
   }
 }
 

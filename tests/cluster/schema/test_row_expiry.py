@@ -37,13 +37,41 @@ def test_index_on_a_cast_column_hides_no_expired_row(start_cluster):
     cluster = start_cluster()
     for name, column_type, expression, value in (
             ("texts", "text", "x::timestamptz", "'Jan 5 2000'"),
-            ("days", "timestamptz", "x::date", "now()::date + interval '23:59:59.999999'")):
+            ("days", "timestamptz", "x::date",
+             "(now() - interval '12 hours')::date + interval '23:59:59.999999'")):
         cluster.execute(f"""
             CREATE TABLE {name} (x {column_type} PRIMARY KEY)
               WITH (ttl_expression = '{expression}');
             INSERT INTO {name} VALUES ({value}), ('2999-01-01')""")
     wait_until(lambda: cluster.execute("SELECT x::date::text FROM texts UNION ALL SELECT "
                                        "x::date::text FROM days") == [("2999-01-01",)] * 2)
+
+
+def test_local_time_expires_once_it_has_passed_in_every_zone(start_cluster):
+    connection = start_cluster().connect(options="-c TimeZone=Etc/GMT+12")
+    warnings = []
+    connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+    definitions = {  # The type of x, and the expression.
+        "plain": ("timestamp", "x + interval '1 hour'"), "days": ("date", "x + 2"),
+        "casts": ("timestamp", "x::timestamptz + interval '1 hour'"),
+        "mixed": ("timestamp", "coalesce(renewed_at, x) + interval '1 hour'"),
+        "failing": ("timestamp", "x + interval '1 hour' * (id / id)"),
+        "altered": ("timestamptz", "x + interval '1 hour'"),
+        "exact": ("timestamp", "x AT TIME ZONE 'UTC' + interval '1 hour'")}
+    script = [f"""
+        CREATE TABLE {name} (id int PRIMARY KEY, x {column_type}, renewed_at timestamptz)
+          WITH (ttl_expression = $${expression}$$);
+        INSERT INTO {name} VALUES (0, NULL), (1, now()),
+          (2, now() - interval '{"2 days" if name == "days" else "61 minutes"}')"""
+              for name, (column_type, expression) in definitions.items()]
+    connection.execute(";".join(script + ["ALTER TABLE altered ALTER x TYPE timestamp"]))
+    assert sum("12 hours" in warning for warning in warnings) == len(definitions) - 1
+
+    def list_remainders():
+        return {name: fetch_value(connection, f"SELECT array_agg(id ORDER BY id) FROM {name}")
+                for name in definitions}
+    wait_until(lambda: all(2 not in ids for ids in list_remainders().values()))
+    assert list_remainders() == dict.fromkeys(definitions, [0, 1]) | {"exact": [0]}
 
 
 def test_deletion_runs_triggers_and_foreign_keys(start_cluster):
