@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Keeps a copy of every Interlock table in PostgreSQL. See docs/changes.md.
 
-    export PGSSLMODE=verify-full PGSSLROOTCERT=ca.crt
+    export PGSSLROOTCERT=ca.crt
     replicate.py "dbname=copy" interlock changes --url "host=db1.example port=6400 ..."
 
 The copy has the columns, types and keys of the source, and none of its other constraints.

@@ -162,6 +162,10 @@ def run_local_cluster(directory: Path, site_count: int, nodes_per_site: int = 3,
 
 
 def build_environment(parameters: dict[str, Any]) -> dict[str, str]:
-    """Returns this process's environment with the libpq `parameters` as PG* variables."""
-    return os.environ | {"PGDATABASE" if name == "dbname" else f"PG{name.upper()}": str(value)
-                         for name, value in parameters.items()}
+    """Returns this process's environment with the libpq `parameters` as PG* variables.
+
+    Unless either chooses an sslmode, `interlock` gets the default of the other libpq programs.
+    """
+    variables = {"PGDATABASE" if name == "dbname" else f"PG{name.upper()}": str(value)
+                 for name, value in parameters.items()}
+    return {"PGSSLMODE": "prefer"} | dict(os.environ) | variables

@@ -2,6 +2,9 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <system_error>
 
 #include "base/error.h"
 #include "cli/commands.h"
@@ -21,6 +24,9 @@ void raise_descriptor_limit() {
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
+  // libpq's own default sends the password and all data to any server. A URL or a service file
+  // overrides the variable.
+  setenv("PGSSLMODE", "verify-full", /*overwrite=*/0);
 
   CLI::App application("A serializable database for sites that are far apart.", "interlock");
   application.set_version_flag("--version", "interlock " INTERLOCK_VERSION);
@@ -40,6 +46,8 @@ int main(int argc, char** argv) {
 
   try {
     application.parse(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw std::system_error(errno, std::generic_category(), "stdout");
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {
     return application.exit(error);

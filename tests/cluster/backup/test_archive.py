@@ -216,7 +216,7 @@ def test_readers_leave_a_paused_node(start_cluster, tmp_path):
     nodes = cluster.get_nodes(1)
     parameters = cluster.get_connection_parameters() | {
         "host": ",".join(node["host"] for node in nodes),
-        "port": ",".join(str(node["sql_port"]) for node in nodes)}
+        "port": ",".join(str(node["sql_port"]) for node in nodes), "sslmode": "require"}
     url = " ".join(f"{key}={value}" for key, value in parameters.items())
     with (run_archive(cluster, tmp_path, "--url", url),
           follow_changes(cluster, "--url", url) as feed):

@@ -99,7 +99,7 @@ def test_backup_survives_the_death_of_a_leader(start_cluster, tmp_path):
                     "FROM generate_series(1, 200000) n", site=2)
     leader = cluster.wait_for_leader(2)["node"]
     # Through site 1, each page of site 2 takes a round trip.
-    url = " ".join(f"{key}={value}" for key, value in cluster.get_connection_parameters().items())
+    url = f"{cluster.get_url()} sslmode=require"
     with subprocess.Popen([EXECUTABLE, "backup", "--url", url, "--output-dir", tmp_path / "backup"],
                           stderr=subprocess.PIPE, text=True) as backup:
         path = tmp_path / "backup" / "site2.pages"

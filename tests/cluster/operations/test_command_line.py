@@ -246,3 +246,10 @@ def test_every_path_option_refuses_a_url(tmp_path):
                                 cwd=tmp_path, capture_output=True, text=True, timeout=60)
         assert result.returncode != 0 and '"s3://..." is a URL' in result.stderr, command
     assert list(tmp_path.iterdir()) == []
+
+
+def test_command_fails_if_its_output_is_not_written(start_cluster):
+    with open("/dev/full", "w") as output:
+        result = subprocess.run([EXECUTABLE, "local", "status", "--json", "--data-dir",
+                                 start_cluster().directory], stdout=output, stderr=subprocess.PIPE)
+    assert result.returncode == 1 and b"No space left on device" in result.stderr
