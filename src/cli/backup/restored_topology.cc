@@ -13,17 +13,27 @@
 namespace interlock::cli {
 namespace {
 
-// It omits what no stored row depends on, such as a site whose addition was canceled.
+std::string describe_site_state(SiteId id, const kv::Topology::Site& site) {
+  if (site.state == kv::SiteState::active) return fmt::to_string(id);
+  if (site.state == kv::SiteState::retired)
+    return fmt::format("{} (retired, successor={})", id, site.successor);
+  return fmt::format("{} ({}, removal_mode={}, successor={})", id, kv::get_state_name(site.state),
+                     static_cast<int>(site.removal_mode), site.successor);
+}
+
+// Equal texts mean that the same sites store each row and each entry of a global key. It omits the
+// last sites if they are joining, or their addition was canceled.
 std::string describe_site_states(const kv::Topology& topology) {
   std::vector<std::string> sites;
-  for (const SiteId id : topology.get_sites(kv::SiteState::copying, kv::SiteState::closed)) {
-    const kv::Topology::Site& site = topology.get_site(id);
-    sites.push_back(site.state == kv::SiteState::active
-                        ? fmt::to_string(id)
-                        : fmt::format("{} ({}, removal_mode={}, successor={})", id,
-                                      kv::get_state_name(site.state),
-                                      static_cast<int>(site.removal_mode), site.successor));
+  SiteId last_id = topology.sites.size();
+  for (; last_id > topology.get_founding_site_count(); last_id = last_id - 1) {
+    const kv::Topology::Site& site = topology.get_site(last_id);
+    const bool is_canceled =
+        site.state == kv::SiteState::retired && site.removal_mode == kv::RemovalMode::require_empty;
+    if (site.state != kv::SiteState::joining && !is_canceled) break;
   }
+  for (const SiteId id : SiteSet::from_count(last_id))
+    sites.push_back(describe_site_state(id, topology.get_site(id)));
   return fmt::format("{}", fmt::join(sites, ", "));
 }
 
@@ -66,16 +76,11 @@ void check_backup_sites(const std::filesystem::path& backup_directory,
                         const kv::Topology& configured) {
   const kv::Topology source = read_backup_topology(backup_directory);
   check_site_count(source, configured.get_data_sites().size());
-  bool is_same = describe_site_states(source) == describe_site_states(configured) &&
-                 source.get_founding_site_count() == configured.get_founding_site_count();
-  for (const SiteId id : source.get_sites(kv::SiteState::retired, kv::SiteState::retired)) {
-    is_same = is_same && id <= configured.sites.size() &&
-              source.get_site(id).successor == configured.get_site(id).successor;
-  }
-  if (is_same) return;
+  if (describe_site_states(source) == describe_site_states(configured) &&
+      source.get_founding_site_count() == configured.get_founding_site_count())
+    return;
   throw_site_mismatch(
-      fmt::format("the backup has sites {} of {} founding ones, but the cluster has sites {} of "
-                  "{}, or other retired sites",
+      fmt::format("the backup has sites {} of {} founding ones, but the cluster has sites {} of {}",
                   describe_site_states(source), source.get_founding_site_count(),
                   describe_site_states(configured), configured.get_founding_site_count()));
 }

@@ -125,7 +125,8 @@ ChangeRequest request_site_abandonment(SiteId site) {
             return topology.get_site(site).state == kv::SiteState::retired;
           },
           site,
-          [=](const kv::Topology& topology) { return !topology.get_sites().contains(site); }};
+          [=](const kv::Topology& topology) { return !topology.get_sites().contains(site); },
+          /*discards_site=*/true};
 }
 
 ChangeRequest request_cancellation(const kv::Topology& current) {

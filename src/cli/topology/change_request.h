@@ -22,6 +22,7 @@ struct ChangeRequest {
   SiteId site = 0;  // Its nodes may close their connections once the change starts.
   // If set, it replaces is_accepted(), for a change that interrupts another with the same result.
   std::function<bool(const kv::Topology&)> has_started = {};
+  bool discards_site = false;  // It may start only while no node of `site` runs.
 };
 
 ChangeRequest request_node_change(SiteId site, const std::vector<kv::NewNode>& added_nodes,

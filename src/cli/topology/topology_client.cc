@@ -35,6 +35,23 @@ std::string describe_site(const kv::Topology& topology, SiteId site) {
   return fmt::format("Site {} has {}", site, topology.get_site(site).describe_nodes());
 }
 
+// The cluster cannot tell a lost site from one that is partitioned, or has no leader.
+void check_site_stopped(const node::ClusterConfig& config, SiteId site) {
+  std::vector<NodeAddress> addresses = config.list_nodes();
+  std::erase_if(addresses, [&](NodeAddress address) { return address.site != site; });
+  for (const NodeHealth& health : fetch_health(config, addresses)) {
+    if (!health.is_reachable()) continue;
+    Error error(
+        error_code::object_in_use,
+        fmt::format("site {} is running, so it is not removed by force: its node {} answers", site,
+                    health.address.node));
+    error.hint =
+        "Remove it without --force, which keeps its rows. To discard them, stop all of its nodes "
+        "first.";
+    throw std::move(error);
+  }
+}
+
 }  // namespace
 
 TopologyClient::TopologyClient(const std::filesystem::path& config_path)
@@ -74,6 +91,7 @@ void TopologyClient::start_change(const ChangeRequest& request) {
 
 void TopologyClient::check_request(const ChangeRequest& request) const {
   const kv::Topology next = request.compute_first_step(config_.topology);
+  if (request.discards_site) check_site_stopped(config_, request.site);
   if (next.list_nodes().size() > config_.list_nodes().size() && !has_authority_key(config_)) {
     throw_error(error_code::object_not_in_prerequisite_state,
                 "{} is missing, and the new nodes need certificates: run this command where "

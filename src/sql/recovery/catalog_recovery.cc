@@ -83,8 +83,10 @@ std::uint64_t choose_newest_version(const SiteCatalogs& catalogs) {
 std::shared_ptr<const Table> find_successor(const Catalog& catalog, const Table& stale,
                                             SiteId site) {
   const KeySpace key_space = stale.get_primary_key().key_space;
+  // Release 0.4.0 kept the key space of a table that it moved to another site.
   if (auto table = catalog.find_table_by_id(stale.id);
-      table && table->get_primary_key().key_space == key_space)
+      table && table->get_primary_key().key_space == key_space &&
+      (stale.get_only_site(0) != site || table->fixed_site == site))
     return table;
   for (const auto& table : catalog.list_cluster_tables()) {
     if (table->get_primary_key().key_space == key_space &&
@@ -99,12 +101,14 @@ Task<std::vector<StaleTable>> list_stale_tables(RecoveryStep& step, const SiteCa
                                                 const Catalog& newest) {
   std::vector<StaleTable> candidates;
   SiteOperations scans;
+  const SiteMap sites = step.get_context().get_site_map(newest);
   for (const auto& [site, version] : catalogs.versions) {
     if (version == newest.get_version()) continue;
     for (const auto& stale : catalogs.get_stored(site).catalog.list_cluster_tables()) {
       if (stale->is_internal()) continue;
       std::shared_ptr<const Table> successor = find_successor(newest, *stale, site);
-      if (successor && successor->id == stale->id && !needs_row_recovery(*stale, *successor))
+      if (successor && successor->id == stale->id && !needs_row_recovery(*stale, *successor) &&
+          !is_drained(sites, site, *successor))
         continue;
       candidates.push_back({site, stale, std::move(successor)});
       scans.push_back(
@@ -130,8 +134,8 @@ void keep_dropped_rows(RecoveryStep& step, const Catalog& newest, const StaleTab
   const std::string name = format_recovered_name(newest, recovered);
   step.add_report_entry(
       {ReportKind::saved_rows, stale.site, stale.definition->name, name,
-       fmt::format(R"(site {} lost a DROP, TRUNCATE or rewrite of table "{}". Its earlier rows )"
-                   "are in {}",
+       fmt::format(R"(site {} lost a DROP, TRUNCATE, rewrite or move of table "{}". Its earlier )"
+                   "rows are in {}",
                    stale.site, stale.definition->name, name)});
 }
 

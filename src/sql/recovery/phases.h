@@ -10,17 +10,20 @@ namespace interlock::sql {
 // Gives every site the newest catalog. A schema change commits at all sites, and only on the
 // catalog that all have, so each catalog is an ancestor of the newest.
 //
-// If the newest catalog lacks a table's key space, after a DROP, a TRUNCATE or a rewrite, a table
-// `recovered_*` takes over a stale site's rows. If it has another definition of the same rows, the
-// site stores its earlier one for the next phase.
+// If the newest catalog lacks a table's key space, after a DROP, a TRUNCATE, a rewrite or a move, a
+// table `recovered_*` takes over a stale site's rows. If it has another definition of the same
+// rows, the site stores its earlier one for the next phase.
 Task<bool> install_newest_catalog(RecoveryStep& step);
 
 // Makes the rows of those tables agree with their definition. It adds the entries of new indexes,
 // moves each row that violates a new constraint to `recovered_*`, and copies all rows there if a
-// column was dropped.
+// column was dropped. It moves all rows there if is_drained().
 Task<bool> recover_stale_rows(RecoveryStep& step, std::uint32_t row_count);
 // True if recover_stale_rows() has work for rows that were written under the definition `stale`.
 bool needs_row_recovery(const Table& stale, const Table& table);
+// True if the removal of `site` has found it without rows of `table`. Any that it has now, after a
+// loss, had been moved or deleted.
+bool is_drained(const SiteMap& sites, SiteId site, const Table& table);
 // True if a site with the definition `stale` may lack entries that readers of `index` expect.
 bool may_lack_entries(const Table& stale, const Index& index);
 

@@ -1,6 +1,5 @@
 #include "sql/recovery/recovery_start.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -16,6 +15,7 @@
 #include "proto/lineage.pb.h"
 #include "sql/catalog/recovery_keys.h"
 #include "sql/execute/raw_operations.h"
+#include "sql/topology/topology_step.h"
 
 namespace interlock::sql {
 namespace {
@@ -91,20 +91,18 @@ KeyValue make_next_epoch_row(JobContext& context, std::string_view epoch) {
 }
 
 Task<Catalog> read_newest_topology(LeaderJobContext& context) {
-  proto::SiteCall call;
-  call.set_site(context.get_home_site());
-  call.set_name(std::string(kv::site_call::read_topology));
-  const proto::TextTable answer = co_await context.call_site(call);
-  std::string bytes;
-  absl::Base64Unescape(answer.rows(0).values(0), &bytes);
-  const SiteSet known_sites =
-      SiteMap(kv::decode_topology(kv::parse_topology(bytes))).get_catalog_sites();
+  Task<proto::Topology> read =
+      read_known_topology(make_site_caller(context), context.get_home_site());
+  const proto::Topology known = co_await read;
+  const SiteSet known_sites = SiteMap(kv::decode_topology(known)).get_catalog_sites();
   const auto site_rows =
       co_await context.scan_each_site(known_sites, get_catalog_range(CatalogRowKind::topology));
-  const auto get_epoch = [](const std::vector<KeyValue>& rows) {
-    return rows.empty() ? 0 : kv::parse_topology(rows.front().value).epoch();
+  // Rows of a restored backup's source precede all that this cluster has written.
+  const auto get_rank = [&](const std::vector<KeyValue>& rows) {
+    const proto::Topology stored = kv::parse_topology(rows.empty() ? "" : rows.front().value);
+    return std::pair(rows.empty() ? std::nullopt : find_own_epoch(stored, known), stored.epoch());
   };
-  Catalog catalog(std::ranges::max(site_rows, {}, get_epoch));
+  Catalog catalog(std::ranges::max(site_rows, {}, get_rank));
   if (context.get_site_map(catalog).get_catalog_sites() != known_sites)
     throw Error(error_code::serialization_failure, "the sites have changed");
   co_return catalog;

@@ -38,6 +38,10 @@ bool is_new_check(const Table& stale, const CheckConstraint& check) {
   });
 }
 
+bool is_drained_site(RecoveryStep& step, SiteId site, const Table& table) {
+  return is_drained(step.get_context().get_site_map(step.get_catalog()), site, table);
+}
+
 // One page of the rows that a site wrote under the definition `stale`.
 class StalePage {
  public:
@@ -52,14 +56,15 @@ class StalePage {
     co_await read_unique_entries(rows);
 
     const bool saves_all = has_dropped_column(stale_, table_);
+    const bool may_keep_rows = !is_drained_site(step_, site_, table_);
     std::string writes;
     std::vector<KeyValue> saved_rows;
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const CheckedRow& row = rows[index];
-      const bool is_kept =
-          row.is_valid && std::ranges::none_of(row.entries, [&](const Entry& entry) {
-            return belongs_to_other_row(entry);
-          });
+      const bool is_kept = may_keep_rows && row.is_valid &&
+                           std::ranges::none_of(row.entries, [&](const Entry& entry) {
+                             return belongs_to_other_row(entry);
+                           });
       is_kept ? add_entries(row, writes) : erase_row(stored_rows[index].key, row, writes);
       if (saves_all || !is_kept) saved_rows.push_back(std::move(stored_rows[index]));
     }
@@ -180,6 +185,12 @@ void report_stale_rows(RecoveryStep& step, SiteId site, const Table& stale, cons
   const auto add_entry = [&](std::string detail) {
     step.add_report_entry({ReportKind::saved_rows, site, table.name, name, std::move(detail)});
   };
+  if (is_drained_site(step, site, table) && !name.empty()) {
+    return add_entry(
+        fmt::format(R"(site {} is being retired, and lost the move or deletion of its )"
+                    R"(rows of table "{}". They are in {})",
+                    site, table.name, name));
+  }
   if (has_dropped_column(stale, table) && !name.empty()) {
     add_entry(fmt::format(R"(site {} lost a DROP COLUMN of table "{}". {} has a copy of its )"
                           "earlier rows",
@@ -198,6 +209,11 @@ bool may_lack_entries(const Table& stale, const Index& index) {
   const auto own = std::ranges::find(stale.indexes, index.key_space, &Index::key_space);
   return index.state != IndexState::building &&
          (own == stale.indexes.end() || own->state == IndexState::building);
+}
+
+bool is_drained(const SiteMap& sites, SiteId site, const Table& table) {
+  return table.fixed_site == 0 &&
+         (sites.get_sites(SiteRole::rows) - sites.get_sites(SiteRole::own_keys)).contains(site);
 }
 
 bool needs_row_recovery(const Table& stale, const Table& table) {

@@ -9,8 +9,10 @@
 
 #include "base/serialization.h"
 #include "kv/error_conversion.h"
+#include "kv/site_calls.h"
 #include "kv/survival.h"
 #include "kv/topology_change.h"
+#include "proto/site_loss.pb.h"
 #include "sql/catalog/keys.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/session/gateway_job_context.h"
@@ -30,6 +32,8 @@ namespace {
 // No attempt starts later than this, so a call ends within the 30 s of any other transaction.
 constexpr Duration step_retry_period = 12s;
 constexpr Duration step_retry_interval = 200ms;
+// The other sites hear a site for 2 s after its last message.
+constexpr Duration site_silence_timeout = 6s;
 
 // Throws Error if the rows or the running nodes rule out the first step.
 using TopologyCheck = std::function<Task<>(const kv::Topology& next)>;
@@ -213,13 +217,41 @@ Task<Value> start_site_removal(Session& session, Row arguments) {
   co_return co_await start.commit_with_retries();
 }
 
-// A mistyped number must not discard the rows of a running site.
-Task<> check_site_down(Session& session, SiteId site) {
+Task<bool> is_site_answering(Session& session, SiteId site) {
   try {
     co_await read_member_status(make_site_caller(session), site);
   } catch (const Error& error) {
-    if (is_transient_failure(error)) co_return;
+    if (is_transient_failure(error)) co_return false;
     throw;
+  }
+  co_return true;
+}
+
+Task<bool> is_site_heard(Session& session, SiteSet listeners, SiteId site) {
+  proto::SiteCall call;
+  call.set_name(std::string(kv::site_call::read_site_history));
+  for (const SiteId listener : listeners) {
+    call.set_site(listener);
+    const proto::TextTable answer = co_await call_site(session, call);
+    proto::SiteHistory history;
+    if (std::string bytes;
+        !absl::Base64Unescape(answer.rows(0).values(0), &bytes) || !parse_message(bytes, history))
+      throw_error(error_code::protocol_violation, "the history of site {} is malformed", listener);
+    if (SiteSet::from_mask(history.heard_sites()).contains(site)) co_return true;
+  }
+  co_return false;
+}
+
+// Neither a mistyped number nor one broken link may discard the rows of a running site. It needs
+// every site of `next`, which is the first step of the removal.
+Task<> check_site_down(Session& session, const kv::Topology& next, SiteId site) {
+  EngineEnvironment& environment = session.get_engine().environment;
+  const TimePoint deadline = environment.get_time() + site_silence_timeout;
+  while (!co_await is_site_answering(session, site)) {
+    if (!co_await is_site_heard(session, list_step_sites(next, next), site)) co_return;
+    if (environment.get_time() > deadline) break;
+    SessionJobContext context(session);
+    co_await context.sleep_for(step_retry_interval);
   }
   Error error(error_code::object_in_use,
               fmt::format("site {} is running, so it is not removed by force", site));
@@ -233,10 +265,8 @@ Task<> release_catalog_lock(Session& session, std::int64_t expected_epoch, SiteI
   const kv::Topology& topology = current.topology;
   if (std::cmp_not_equal(topology.epoch, expected_epoch)) co_return;
   const kv::Topology next = kv::abandon_site(topology, site);
-  co_await check_site_down(session, site);
   // The fence is permanent, so a site that is itself cut off must not set it.
-  for (const SiteId other : list_step_sites(topology, next))
-    co_await read_member_status(make_site_caller(session), other);
+  co_await check_site_down(session, next, site);
   Task<bool> resolution = resolve_orphaned_transactions(make_site_caller(session), topology, site);
   co_await resolution;
 }
@@ -247,7 +277,7 @@ Task<Value> start_site_abandonment(Session& session, Row arguments) {
   ChangeStart start(
       session, arguments[0],
       [&](const kv::Topology& topology) { return kv::abandon_site(topology, site); },
-      [&](const kv::Topology&) { return check_site_down(session, site); });
+      [&](const kv::Topology& next) { return check_site_down(session, next, site); });
   try {
     co_return co_await start.commit_with_retries();
   } catch (const Error& error) {

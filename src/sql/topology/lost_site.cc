@@ -17,6 +17,7 @@
 #include "sql/execute/raw_operations.h"
 #include "sql/jobs/job_store.h"
 #include "sql/recovery/recovery_start.h"
+#include "sql/topology/range_copy.h"
 
 namespace interlock::sql {
 namespace {
@@ -83,7 +84,8 @@ Task<> discard_site_rows(SiteStep& step, SiteId site) {
   for (const auto& original : step.get_catalog().list_cluster_tables()) {
     Table table = *original;
     has_foreign_key = has_foreign_key || !table.foreign_keys.empty();
-    if (table.fixed_site == site) table.fixed_site = successor;
+    if (table.fixed_site == site)
+      table = relocate_table(table, successor, context.get_environment());
     for (Index& index : table.indexes) {
       if (!index.is_global() || index.state == IndexState::building || table.is_internal())
         continue;

@@ -83,18 +83,20 @@ Task<bool> copy_range_page(SiteStep& step, RangeCopy copy) {
   co_return true;
 }
 
-// Returns the rows and index entries of `table` as a write batch. `operations` precede the scans.
+// Returns the rows and index entries of `table` as a write batch for the key spaces of `moved`.
+// `operations` precede the scans.
 Task<std::string> read_fixed_table(JobTransaction& transaction, const Table& table,
-                                   SiteOperations operations) {
+                                   const Table& moved, SiteOperations operations) {
   std::string writes;
-  for (const Index& index : table.indexes) {
-    proto::Operation scan = make_scan_operation(get_index_range(index.key_space));
+  for (std::size_t position = 0; position < table.indexes.size(); ++position) {
+    proto::Operation scan = make_scan_operation(get_index_range(table.indexes[position].key_space));
     scan.set_page_bytes(max_fixed_table_bytes);
     operations.push_back({table.fixed_site, std::move(scan)});
     const OperationResults results = co_await transaction.run_operations(
         std::exchange(operations, {}), Continuation::more_rounds);
-    for (const auto& [key, row] : decode_scanned_rows(results.back()))
-      kv::append_write(writes, {kv::WriteKind::put, key, row});
+    const std::string prefix = make_key_prefix(moved.indexes[position].key_space);
+    for (auto& [key, row] : decode_scanned_rows(results.back()))
+      kv::append_write(writes, {kv::WriteKind::put, key.replace(0, prefix.size(), prefix), row});
     if (results.back().resume_key().empty() && writes.size() <= max_fixed_table_bytes) continue;
     Error error(error_code::feature_not_supported,
                 fmt::format("cannot move table \"{}\": it has no site column, and over {} MiB",
@@ -155,17 +157,28 @@ Task<bool> copy_key_entries(SiteStep& step, SiteId site) {
   co_return false;
 }
 
+Table relocate_table(Table table, SiteId site, Environment& environment) {
+  table.fixed_site = site;
+  table.version = environment.draw_random_bits();
+  if (table.is_replicated) return table;
+  table.original_key_space = table.get_original_key_space();
+  for (Index& index : table.indexes) {
+    if (index.state != IndexState::building)
+      index.key_space = make_key_space(environment.draw_random_bits(), table.is_temporary());
+  }
+  return table;
+}
+
 Task<bool> move_fixed_table(SiteStep& step, SiteId site) {
   for (const auto& table : step.get_catalog().list_cluster_tables()) {
     if (table->fixed_site != site || table->is_internal() || has_unfinished_change(*table))
       continue;
-    Table moved = *table;
-    moved.fixed_site = step.get_topology().get_site(site).successor;
-    moved.version = step.get_context().get_environment().draw_random_bits();
+    const Table moved = relocate_table(*table, step.get_topology().get_site(site).successor,
+                                       step.get_context().get_environment());
     step.get_catalog_change().put_table(moved);
     if (!table->is_replicated) {
       Task<std::string> read =
-          read_fixed_table(step.get_transaction(), *table, step.take_catalog_operations());
+          read_fixed_table(step.get_transaction(), *table, moved, step.take_catalog_operations());
       const std::string writes = co_await read;
       if (!writes.empty()) step.add_operation(moved.fixed_site, make_replication_operation(writes));
       // A canceled removal leaves the site active.
@@ -184,7 +197,7 @@ Task<bool> move_fixed_table(SiteStep& step, SiteId site) {
 }
 
 Task<> check_fixed_table_size(JobTransaction& transaction, const Table& table) {
-  Task<std::string> read = read_fixed_table(transaction, table, SiteOperations());
+  Task<std::string> read = read_fixed_table(transaction, table, table, SiteOperations());
   co_await read;
 }
 

@@ -156,17 +156,6 @@ Task<std::string> find_drain_wait(SiteStep& step, SiteId site) {
   co_return co_await find_awaited_job(step, own_site, is_any);
 }
 
-Task<> close_site(SiteStep& step, SiteId site) {
-  if (co_await move_fixed_table(step, site)) co_return;
-  if (co_await move_counters(step)) co_return;
-  if (co_await copy_key_entries(step, site)) co_return;
-  if (std::string wait = co_await find_drain_wait(step, site); !wait.empty())
-    co_return co_await step.wait_for(std::move(wait));
-  co_await move_advisory_locks(step, site);
-  const kv::Topology next = kv::advance_change(step.get_topology());
-  co_await step.commit_topology(next);
-}
-
 Task<> retire_lost_site(SiteStep& step, SiteId site) {
   Task<bool> resolution =
       resolve_orphaned_transactions(make_site_caller(step.get_context()), step.get_topology());
@@ -251,6 +240,24 @@ Task<> SiteChange::drain_site(SiteStep& step, SiteId site) {
   const auto names =
       co_await list_nonempty_tables(step.get_transaction(), step.get_catalog(), site);
   if (!names.empty()) co_return move_keys_.clear();
+  const kv::Topology next = kv::advance_change(step.get_topology());
+  co_await step.commit_topology(next);
+}
+
+Task<> SiteChange::close_site(SiteStep& step, SiteId site) {
+  if (co_await move_fixed_table(step, site)) co_return;
+  if (co_await move_counters(step)) co_return;
+  if (co_await copy_key_entries(step, site)) co_return;
+  if (std::string wait = co_await find_drain_wait(step, site); !wait.empty())
+    co_return co_await step.wait_for(std::move(wait));
+  // The site may have lost its log since drain_site() read it, and closing discards its rows.
+  const auto names =
+      co_await list_nonempty_tables(step.get_transaction(), step.get_catalog(), site);
+  if (!names.empty()) {
+    if (!co_await move_rows(step, site)) move_keys_.clear();
+    co_return;
+  }
+  co_await move_advisory_locks(step, site);
   const kv::Topology next = kv::advance_change(step.get_topology());
   co_await step.commit_topology(next);
 }

@@ -21,6 +21,7 @@ class SiteChange {
 
  private:
   Task<> drain_site(SiteStep& step, SiteId site);
+  Task<> close_site(SiteStep& step, SiteId site);
   // Returns false if no table has a row after its entry in `move_keys_`.
   Task<bool> move_rows(SiteStep& step, SiteId site);
 

@@ -21,10 +21,31 @@ proto::SiteCall make_site_call(SiteId site, std::string_view name) {
   return call;
 }
 
+// A backup's manifest may lack sites that its catalog has as retired. A step must keep them,
+// because their successors serve their entries of global keys.
+void append_retired_sites(kv::Topology& topology, const kv::Topology& stored) {
+  for (std::size_t index = topology.sites.size();
+       index < stored.sites.size() && stored.sites[index].state == kv::SiteState::retired; ++index)
+    topology.sites.push_back(stored.sites[index]);
+}
+
 }  // namespace
 
 SiteCaller make_site_caller(LeaderJobContext& context) {
   return [&context](proto::SiteCall call) { return context.call_site(std::move(call)); };
+}
+
+Task<proto::Topology> read_known_topology(SiteCaller call_site, SiteId site) {
+  Task<proto::TextTable> call = call_site(make_site_call(site, kv::site_call::read_topology));
+  const proto::TextTable answer = co_await call;
+  std::string bytes;
+  absl::Base64Unescape(answer.rows(0).values(0), &bytes);
+  co_return kv::parse_topology(bytes);
+}
+
+std::optional<std::uint64_t> find_own_epoch(const proto::Topology& stored,
+                                            const proto::Topology& known) {
+  return stored.origin() == known.origin() ? std::optional(stored.epoch()) : std::nullopt;
 }
 
 Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, TopologyRead mode) {
@@ -40,20 +61,19 @@ Task<CurrentTopology> read_topology(JobContext& context, SiteCaller call_site, T
     throw Error(error_code::feature_not_supported,
                 "the topology cannot change before every node is upgraded");
   }
-  Task<proto::TextTable> call = call_site(make_site_call(home_site, kv::site_call::read_topology));
-  const proto::TextTable answer = co_await call;
-
-  std::string bytes;
-  absl::Base64Unescape(answer.rows(0).values(0), &bytes);
-  const proto::Topology known = kv::parse_topology(bytes);
+  Task<proto::Topology> read = read_known_topology(call_site, home_site);
+  const proto::Topology known = co_await read;
   CurrentTopology current{.topology = kv::decode_topology(known),
                           .origin = known.origin(),
                           .version_catalog = Catalog(decode_scanned_rows(results[0]))};
   for (const KeyValue& row : decode_scanned_rows(results[1])) {
     const proto::Topology stored = kv::parse_topology(row.value);
-    current.is_stored = stored.origin() == known.origin() && stored.epoch() >= known.epoch();
-    if (current.is_stored)
+    current.is_stored = find_own_epoch(stored, known) >= known.epoch();
+    if (current.is_stored) {
       current.topology = kv::merge_endpoints(kv::decode_topology(stored), current.topology);
+    } else if (mode == TopologyRead::locked) {
+      append_retired_sites(current.topology, kv::decode_topology(stored));
+    }
   }
   co_return current;
 }

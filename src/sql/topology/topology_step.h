@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "kv/topology.h"
@@ -15,6 +16,14 @@ namespace interlock::sql {
 using SiteCaller = std::function<Task<proto::TextTable>(proto::SiteCall)>;
 
 SiteCaller make_site_caller(LeaderJobContext& context);
+
+// Returns the newest topology that the leader of `site` knows, which may be that of the cluster
+// file.
+Task<proto::Topology> read_known_topology(SiteCaller call_site, SiteId site);
+// Returns the epoch of the catalog row `stored`, or nullopt if the row is from the source of a
+// restored backup, whose epochs are unrelated to those of `known`.
+std::optional<std::uint64_t> find_own_epoch(const proto::Topology& stored,
+                                            const proto::Topology& known);
 
 struct CurrentTopology {
   kv::Topology topology;
