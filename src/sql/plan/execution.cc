@@ -148,6 +148,7 @@ Task<> Execution::run(std::shared_ptr<Execution> execution, StatementContext& co
     std::uint32_t& row_id_run_count = context.get_environment().row_id_run_count;
     row_id_run_count = std::max(row_id_run_count, environment.row_id_run_count);
     context.record_site_reads(self.sites.take_reads());
+    if (std::exchange(self.has_new_effect_, false)) context.record_effect();
     if (self.exception_) std::rethrow_exception(self.exception_);
     if (self.fiber_.is_done()) co_return;
     if (self.make_task_ == nullptr) continue;

@@ -144,8 +144,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   void begin_routine_statement(const logical::RoutineStatement& statement) const;
   // Precedes a write, or anything else that must happen only once in a statement.
   void record_effect() {
-    has_effect = true;
-    if (scope_tracker) scope_tracker->forbid_repetition();
+    has_new_effect_ = true;
+    is_repeatable = false;
   }
 
   std::uint64_t get_awaited_row_count() const override;
@@ -168,7 +168,7 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
   bool is_staged = false;  // See staged_insert.h.
   bool is_write = false;   // The statement writes.
   bool reads_clock = false;
-  bool has_effect = false;         // See record_effect().
+  bool is_repeatable = true;       // By a ScopeTracker. See record_effect().
   bool may_change_schema = false;  // No running statement uses a table. See late_plan.h.
   int clock_observer_count = 0;    // While it is not 0, wait_for_sent_locks() follows each round.
   CursorState cursor_state;
@@ -224,7 +224,8 @@ class Execution final : private ExecutionEnvironment, public Frame, private kv::
 
   kv::Work allowed_work_{};  // Until the fiber must leave its thread.
   const absl::FunctionRef<Task<>(StatementContext&)>* make_task_ = nullptr;
-  bool has_waited_ = false;  // The last task was a round.
+  bool has_new_effect_ = false;  // The StatementContext has yet to record it.
+  bool has_waited_ = false;      // The last task was a round.
   std::exception_ptr exception_;
   Coroutine* running_coroutine_ = nullptr;  // The innermost.
   absl::flat_hash_map<const void*, std::shared_ptr<Coroutine>> coroutines_;

@@ -99,7 +99,7 @@ std::uint64_t run_utility_statement(Execution& execution, const ParsedStatement&
   const bool may_change_schema =
       execution.may_change_schema && !execution.numbered_statements.has_reader();
   const auto row_count = execution.get_from_context<std::uint64_t>([&](StatementContext& context) {
-    return context.run_utility_statement(parsed, may_change_schema, execution.has_effect);
+    return context.run_utility_statement(parsed, may_change_schema);
   });
   execution.clear_read_memos();
   return row_count;

@@ -246,7 +246,9 @@ class PlannedStatement final : public Statement {
       Task<StatementResult> attempt = run_execution(execution, context);
       co_return co_await attempt;
     } catch (const Error& error) {
-      if (!tracker.needs_repetition() || error.code != error_code::internal_error) throw;
+      if (!tracker.needs_repetition() || !execution->is_repeatable ||
+          error.code != error_code::internal_error)
+        throw;
     }
     scope.restore_settings();
     std::shared_ptr<const Statement> statement;

@@ -170,7 +170,7 @@ const Step* ProcedureRun::run_late_statement(const Step& step) {
   refuse_if(!call_.is_volatile && execution_.cursor_state.change_count != 0,
             "a STABLE function with EXECUTE in a cursor, after a write,");
   finish_pending_queries();
-  if (execution_.scope_tracker) execution_.scope_tracker->forbid_repetition();
+  execution_.is_repeatable = false;
   if (const std::optional<ParsedStatement>& utility = step.late_statement->utility) {
     set_variable(procedure_.row_count, Value(run_utility_statement(execution_, *utility)));
     return nullptr;

@@ -134,7 +134,7 @@ std::optional<Error> ScopeTracker::find_mismatch(const ScopeAssumptions& assumpt
 }
 
 void ScopeTracker::try_repetition(std::size_t change_count) {
-  if (!can_repeat_) return;
+  if (!can_repeat_ || !execution_.is_repeatable) return;
   ObservedScopes observed = observed_;
   for (std::size_t index = 0; index < change_count; ++index) observed.try_emplace({index});
   if (std::ranges::all_of(observed, [&](const auto& entry) {

@@ -36,12 +36,10 @@ class ScopeTracker {
 
   void read_session();  // Follows anything else that may have changed the session's scope.
 
-  // Precedes anything that a second execution must not do again.
-  void forbid_repetition() { can_repeat_ = false; }
   // True after a wrong prediction. No handler may catch that error, which PostgreSQL would not
   // raise.
   bool has_failed() const { return has_failed_; }
-  bool needs_repetition() const { return needs_repetition_ && can_repeat_; }
+  bool needs_repetition() const { return needs_repetition_; }
   const ObservedScopes& get_observations() const { return observed_; }
 
  private:
@@ -60,7 +58,7 @@ class ScopeTracker {
   std::map<PathFrameId, std::string> search_paths_;  // Those of routines' frames that have changed.
   std::vector<std::map<PathFrameId, std::string>> saved_search_paths_;
   ObservedScopes observed_;  // Each is from the first time that its point was reached.
-  bool can_repeat_;
+  const bool can_repeat_;
   bool has_failed_ = false;
   bool needs_repetition_ = false;
 };

@@ -157,13 +157,14 @@ class StatementContext : public RoundRunner {
       const std::function<void(const PrepareEnvironment&)>& /*bind*/) {
     throw Error(error_code::feature_not_supported, "a job cannot run a routine with EXECUTE");
   }
-  // Runs LOCK or, if `may_change_schema`, a schema change. Returns its row count. If the statement
-  // has had no effect yet, an outdated catalog throws OutdatedSchemaChange.
+  // Runs LOCK or, if `may_change_schema`, a schema change. Returns its row count.
   virtual Task<std::uint64_t> run_utility_statement(const ParsedStatement& /*parsed*/,
-                                                    bool /*may_change_schema*/,
-                                                    bool /*has_effect*/) {
+                                                    bool /*may_change_schema*/) {
     throw Error(error_code::internal_error, "the transaction has no session");
   }
+
+  // The statement, or a query nested in it, has done something that must happen only once.
+  virtual void record_effect() {}
 
   virtual SessionScope get_session_scope() = 0;
   virtual Task<Value> call_session_function(const SessionFunction& function, Row arguments) = 0;
@@ -183,7 +184,8 @@ class StatementContext : public RoundRunner {
 
   // Takes the schema lock, unless the transaction has it. Schema changes queue for that one lock
   // before they lock the catalog at every site, so they neither deadlock nor outdate each other.
-  // Throws OutdatedSchemaChange if the catalog no longer has `planned_version` by then.
+  // Throws OutdatedSchemaChange if the catalog no longer has `planned_version` by then, or the
+  // Error stale_catalog if the statement has had an effect, and so cannot start again.
   virtual Task<> lock_schema(std::uint64_t /*planned_version*/, proto::Precedence /*precedence*/) {
     co_return;
   }

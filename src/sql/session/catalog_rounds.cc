@@ -73,7 +73,7 @@ Task<Result<proto::RoundResult>> Scheduler::run_attempt_round(kv::Round round) {
       if (validation) co_await validation;
     }
   } catch (const Error& error) {
-    // The coordinator has checked any commit that it has logged, so this one has written nothing.
+    // A logged commit has CATALOG_CONFIRMED, which needs no validation, so this one wrote nothing.
     co_return record_catalog_failure(error);
   }
   if (commits_observably && !has_attempt_ended_) catalog.discard_reads();

@@ -57,6 +57,8 @@ Task<TypedValue> evaluate_expression(Session& session, const Node& node) {
     const CursorOptions options{.first_fetch_count = 2};
     const std::shared_ptr<Cursor> cursor = co_await session.open_cursor(plan, {}, options);
     rows = co_await cursor->read_forward(2);
+    // A repeated EXECUTE would evaluate the argument again, beside this evaluation's effects.
+    if (description.effect != StatementEffect::read) session.get_changes().mark_irreversible();
   }
   Row row;
   if (std::string_view bytes = rows.get_bytes(); rows.size() == 1) consume_row(bytes, row);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/check.h"
 #include "sql/bind/privilege_collector.h"
 #include "sql/operators/frame.h"
 #include "sql/parse/nodes.h"
@@ -46,8 +47,7 @@ Task<> PendingStatement::bind_late_statement(
 }
 
 Task<std::uint64_t> PendingStatement::run_utility_statement(const ParsedStatement& parsed,
-                                                            bool may_change_schema,
-                                                            bool has_effect) {
+                                                            bool may_change_schema) {
   const bool is_lock = parsed.node->node_case == PG_QUERY__NODE__NODE_LOCK_STMT;
   const std::shared_ptr<const Catalog> planned = session_.get_transaction_catalog().get_current();
   const auto record_reads = [&] {
@@ -78,7 +78,7 @@ Task<std::uint64_t> PendingStatement::run_utility_statement(const ParsedStatemen
     record_reads();
     throw;
   } catch (const OutdatedSchemaChange&) {
-    if (has_effect) throw Error(error_code::stale_catalog, "the catalog changed concurrently");
+    CHECK(!has_effect_);
   }
   while (!savepoints_.empty()) co_await end_savepoint(0, /*rolls_back=*/false);
   throw OutdatedSchemaChange();

@@ -84,7 +84,9 @@ Result<OperationResults> MergedRound::take_results(Range range, proto::RoundResu
 
 void send_round(kv::Transaction& transaction, kv::Round round,
                 std::function<void(Result<proto::RoundResult>)> on_result) {
-  if (!round.is_schema_change || !round.commit || std::ssize(round.parts) < 2)
+  CHECK(round.commit);
+  CHECK(!round.catalog_version.has_value());
+  if (!round.is_schema_change || std::ssize(round.parts) < 2)
     return transaction.run_round(std::move(round), std::move(on_result));
   kv::Round commit_round;
   commit_round.commit = true;

@@ -62,8 +62,9 @@ class MergedRound {
   std::uint32_t write_statement_count_ = 0;
 };
 
-// As kv::Transaction::run_round(), but a schema change commits in a further round. Statements wait
-// for a prepared one (see CatalogChecker), so no site may prepare while another waits for a lock.
+// Runs `round` as the whole of `transaction`, and commits it. A schema change commits in a further
+// round: statements wait for a prepared one, so no site may prepare while another waits for a lock.
+// That round has no catalog_version and no rollbacks, so a session's attempt must not use this.
 void send_round(kv::Transaction& transaction, kv::Round round,
                 std::function<void(Result<proto::RoundResult>)> on_result);
 

@@ -91,8 +91,9 @@ void Notifications::add_notification(std::string_view client_channel, std::strin
                 "the notifications of a transaction exceed {} bytes", max_unsent_bytes);
   }
   unsent_bytes_ += measure_notification(channel, payload);
-  unsent_.push_back({channel, std::string(payload), session_.get_scheduler().get_last_savepoint(),
-                     session_.get_transaction().get_statement_count()});
+  const Scheduler& scheduler = session_.get_scheduler();
+  unsent_.push_back({channel, std::string(payload), scheduler.get_last_savepoint(),
+                     scheduler.get_task_position()});
   unsent_texts_.emplace(unsent_.back().channel, unsent_.back().payload);
 }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sql/execute/operation_format.h"
 #include "sql/execute/raw_operations.h"
 #include "sql/operators/frame.h"
 #include "sql/session/catalog_tables.h"
@@ -33,6 +34,10 @@ Task<Value> run_standalone_call(SequenceHistory& history, Task<Value> call) {
 }
 
 Task<> make_empty_task() { co_return; }
+
+bool is_raw_write(const SiteOperation& added) {
+  return added.operation.get_program().starts_with(static_cast<char>(Opcode::put));
+}
 
 }  // namespace
 
@@ -138,6 +143,9 @@ void PendingStatement::request_round(SiteOperations& operations, Continuation co
   if (get_description().effect == StatementEffect::schema_change || is_ending_transaction_ ||
       is_in_utility_statement_)
     continuation = Continuation::more_rounds;
+  // An Execution records its own writes. These are the others, such as a temporary definition.
+  if (get_description().effect == StatementEffect::schema_change)
+    has_effect_ |= std::ranges::any_of(operations, is_raw_write);
   // A leader of release 0.3.1 commits without the catalog's version.
   if (session_.get_transaction_catalog().has_pending_calls() &&
       get_cluster_version() < ClusterVersion::v5)
@@ -537,6 +545,7 @@ Task<> PendingStatement::lock_schema(std::uint64_t planned_version, proto::Prece
   const std::uint64_t version = session_.get_unrecorded_catalog()->get_version();
   if (takes_lock && (version != planned_version || has_seen_other_catalog(session_, version))) {
     catalog.get_statement_snapshot().reset();
+    if (has_effect_) throw Error(error_code::stale_catalog, "the catalog changed concurrently");
     throw OutdatedSchemaChange();
   }
 }

@@ -98,8 +98,9 @@ class PendingStatement final : public StatementContext {
   Task<std::shared_ptr<void>> share_schema_lock() override;
   // These two are defined in late_statements.cc.
   Task<> bind_late_statement(const std::function<void(const PrepareEnvironment&)>& bind) override;
-  Task<std::uint64_t> run_utility_statement(const ParsedStatement& parsed, bool may_change_schema,
-                                            bool has_effect) override;
+  Task<std::uint64_t> run_utility_statement(const ParsedStatement& parsed,
+                                            bool may_change_schema) override;
+  void record_effect() override { has_effect_ = true; }
   Task<std::uint64_t> add_savepoint() override;
   Task<> end_savepoint(std::uint64_t savepoint, bool rolls_back) override;
   Task<> restart_transaction(bool should_commit) override;
@@ -174,6 +175,7 @@ class PendingStatement final : public StatementContext {
   bool can_request_round_ = true;
   bool is_ending_transaction_ = false;  // In restart_transaction().
   bool has_autonomous_transactions_ = false;
+  bool has_effect_ = false;      // So it must not start again in the same attempt.
   bool has_large_read_ = false;  // One of its reads has stopped after a page.
   struct Savepoint {
     std::shared_ptr<const Settings::Snapshot> settings;

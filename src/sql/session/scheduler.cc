@@ -257,16 +257,21 @@ Task<> Scheduler::start_request(bool withholds_last_result) {
   if (needs_validation()) return validate_speculation();
   if (last != nullptr && last->get_state() == State::awaiting_task &&
       last->get_task_order() == PendingStatement::TaskOrder::before_next_round) {
-    return last->run_requested_task();
+    return run_requested_task(*last);
   }
   if (!next_round_.is_empty()) return run_merged_round(false);
   if (needs_catalog_confirmation()) return confirm_catalog();
   deliver_results(withholds_last_result);
   if (!statements_.empty() && statements_.front()->get_state() == State::awaiting_task &&
       !needs_catalog_confirmation()) {
-    return statements_.front()->run_requested_task();
+    return run_requested_task(*statements_.front());
   }
   return {};
+}
+
+Task<> Scheduler::run_requested_task(PendingStatement& statement) {
+  task_position_ = statement.get_position();
+  return statement.run_requested_task();
 }
 
 kv::Transaction& Scheduler::get_attempt() {
@@ -389,6 +394,7 @@ void Scheduler::replace_attempt() {
 }
 
 void Scheduler::restart() {
+  CHECK(!has_committed_);
   if (!can_restart_) {
     lost_attempt_error_ = make_lost_attempt_error(
         Error(error_code::serialization_failure, "the schema changed concurrently"));

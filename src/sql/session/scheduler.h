@@ -181,6 +181,8 @@ class Scheduler {
   }
 
   // These are for the tasks of PendingStatement::request_task().
+  // That of the task's statement, which for a cursor is the one that has opened it.
+  std::uint64_t get_task_position() const { return task_position_; }
   Task<TransactionId> reveal_transaction_id();
   // Validates and locks the attempt's speculative results, so that they are true in the present.
   Task<> lock_speculative_results();
@@ -234,6 +236,7 @@ class Scheduler {
   Task<> await_requests(Task<> request, bool withholds_last_result);
   Task<> serve_inline_requests(bool withholds_last_result);
   Task<> start_request(bool withholds_last_result);
+  Task<> run_requested_task(PendingStatement& statement);
   Task<> run_merged_round(bool should_commit);
   proto::RoundResult* try_inline_round(kv::Round& round);
   Task<> await_validation(Task<> validation, MergedRound merged, proto::RoundResult result);
@@ -299,6 +302,7 @@ class Scheduler {
   std::size_t unresumed_count_ = 0;  // The statements in State::has_results.
   std::deque<std::unique_ptr<PendingStatement>> statements_;
   std::unique_ptr<PendingStatement> withheld_statement_;
+  std::uint64_t task_position_ = 0;
   // Those whose definition check is part of the attempt, since its last error or rollback.
   std::vector<std::shared_ptr<const Statement>> checked_statements_;
 

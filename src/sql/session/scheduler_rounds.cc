@@ -175,7 +175,7 @@ void Scheduler::start_round(kv::Transaction& transaction, kv::Round round,
                             std::function<void(Result<proto::RoundResult>)> on_result) {
   if (cancel_reason_) return on_result(*cancel_reason_);
   round.lock_timeout_us = session_.get_settings().get_lock_timeout().count();
-  send_round(transaction, std::move(round), std::move(on_result));
+  transaction.run_round(std::move(round), std::move(on_result));
 }
 
 // A second call for the same round changes nothing.

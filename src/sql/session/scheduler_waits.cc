@@ -28,9 +28,14 @@ Task<AutonomousResults> Scheduler::run_autonomous_transactions(std::vector<SiteO
     autonomous.range = autonomous.merged.add_operations(operations);
     kv::Round round = autonomous.merged.take_round();
     round.commit = true;
+    round.lock_timeout_us = session_.get_settings().get_lock_timeout().count();
     autonomous.transaction =
         session_.get_engine().transactions.begin_transaction(session_.get_process_id());
-    start_round(*autonomous.transaction, std::move(round), autonomous.finished.get_resolver());
+    if (cancel_reason_) {
+      autonomous.finished.get_resolver()(*cancel_reason_);
+    } else {
+      send_round(*autonomous.transaction, std::move(round), autonomous.finished.get_resolver());
+    }
   }
   interrupt_wait_ = [&running] {
     for (const AutonomousTransaction& autonomous : running) autonomous.transaction->cancel();

@@ -60,6 +60,8 @@ void OperationList::append_part(kv::Part& part, const proto::PartResult& result,
                                 const ListedOperation& prototype) {
   const int count = std::min(static_cast<int>(part.operations.size()),
                              result.results_size() + (result.has_error() ? 1 : 0));
+  // Only an operation can keep the rollback. A part without one belongs to a commit, which is sent.
+  CHECK(count > 0 || part.rollback_savepoint == 0);
   if (operations_.empty()) operations_.reserve(typical_operation_count);
   for (int index = 0; index < count; ++index) {
     ListedOperation& listed = operations_.emplace_back(
