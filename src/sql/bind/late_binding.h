@@ -10,6 +10,7 @@
 
 #include "sql/bind/bind_context.h"
 #include "sql/bind/plpgsql_variables.h"
+#include "sql/bind/query_parameters.h"
 #include "sql/parse/plpgsql_parser.h"
 
 // A PL/pgSQL routine is normally bound whole, before it runs. It is *late* if running it decides
@@ -36,9 +37,14 @@ struct LateInput {
   Row values;  // Of the step.
 };
 
+struct UtilityStatement {
+  ParsedStatement parsed;
+  std::shared_ptr<QueryParameters> parameters;  // Null unless it has a query.
+};
+
 struct LateStatement {
-  // The session runs this one, such as a schema change. There is nothing to bind.
-  std::optional<ParsedStatement> utility;
+  // The session runs this one, such as a schema change, with the values of the step.
+  std::optional<UtilityStatement> utility;
   // Returns a logical::Call without arguments. The plan of the context is empty, apart from the
   // enclosing statement's frame. Throws Error.
   std::function<LogicalNode(BindContext&, const LateInput&)> bind;

@@ -41,6 +41,14 @@ bool may_reach_end(std::span<const Statement> statements) {
   return last.kind != StatementKind::jump || last.sql[0].has_value();
 }
 
+// `utility` is a statement for which is_utility_statement() holds.
+bool returns_rows(const Node& utility) {
+  return utility.node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT ||
+         utility.node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT ||
+         utility.node_case == PG_QUERY__NODE__NODE_FETCH_STMT ||
+         utility.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT;
+}
+
 // Returns SET or RESET as a call of set_config().
 ParsedStatement convert_setting(const PgQuery__VariableSetStmt& node) {
   const bool has_value = node.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE;
@@ -713,22 +721,40 @@ class ProcedureBinder {
     steps.push_back(make_assignment(state_.row_count, make_constant(Value(0), TypeId::bigint)));
   }
 
-  void bind_utility(const ParsedStatement& utility, Steps& steps) const {
+  void bind_utility(const ParsedStatement& parsed, Steps& steps) {
     if (!signature_.is_volatile || late_routine_->context.has_own_scope()) {
       throw_unsupported(
           fmt::format("{} in a routine that is not VOLATILE, or has its own role or search_path,",
-                      describe_node(*utility.node)));
+                      describe_node(*parsed.node)));
     }
-    steps.push_back(
-        {.kind = StepKind::bind_late,
-         .late_statement = std::make_shared<LateStatement>(LateStatement{.utility = utility})});
+    Step step{StepKind::bind_late};
+    UtilityStatement utility{parsed};
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT)
+      utility.parameters = std::make_shared<QueryParameters>(list_query_parameters(step.values));
+    step.late_statement = std::make_shared<LateStatement>(LateStatement{.utility = utility});
+    steps.push_back(std::move(step));
+  }
+
+  // Returns what bind_source() would see, and appends the expression of each value to `sources`.
+  QueryParameters list_query_parameters(std::vector<Expression>& sources) {
+    if (!dynamic_parameters_) {
+      QueryParameters parameters;
+      parameters.add_variables(builder_.scope, sources);
+      return parameters;
+    }
+    for (const Type type : dynamic_parameters_->types)
+      sources.push_back(make_parameter(dynamic_parameters_->first_id + sources.size(), type));
+    return {dynamic_parameters_->types};
   }
 
   void bind_sql(const Statement& statement, Steps& steps) {
     const Node& node = *statement.sql[0]->node;
     const bool is_setting = node.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT;
     if (is_setting || is_utility_statement(node)) {
-      if (!statement.targets.empty()) throw make_into_error();
+      if (!statement.targets.empty()) {
+        refuse_if(returns_rows(node), fmt::format("{} with INTO in PL/pgSQL", describe_node(node)));
+        throw make_into_error();
+      }
       return is_setting ? bind_setting(*node.variable_set_stmt, steps)
                         : bind_utility(*statement.sql[0], steps);
     }
@@ -739,17 +765,18 @@ class ProcedureBinder {
         statement.targets.empty() && !query.outputs.empty()) {
       throw Error(error_code::syntax_error, "query has no destination for result data");
     }
-    const std::vector<Variable> targets = builder_.resolve_targets(
-        is_call ? list_output_variables(*node.call_stmt->funccall, query) : statement.targets,
-        query);
+    const std::vector<plpgsql::Name> names =
+        is_call ? list_output_variables(*node.call_stmt->funccall, query) : statement.targets;
+    const std::vector<Variable> targets = builder_.resolve_targets(names, query);
     Step& step = steps.emplace_back(builder_.add_query(std::move(query), targets));
     step.sets_status = !is_call && node.node_case != PG_QUERY__NODE__NODE_NOTIFY_STMT;
     step.needs_row = statement.word == "strict";
+    step.runs_to_end = dynamic_parameters_.has_value();
     step.refuses_second_row =
         step.needs_row || (!targets.empty() && !dynamic_parameters_ &&
                            node.node_case != PG_QUERY__NODE__NODE_SELECT_STMT);
     builder_.check_targets(statement.targets, targets, steps);
-    builder_.mark_assigned(statement.targets, steps);
+    builder_.mark_assigned(names, steps);
   }
 
   void check_result_types(const BoundQuery& query) const {
@@ -830,6 +857,7 @@ class ProcedureBinder {
               : get_current_error("GET STACKED DIAGNOSTICS")[field - diagnostic_names.begin()],
           steps);
     }
+    builder_.mark_assigned(statement.targets, steps);
   }
 
   BindContext& context_;

@@ -86,30 +86,48 @@ Variable& ProcedureBuilder::declare_variable(std::string name, Expression value,
       Variable{.name = std::move(name), .value = std::move(value), .label = std::move(label)});
 }
 
-std::vector<Variable> ProcedureBuilder::allocate_fields(
-    const std::vector<std::string_view>& names) {
+std::vector<Variable> ProcedureBuilder::allocate_fields(const std::string& stored_name) {
+  const Catalog& catalog = context_.catalog;
   std::vector<Variable> fields;
-  for (const auto& [name, type] : find_row_type(context_, names)) {
-    fields.push_back({.name = name,
-                      .value = allocate_variable(type),
-                      .domain = find_column_domain(context_, names, name)});
+  for (const auto& [name, type] : list_relation_columns(catalog, stored_name)) {
+    fields.push_back(
+        {.name = name,
+         .value = allocate_variable(type),
+         .domain = find_domain(catalog, find_column_domain_name(context_, stored_name, name))});
   }
   return fields;
 }
 
-std::vector<Variable> ProcedureBuilder::resolve_row_type(const plpgsql::Statement& statement) {
-  if (statement.word == "rowtype") {
-    std::vector<Variable> fields =
-        allocate_fields({statement.words.begin(), statement.words.end()});
-    if (!fields.empty()) return fields;
-    throw_error(error_code::undefined_table, "relation \"{}\" does not exist",
-                statement.words.back());
+std::vector<Variable> ProcedureBuilder::define_row_fields(const Variable& row) {
+  if (row.record == nullptr) return row.fields;
+  std::vector<Variable> fields = allocate_fields(row.relation_name);
+  if (fields.empty()) {
+    throw_error(error_code::undefined_object, "type \"{}\" does not exist", row.relation_name);
   }
-  if (!statement.sql[0]) return {};
-  const PgQuery__TypeName& type = *get_only_target(statement.sql[0]).type_cast->type_name;
-  const std::string_view name = get_string(*type.names[type.n_names - 1]);
-  if (type.n_array_bounds != 0 || find_type_by_name(name)) return {};
-  return allocate_fields({name});
+  records.assign_fields(*row.record, fields);
+  return fields;
+}
+
+std::optional<std::string> ProcedureBuilder::resolve_row_type(const plpgsql::Statement& statement) {
+  QualifiedName name;
+  if (statement.word == "rowtype") {
+    const std::vector<std::string>& words = statement.words;
+    name = {words.size() > 1 ? std::string_view(words[words.size() - 2]) : "", words.back()};
+  } else {
+    if (!statement.sql[0]) return std::nullopt;
+    const PgQuery__TypeName& type = *get_only_target(statement.sql[0]).type_cast->type_name;
+    name = get_qualified_name({type.names, type.n_names});
+    if (type.n_array_bounds != 0 || name.schema == "pg_catalog" ||
+        (name.schema.empty() && find_type_by_name(name.name))) {
+      return std::nullopt;
+    }
+  }
+  std::string stored_name = context_.resolve_name(NameKind::relation, name);
+  if (list_relation_columns(context_.catalog, stored_name).empty()) {
+    if (statement.word != "rowtype") return std::nullopt;
+    throw_error(error_code::undefined_table, "relation \"{}\" does not exist", name.name);
+  }
+  return stored_name;
 }
 
 Type ProcedureBuilder::resolve_declared_type(const plpgsql::Statement& statement,
@@ -137,14 +155,17 @@ void ProcedureBuilder::bind_declaration(const plpgsql::Statement& statement,
     variable = get_target(statement.words);
   } else if (statement.word == "cursor") {
     variable = make_record(statement, Variable::Kind::cursor, steps);
-  } else if (std::vector<Variable> fields = resolve_row_type(statement);
-             !fields.empty() || statement.word == "record") {
-    if (fields.empty()) {
+  } else if (const std::optional<std::string> relation = resolve_row_type(statement);
+             relation || statement.word == "record") {
+    if (!relation) {
       variable = make_record(statement, Variable::Kind::record, steps);
+    } else if (is_late) {
+      variable = make_record(statement, Variable::Kind::row, steps);
+      variable.relation_name = *relation;
     } else {
       variable.kind = Variable::Kind::row;
       variable.value = allocate_variable(TypeId::boolean);
-      variable.fields = std::move(fields);
+      variable.fields = allocate_fields(*relation);
     }
     bind_variants(steps, [&](Steps& variant) {
       defer_errors(variant, [&] { assign_record(variable, statement.sql[1], variant); });
@@ -198,22 +219,42 @@ void ProcedureBuilder::restore_variables(std::list<Variable> variables, const Re
                                          Steps& steps) {
   scope.variables = std::move(variables);
   for (Variable& variable : scope.variables) {
-    if (variable.kind != Variable::Kind::record && variable.kind != Variable::Kind::cursor)
-      continue;
+    if (variable.record == nullptr) continue;
     variable.record = &records.declare_record(*variable.declaration, {});
-    std::vector<Variable> fields;
-    if (const auto stored = values.find(variable.value.index); stored != values.end()) {
-      fields = stored->second.layout->fields;
-      for (std::size_t index = 0; index < fields.size(); ++index) {
-        Expression& value = fields[index].value;
-        value = allocate_variable(value.type);
-        steps.push_back(
-            make_assignment(value, make_constant(stored->second.fields[index], value.type)));
-      }
+    const auto stored = values.find(variable.value.index);
+    if (stored == values.end()) {
+      records.assign_fields(*variable.record, {});
+    } else if (variable.kind == Variable::Kind::row) {
+      restore_row(variable, stored->second, steps);
+    } else {
+      records.assign_fields(*variable.record, restore_fields(stored->second, steps));
     }
-    records.assign_fields(*variable.record, std::move(fields));
     records.allow_unassigned(*variable.record);
   }
+}
+
+std::vector<Variable> ProcedureBuilder::restore_fields(const RecordValue& stored, Steps& steps) {
+  std::vector<Variable> fields = stored.layout->fields;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    Expression& value = fields[index].value;
+    value = allocate_variable(value.type);
+    steps.push_back(make_assignment(value, make_constant(stored.fields[index], value.type)));
+  }
+  return fields;
+}
+
+// As in PostgreSQL, a row keeps the fields of its value until the whole row is assigned again.
+void ProcedureBuilder::restore_row(Variable& row, const RecordValue& stored, Steps& steps) {
+  std::vector<Variable> fields = allocate_fields(row.relation_name);
+  row.has_outdated_fields = false;
+  if (fields.empty() || !std::ranges::all_of(stored.fields, &Value::is_null)) {
+    const auto is_same_column = [](const Variable& left, const Variable& right) {
+      return left.name == right.name && left.value.type.get_oid() == right.value.type.get_oid();
+    };
+    row.has_outdated_fields = !std::ranges::equal(fields, stored.layout->fields, is_same_column);
+    fields = restore_fields(stored, steps);
+  }
+  records.assign_fields(*row.record, std::move(fields));
 }
 
 Variable& ProcedureBuilder::get_target(const plpgsql::Name& name) {
@@ -419,7 +460,9 @@ void ProcedureBuilder::assign_record(Variable& target, const plpgsql::Sql& sourc
   const bool is_null = row.outputs.empty();
   const bool may_be_unassigned = is_null || (original != nullptr && original->may_be_unassigned());
   const bool defines_fields = target.kind == Variable::Kind::record && !is_null;
-  std::vector<Variable> fields = defines_fields ? define_fields(target, row) : target.fields;
+  std::vector<Variable> fields = defines_fields                       ? define_fields(target, row)
+                                 : target.kind == Variable::Kind::row ? define_row_fields(target)
+                                                                      : std::vector<Variable>();
   // Only ROW(...) converts its fields. A row or a function's result already has its own type.
   const bool is_converted =
       source && get_only_target(source).node_case == PG_QUERY__NODE__NODE_ROW_EXPR;
@@ -428,7 +471,7 @@ void ProcedureBuilder::assign_record(Variable& target, const plpgsql::Sql& sourc
   for (const Variable& field : fields) {
     if (is_converted) check_constraints(field, steps);
   }
-  if (defines_fields) steps.push_back(make_record_store(target));
+  if (target.record != nullptr && !fields.empty()) steps.push_back(make_record_store(target));
   if (is_null) state = make_constant({}, TypeId::boolean);
   if (may_be_unassigned && target.kind == Variable::Kind::record) {
     records.allow_unassigned(*target.record);
@@ -545,7 +588,7 @@ std::vector<Variable> ProcedureBuilder::resolve_targets(std::span<const plpgsql:
     refuse_if(variable.kind == Variable::Kind::cursor, "assigning to a cursor");
     if (variable.kind == Variable::Kind::record) return define_fields(variable, query);
     if (variable.kind != Variable::Kind::scalar) {
-      targets = variable.fields;
+      targets = define_row_fields(variable);
     } else {
       targets.push_back(variable);
     }

@@ -28,7 +28,7 @@ class ProcedureBuilder {
   Variable& declare_variable(std::string name, Expression value, std::string label = {});
   void bind_declaration(const plpgsql::Statement& statement, const std::string& label,
                         Steps& steps);
-  // Returns an unassigned variable of the `kind` record or cursor.
+  // Returns an unassigned variable of the `kind` record, cursor or, in a late routine, row.
   Variable make_record(const plpgsql::Statement& declaration, Variable::Kind kind, Steps& steps);
   std::uint32_t allocate_label() { return ++label_count; }
   // See RecordTracker::bind_variants().
@@ -97,10 +97,16 @@ class ProcedureBuilder {
   // Sets `domain` if the type is one.
   Type resolve_declared_type(const plpgsql::Statement& statement,
                              std::shared_ptr<const UserType>& domain);
-  // Returns no fields unless `statement` declares a variable of a table's or view's type.
-  std::vector<Variable> resolve_row_type(const plpgsql::Statement& statement);
-  // Returns a variable for each column of the relation `names`.
-  std::vector<Variable> allocate_fields(const std::vector<std::string_view>& names);
+  // Returns the stored name of the table or view whose type `statement` declares, if any.
+  std::optional<std::string> resolve_row_type(const plpgsql::Statement& statement);
+  // Returns a variable for each column that the relation has now; none if it does not exist.
+  std::vector<Variable> allocate_fields(const std::string& stored_name);
+  // Returns the fields that an assignment of the whole `row` sets. A late routine may have changed
+  // the columns of its relation.
+  std::vector<Variable> define_row_fields(const Variable& row);
+  // These two are parts of restore_variables().
+  std::vector<Variable> restore_fields(const RecordValue& stored, Steps& steps);
+  void restore_row(Variable& row, const RecordValue& stored, Steps& steps);
   // See PrivilegeCollector::refuse_statement(). It covers all that was bound since the last call.
   std::optional<Error> refuse_query();
   // Makes the plan stale after any schema change.

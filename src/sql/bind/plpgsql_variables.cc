@@ -14,7 +14,8 @@ std::vector<Variable>& Variable::read_fields() {
 
 void Variable::throw_missing_field(std::string_view field_name) const {
   refuse_if(kind == Kind::cursor, "a cursor as a value");
-  if (record != nullptr && record->tracker->read_fields(*record).empty()) {
+  if (kind == Kind::record &&
+      (record != nullptr ? record->tracker->read_fields(*record) : fields).empty()) {
     throw_error(error_code::object_not_in_prerequisite_state, "record \"{}\" is not assigned yet",
                 name);
   }
@@ -22,7 +23,7 @@ void Variable::throw_missing_field(std::string_view field_name) const {
 }
 
 bool Variable::may_be_unassigned() const {
-  return kind == Kind::record && record->tracker->may_be_unassigned(*record);
+  return kind == Kind::record && record != nullptr && record->tracker->may_be_unassigned(*record);
 }
 
 Expression Variable::guard_null(Expression result) const {
@@ -32,6 +33,8 @@ Expression Variable::guard_null(Expression result) const {
 
 const std::vector<Variable>& VariableScope::read_record(Variable& variable) const {
   refuse_if(variable.kind == Variable::Kind::cursor, "a cursor as a value");
+  refuse_if(variable.has_outdated_fields,
+            "using a whole row that was assigned before its table's columns changed");
   const std::vector<Variable>& fields = variable.read_fields();
   if (variable.may_be_unassigned() && unchecked_records != nullptr)
     unchecked_records->push_back({{.value = variable.value, .fields = fields}});

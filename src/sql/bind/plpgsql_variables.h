@@ -45,15 +45,17 @@ struct Variable {
   // is NULL. That of a cursor is true while it is open, and NULL until it is opened.
   Expression value;
   Kind kind = Kind::scalar;
-  std::vector<Variable> fields;     // Of a row.
-  TrackedRecord* record = nullptr;  // Of a record or cursor.
+  std::vector<Variable> fields;     // Unless it has a `record`.
+  TrackedRecord* record = nullptr;  // Of a record, a cursor, or a row that a late routine declares.
   std::string label;                // Of its block.
   bool is_constant = false;
   bool is_not_null = false;
   std::shared_ptr<const UserType> domain;           // Only one that restricts_values().
-  const plpgsql::Statement* declaration = nullptr;  // Of a cursor.
+  const plpgsql::Statement* declaration = nullptr;  // Set with `record`.
   std::vector<ScopeColumn> columns;                 // The result of list_columns().
   std::int32_t modifier = -1;                       // Of a record's field, whose `value` has none.
+  std::string relation_name;         // The stored name of a declared row's table or view.
+  bool has_outdated_fields = false;  // That relation has changed since the row was assigned.
 };
 
 struct UncheckedRecord {

@@ -17,19 +17,6 @@
 namespace interlock::sql {
 namespace {
 
-std::vector<ResultColumn> list_relation_columns(const Catalog& catalog,
-                                                std::string_view stored_name) {
-  std::vector<ResultColumn> columns;
-  if (const auto table = catalog.find_table(stored_name)) {
-    for (const Column& column : table->columns) {
-      if (!column.is_hidden) columns.push_back({column.name, column.type});
-    }
-  } else if (const auto view = catalog.find_view(stored_name)) {
-    for (const ViewColumn& column : view->columns) columns.push_back({column.name, column.type});
-  }
-  return columns;
-}
-
 // Returns the stored name of the table or view whose row type `type` names, or an empty string.
 std::string resolve_row_relation(const BindContext& context, const PgQuery__TypeName& type) {
   if (type.pct_type != 0 || type.n_array_bounds != 0) return {};
@@ -339,6 +326,19 @@ void check_replacement(const BindContext& context, const Routine& existing,
                   "cannot remove parameter defaults from existing function \"{}\"", existing.name);
     }
   }
+}
+
+std::vector<ResultColumn> list_relation_columns(const Catalog& catalog,
+                                                std::string_view stored_name) {
+  std::vector<ResultColumn> columns;
+  if (const auto table = catalog.find_table(stored_name)) {
+    for (const Column& column : table->columns) {
+      if (!column.is_hidden) columns.push_back({column.name, column.type});
+    }
+  } else if (const auto view = catalog.find_view(stored_name)) {
+    for (const ViewColumn& column : view->columns) columns.push_back({column.name, column.type});
+  }
+  return columns;
 }
 
 std::vector<ResultColumn> find_row_type(const BindContext& context,

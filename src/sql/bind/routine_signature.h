@@ -80,7 +80,9 @@ struct MatchedArguments {
 std::optional<MatchedArguments> match_arguments(const Routine& routine,
                                                 const PgQuery__FuncCall& call);
 
-// Returns the columns of the table or view `name`, or none if there is no such relation.
+// These return the columns of a table or view, or none if there is no such relation.
+std::vector<ResultColumn> list_relation_columns(const Catalog& catalog,
+                                                std::string_view stored_name);
 std::vector<ResultColumn> find_row_type(const BindContext& context,
                                         const std::vector<std::string_view>& names);
 

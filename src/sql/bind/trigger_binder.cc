@@ -15,6 +15,7 @@
 #include "sql/bind/domain_checks.h"
 #include "sql/bind/routine_binder.h"
 #include "sql/bind/trigger_inlining.h"
+#include "sql/catalog/objects.h"
 #include "sql/expression/expression_builder.h"
 #include "sql/logical/node_builder.h"
 #include "sql/logical/referential_action.h"
@@ -216,6 +217,9 @@ class TriggerBinder {
     add_text("tg_table_schema", table_name.schema);
     add_text("tg_table_name", table_name.name);
     add_text("tg_relname", table_name.name);
+    const std::uint32_t table_oid =
+        get_object_oid(context_.catalog, {.kind = ObjectClass::table, .table = &table_});
+    add_argument("tg_relid", make_constant(Value(table_oid), TypeId::oid));
     add_argument("tg_nargs", make_constant(Value(trigger.arguments.size()), TypeId::integer));
     add_argument(
         "tg_argv",

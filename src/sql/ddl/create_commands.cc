@@ -55,10 +55,9 @@ std::string read_table_options(SchemaContext& context, NodeList options) {
   return site_column;
 }
 
-// Adds the columns of `query`, with their domains.
-void add_query_columns(SchemaContext& context, const BoundQuery& query, TableEditor& editor) {
-  const std::vector<ColumnOrigin> origins =
-      trace_column_origins(context.get_bind_context(), query, true);
+// Adds the columns of `query`, with the domains of their `origins`.
+void add_query_columns(SchemaContext& context, const BoundQuery& query,
+                       std::span<const ColumnOrigin> origins, TableEditor& editor) {
   for (std::size_t index = 0; index < origins.size(); ++index) {
     const std::uint32_t position = editor.append_column(
         {query.names[index], get_column_type(query.names[index], query.outputs[index].type)});
@@ -131,7 +130,8 @@ BindContext make_definition_context(SchemaContext& context) {
 
 // Unless `query` is nullptr, its columns precede those of `node`. Fills `like_clauses`.
 Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
-                  std::vector<LikeClause>& like_clauses, const BoundQuery* query = nullptr) {
+                  std::vector<LikeClause>& like_clauses, const BoundQuery* query = nullptr,
+                  std::span<const ColumnOrigin> origins = {}) {
   const std::string site_column = read_table_options(context, {node.options, node.n_options});
   const SiteId home_site = context.get_session().get_home_site();
   // The layout of a column's sequence depends on fixed_site.
@@ -143,7 +143,7 @@ Table build_table(SchemaContext& context, const PgQuery__CreateStmt& node,
                                .commit_action = bind_commit_action(node.oncommit, name)});
   editor.get_table().is_mirrored =
       read_mirrored_option({node.options, node.n_options}).value_or(false);
-  if (query != nullptr) add_query_columns(context, *query, editor);
+  if (query != nullptr) add_query_columns(context, *query, origins, editor);
   apply_replicated_option({node.options, node.n_options}, editor.get_table());
   std::vector<DeclaredConstraint> constraints;
   for (const Node* element : NodeList(node.table_elts, node.n_table_elts)) {
@@ -230,7 +230,7 @@ std::optional<Table> define_table_as(SchemaContext& context) {
   const std::string name = context.make_relation_name(*target.rel);
   if (!context.check_new_relation(name, node.if_not_exists != 0)) return std::nullopt;
 
-  BindContext& bind_context = context.get_bind_context();
+  BindContext bind_context = context.make_query_context();
   bind_context.shared->traces_types = true;
   BoundQuery query = bind_query(bind_context, *node.query->select_stmt);
   compute_outputs(bind_context, query);
@@ -243,7 +243,8 @@ std::optional<Table> define_table_as(SchemaContext& context) {
   definition.options = target.options;
   definition.n_options = target.n_options;
   std::vector<LikeClause> like_clauses;
-  return build_table(context, definition, like_clauses, &query);
+  return build_table(context, definition, like_clauses, &query,
+                     trace_column_origins(bind_context, query, true));
 }
 
 TableQuery make_table_query(const SchemaContext& context, Table table) {
@@ -269,7 +270,8 @@ Task<> create_table_as(SchemaContext& context) {
   co_await context.apply_change(context.get_session(), std::move(change));
   if (context.get_node().create_table_as_stmt->into->skip_data != 0) co_return;
   const TableQuery query = make_table_query(context, context.get_current_table(table->name));
-  Task<StatementResult> insert = context.run_query(query.text, {query.table_name}, query.catalog);
+  Task<StatementResult> insert =
+      context.run_query(query.text, {query.table_name}, query.catalog, /*has_parameters=*/true);
   context.row_count = (co_await insert).row_count;
 }
 

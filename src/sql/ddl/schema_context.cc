@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/big_endian.h"
+#include "sql/bind/query_parameters.h"
 #include "sql/catalog/access.h"
 #include "sql/catalog/catalog_history.h"
 #include "sql/catalog/change_validation.h"
@@ -106,6 +107,7 @@ SchemaContext::SchemaContext(StatementContext& session, const ParsedStatement& p
       role_(environment.role.value_or(std::string(public_role))),
       checks_function_bodies_(environment.checks_function_bodies),
       run_access_statement_(environment.run_access_statement),
+      query_parameters_(environment.query_parameters),
       catalog_(environment.catalog),
       bind_context_{*environment.catalog, *environment.system_objects, budget_, parsed.query} {
   // The nodes of an earlier release would bind a new definition under their own rules.
@@ -175,15 +177,23 @@ Task<> SchemaContext::apply_change(RoundRunner& runner, CatalogChange change) {
 
 Task<StatementResult> SchemaContext::run_query(std::string text,
                                                std::vector<std::string> exempt_tables,
-                                               std::shared_ptr<const Catalog> catalog) {
+                                               std::shared_ptr<const Catalog> catalog,
+                                               bool has_parameters) {
   PrepareEnvironment environment = make_environment();
+  environment.query_parameters =
+      has_parameters ? query_parameters_ : std::make_shared<QueryParameters>();
   if (catalog) environment.catalog = catalog;
   const std::shared_ptr<const Statement> statement = prepare_text(text, environment);
-  if (const std::size_t count = statement->get_description().parameter_types.size(); count != 0)
-    throw_error(error_code::undefined_parameter, "there is no parameter ${}", count);
   check_plan_privileges(statement->get_description(), *environment.catalog, exempt_tables);
-  Task<StatementResult> execution = statement->execute(session_, {});
+  Task<StatementResult> execution =
+      statement->execute(session_, has_parameters ? parameter_values : Row());
   co_return co_await execution;
+}
+
+BindContext SchemaContext::make_query_context() {
+  BindContext context = bind_context_;
+  query_parameters_->declare_in(context);
+  return context;
 }
 
 void SchemaContext::check_plan_privileges(const StatementDescription& plan, const Catalog& catalog,

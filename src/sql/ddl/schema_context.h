@@ -81,8 +81,12 @@ class SchemaContext {
   // Runs the query or write `text` on `catalog` or else get_catalog(), in the statement's
   // transaction. Its result must be small. The role needs every privilege of the plan, except those
   // on `exempt_tables` (stored names), to which the statement's own checks have given it access.
+  // With `has_parameters`, the text sees those of make_query_context().
   Task<StatementResult> run_query(std::string text, std::vector<std::string> exempt_tables = {},
-                                  std::shared_ptr<const Catalog> catalog = nullptr);
+                                  std::shared_ptr<const Catalog> catalog = nullptr,
+                                  bool has_parameters = false);
+  // Returns a copy of get_bind_context() for the query of CREATE TABLE AS, with its parameters.
+  BindContext make_query_context();
   // The check of run_query(), for a plan that was prepared against `catalog`.
   void check_plan_privileges(const StatementDescription& plan, const Catalog& catalog,
                              const std::vector<std::string>& exempt_tables) const;
@@ -96,6 +100,7 @@ class SchemaContext {
   Task<SiteOperations> build_change_operations(CatalogChange& change);
   void set_catalog(Catalog catalog);
 
+  Row parameter_values;             // See PrepareEnvironment::query_parameters.
   bool is_load = false;             // It only publishes rows, so its role need not own the table.
   bool is_change_complete = false;  // complete_change() only validates its change.
   std::uint64_t row_count = 0;      // For the command tag.
@@ -114,6 +119,7 @@ class SchemaContext {
   std::string role_;
   const bool checks_function_bodies_;
   const decltype(PrepareEnvironment::run_access_statement) run_access_statement_;
+  const std::shared_ptr<QueryParameters> query_parameters_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Sequence> pending_sequences_;
   std::vector<std::uint64_t> drawn_ids_;

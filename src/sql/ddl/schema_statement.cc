@@ -141,8 +141,9 @@ class SchemaStatement final : public Statement {
                     .effect = StatementEffect::schema_change};
   }
 
-  Task<StatementResult> execute(StatementContext& session, Row) const override {
+  Task<StatementResult> execute(StatementContext& session, Row parameters) const override {
     SchemaContext context(session, parsed_, environment_);
+    context.parameter_values = std::move(parameters);
     check_statement_permitted(context);
     co_await command_.execute(context);
     co_return StatementResult{.row_count = context.row_count, .tag = context.tag};

@@ -71,6 +71,7 @@ struct Step {
   bool sets_status = false;            // It sets Procedure::found and Procedure::row_count.
   bool needs_row = false;              // No row is an error.
   bool refuses_second_row = false;
+  bool runs_to_end = false;     // It also computes the rows after those that it needs.
   bool keeps_targets = false;   // A loop without rows does not set its `targets` to NULL.
   bool is_cursor_loop = false;  // A FOR loop over a cursor variable.
 

@@ -94,12 +94,13 @@ void LatePlan::run_statement(absl::FunctionRef<void()> action) {
   enter_plan(action);
 }
 
-std::uint64_t run_utility_statement(Execution& execution, const ParsedStatement& parsed) {
+std::uint64_t run_utility_statement(Execution& execution, const UtilityStatement& utility,
+                                    const Row& values) {
   execution.wait_for_queue();
   const bool may_change_schema =
       execution.may_change_schema && !execution.numbered_statements.has_reader();
   const auto row_count = execution.get_from_context<std::uint64_t>([&](StatementContext& context) {
-    return context.run_utility_statement(parsed, may_change_schema);
+    return context.run_utility_statement(utility, values, may_change_schema);
   });
   execution.clear_read_memos();
   return row_count;

@@ -49,6 +49,7 @@ class LatePlan {
 };
 
 // Runs LateStatement::utility, and returns its row count. Throws Error.
-std::uint64_t run_utility_statement(Execution& execution, const ParsedStatement& parsed);
+std::uint64_t run_utility_statement(Execution& execution, const UtilityStatement& utility,
+                                    const Row& values);
 
 }  // namespace interlock::sql

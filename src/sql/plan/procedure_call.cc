@@ -171,8 +171,10 @@ const Step* ProcedureRun::run_late_statement(const Step& step) {
             "a STABLE function with EXECUTE in a cursor, after a write,");
   finish_pending_queries();
   execution_.is_repeatable = false;
-  if (const std::optional<ParsedStatement>& utility = step.late_statement->utility) {
-    set_variable(procedure_.row_count, Value(run_utility_statement(execution_, *utility)));
+  if (const std::optional<UtilityStatement>& utility = step.late_statement->utility) {
+    const Row values = evaluate_values(step);
+    if (utility->parameters) utility->parameters->remove_unassigned_fields(values);
+    set_variable(procedure_.row_count, Value(run_utility_statement(execution_, *utility, values)));
     return nullptr;
   }
   const absl::Cleanup end_declarations = [this, first_id = execution_.values.size()] {

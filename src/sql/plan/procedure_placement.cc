@@ -66,7 +66,8 @@ OperatorPointer GatewayCompiler::compile_procedure(const LogicalNode& node) {
     Demand demand{{step.columns.begin(), step.columns.end()}};
     for (const ColumnId column : call.statements[step.index].computed_outputs)
       demand.columns.insert(column);
-    const bool needs_all_rows = is_loop || step.targets.empty() || must_run_to_end(input);
+    const bool needs_all_rows =
+        is_loop || step.targets.empty() || step.runs_to_end || must_run_to_end(input);
     const logical::RoutineStatement& source = call.statements[step.index];
     const bool is_lazy = source.is_lazy_cursor && version_ >= ClusterVersion::v5;
     if (is_lazy) statements_[&input].reset();  // OPEN takes the number, before the start.

@@ -8,6 +8,7 @@
 
 #include "sql/bind/column_origins.h"
 #include "sql/bind/query_binder.h"
+#include "sql/bind/query_parameters.h"
 #include "sql/bind/statement_binder.h"
 #include "sql/logical/tree_summary.h"
 #include "sql/parse/lexer.h"
@@ -25,22 +26,6 @@ namespace interlock::sql {
 namespace {
 
 constexpr std::size_t max_parameter_count = 65535;
-
-// Returns the greatest n of a $n in `text`, or 0.
-std::size_t count_parameters(std::string_view text) {
-  std::size_t count = 0;
-  Lexer lexer(text);
-  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
-    if (token.kind != TokenKind::parameter) continue;
-    std::size_t number = max_parameter_count + 1;
-    std::from_chars(token.text.begin() + 1, token.text.end(), number);
-    if (number > max_parameter_count) {
-      throw_error(error_code::undefined_parameter, "there is no parameter {}", token.text);
-    }
-    count = std::max(count, number);
-  }
-  return count;
-}
 
 ExplainMode bind_explain_options(const PgQuery__ExplainStmt& explain) {
   ExplainMode mode = ExplainMode::plan;
@@ -162,8 +147,12 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
       }
     }
   }
-  context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
-  context.get_plan().allocate_columns(context.parameter_types.size());
+  if (environment.query_parameters) {
+    environment.query_parameters->declare_in(context);
+  } else {
+    context.parameter_types.resize(std::max(declared_types.size(), count_parameters(parsed.text)));
+    context.get_plan().allocate_columns(context.parameter_types.size());
+  }
   context.untyped_call_locations = std::move(untyped_call_locations);
 
   const bool is_explain = parsed.node->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT;
@@ -186,13 +175,15 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
     rebind = [parsed, catalog = environment.catalog, system_objects = environment.system_objects,
               is_nested = environment.is_nested, literals = context.literal_environment,
               types = description.parameter_types, target_range = environment.target_range,
+              query_parameters = environment.query_parameters,
               untyped = context.untyped_call_locations](ObservedScopes scopes) {
       return prepare_in_scopes(parsed,
                                {.catalog = catalog,
                                 .system_objects = system_objects,
                                 .is_nested = is_nested,
                                 .literal_environment = literals ? &*literals : nullptr,
-                                .target_range = target_range},
+                                .target_range = target_range,
+                                .query_parameters = query_parameters},
                                types, std::move(scopes), untyped);
     };
   }
@@ -201,6 +192,21 @@ std::shared_ptr<const Statement> prepare_in_scopes(const ParsedStatement& parsed
 }
 
 }  // namespace
+
+std::size_t count_parameters(std::string_view text) {
+  std::size_t count = 0;
+  Lexer lexer(text);
+  for (Token token = lexer.read_token(); token.kind != TokenKind::end; token = lexer.read_token()) {
+    if (token.kind != TokenKind::parameter) continue;
+    std::size_t number = max_parameter_count + 1;
+    std::from_chars(token.text.begin() + 1, token.text.end(), number);
+    if (number > max_parameter_count) {
+      throw_error(error_code::undefined_parameter, "there is no parameter {}", token.text);
+    }
+    count = std::max(count, number);
+  }
+  return count;
+}
 
 std::shared_ptr<const Statement> prepare_statement(const ParsedStatement& parsed,
                                                    const PrepareEnvironment& environment,

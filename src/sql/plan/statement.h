@@ -20,6 +20,7 @@ namespace interlock::sql {
 
 struct PlanNames;
 struct PlanPrivileges;
+struct QueryParameters;
 struct StagedInsert;
 
 enum class StatementEffect {
@@ -129,8 +130,13 @@ struct PrepareEnvironment {
   // A user's routine may overload a built-in function.
   bool has_only_builtin_names = false;
   std::optional<TargetRange> target_range;
+  // For CREATE TABLE AS, and for the plan of its query, in place of declared parameter types.
+  std::shared_ptr<QueryParameters> query_parameters;
   bool is_staged = false;  // See plan/staged_insert.h.
 };
+
+// Returns the greatest n of a $n in `text`, or 0. Throws Error.
+std::size_t count_parameters(std::string_view text);
 
 // Binds and plans SELECT, INSERT, UPDATE, DELETE, CALL or EXPLAIN. A declared parameter type
 // that is unknown or missing is inferred. Throws Error: 0A000 for an unsupported construct.

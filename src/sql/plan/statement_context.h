@@ -27,6 +27,7 @@ namespace interlock::sql {
 
 class DeferredChecks;
 struct PrepareEnvironment;
+struct UtilityStatement;
 
 struct SiteOperation {
   SiteId site = 0;
@@ -158,7 +159,8 @@ class StatementContext : public RoundRunner {
     throw Error(error_code::feature_not_supported, "a job cannot run a routine with EXECUTE");
   }
   // Runs LOCK or, if `may_change_schema`, a schema change. Returns its row count.
-  virtual Task<std::uint64_t> run_utility_statement(const ParsedStatement& /*parsed*/,
+  virtual Task<std::uint64_t> run_utility_statement(const UtilityStatement& /*utility*/,
+                                                    const Row& /*values*/,
                                                     bool /*may_change_schema*/) {
     throw Error(error_code::internal_error, "the transaction has no session");
   }

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "sql/bind/late_binding.h"
 #include "sql/bind/privilege_collector.h"
 #include "sql/operators/frame.h"
 #include "sql/parse/nodes.h"
@@ -46,8 +47,10 @@ Task<> PendingStatement::bind_late_statement(
   co_await planning;
 }
 
-Task<std::uint64_t> PendingStatement::run_utility_statement(const ParsedStatement& parsed,
+Task<std::uint64_t> PendingStatement::run_utility_statement(const UtilityStatement& utility,
+                                                            const Row& values,
                                                             bool may_change_schema) {
+  const ParsedStatement& parsed = utility.parsed;
   const bool is_lock = parsed.node->node_case == PG_QUERY__NODE__NODE_LOCK_STMT;
   const std::shared_ptr<const Catalog> planned = session_.get_transaction_catalog().get_current();
   const auto record_reads = [&] {
@@ -59,7 +62,7 @@ Task<std::uint64_t> PendingStatement::run_utility_statement(const ParsedStatemen
     const std::shared_ptr<const Statement> plan =
         is_lock ? prepare_statement(parsed,
                                     make_prepare_environment(session_.get_unrecorded_catalog()), {})
-                : plan_schema_change(parsed, session_);
+                : plan_schema_change(parsed, session_, utility.parameters);
     const StatementDescription& description = plan->get_description();
     session_.check_writable(description);
     session_.get_authorization().check_plan(description);
@@ -69,7 +72,7 @@ Task<std::uint64_t> PendingStatement::run_utility_statement(const ParsedStatemen
           fmt::format("{} in a routine, while a calling statement or an open cursor uses a table,",
                       description.command));
     }
-    Task<StatementResult> execution = plan->execute(*this, {});
+    Task<StatementResult> execution = plan->execute(*this, values);
     const StatementResult result = co_await execution;
     record_reads();
     co_return result.row_count;

@@ -98,7 +98,7 @@ class PendingStatement final : public StatementContext {
   Task<std::shared_ptr<void>> share_schema_lock() override;
   // These two are defined in late_statements.cc.
   Task<> bind_late_statement(const std::function<void(const PrepareEnvironment&)>& bind) override;
-  Task<std::uint64_t> run_utility_statement(const ParsedStatement& parsed,
+  Task<std::uint64_t> run_utility_statement(const UtilityStatement& utility, const Row& values,
                                             bool may_change_schema) override;
   void record_effect() override { has_effect_ = true; }
   Task<std::uint64_t> add_savepoint() override;

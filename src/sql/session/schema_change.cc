@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "sql/bind/query_parameters.h"
 #include "sql/catalog/narrowing_change.h"
 #include "sql/ddl/ownership.h"
 #include "sql/ddl/schema_statement.h"
@@ -22,12 +23,14 @@ namespace {
 class SchemaChange final : public Statement {
  public:
   SchemaChange(ParsedStatement parsed, Session& session, bool may_repeat_batch,
-               std::shared_ptr<const Statement> routine_plan)
+               std::shared_ptr<const Statement> routine_plan, std::vector<Type> parameter_types)
       : parsed_(std::move(parsed)),
         session_(session),
         may_repeat_batch_(may_repeat_batch),
         is_block_(routine_plan != nullptr),
-        first_plan_(is_block_ ? std::move(routine_plan) : plan_schema_change(parsed_, session)),
+        query_parameters_(std::make_shared<QueryParameters>(std::move(parameter_types))),
+        first_plan_(is_block_ ? std::move(routine_plan)
+                              : plan_schema_change(parsed_, session, query_parameters_)),
         first_version_(session.get_unrecorded_catalog()->get_version()) {
     description_ = first_plan_->get_description();
     description_.effect = StatementEffect::schema_change;
@@ -43,7 +46,8 @@ class SchemaChange final : public Statement {
     TransactionCatalog& catalog = session_.get_transaction_catalog();
     const auto settings = is_block_ ? session_.get_settings().take_snapshot() : nullptr;
     for (std::shared_ptr<const Statement> plan = first_plan_;;
-         plan = is_block_ ? first_plan_ : plan_schema_change(parsed_, session_)) {
+         plan = is_block_ ? first_plan_
+                          : plan_schema_change(parsed_, session_, query_parameters_)) {
       bool has_started = false;
       const std::shared_ptr<const Catalog> planned = catalog.get_current();
       try {
@@ -105,6 +109,7 @@ class SchemaChange final : public Statement {
   Session& session_;
   bool may_repeat_batch_;
   bool is_block_;
+  std::shared_ptr<QueryParameters> query_parameters_;
   std::shared_ptr<const Statement> first_plan_;
   std::uint64_t first_version_;
 };
@@ -113,16 +118,19 @@ class SchemaChange final : public Statement {
 
 std::shared_ptr<const Statement> prepare_schema_change(
     const ParsedStatement& parsed, Session& session, bool may_repeat_batch,
-    std::shared_ptr<const Statement> routine_plan) {
-  return std::make_shared<SchemaChange>(parsed, session, may_repeat_batch, std::move(routine_plan));
+    std::shared_ptr<const Statement> routine_plan, std::vector<Type> parameter_types) {
+  return std::make_shared<SchemaChange>(parsed, session, may_repeat_batch, std::move(routine_plan),
+                                        std::move(parameter_types));
 }
 
-std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed,
-                                                    Session& session) {
+std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed, Session& session,
+                                                    std::shared_ptr<QueryParameters> parameters) {
   std::shared_ptr<const Statement> plan = prepare_access_statement(parsed, session);
   if (!plan) plan = prepare_database_statement(parsed, session);
   if (plan) return plan;
-  plan = prepare_schema_statement(parsed, make_schema_environment(session));
+  PrepareEnvironment environment = make_schema_environment(session);
+  environment.query_parameters = std::move(parameters);
+  plan = prepare_schema_statement(parsed, environment);
   if (!plan) throw_unsupported(describe_node(*parsed.node));
   if (!is_checked_by_ownership(*parsed.node))
     session.get_authorization().check_superuser(plan->get_description().command);

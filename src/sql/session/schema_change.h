@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "sql/parse/parser.h"
 #include "sql/plan/statement.h"
@@ -18,10 +19,10 @@ class Session;
 // `may_repeat_batch`. In a repeated batch it takes the lock before it starts. Throws Error.
 std::shared_ptr<const Statement> prepare_schema_change(
     const ParsedStatement& parsed, Session& session, bool may_repeat_batch,
-    std::shared_ptr<const Statement> routine_plan);
+    std::shared_ptr<const Statement> routine_plan, std::vector<Type> parameter_types);
 
 // Returns the plan of one attempt of the schema change `parsed`. Throws Error.
-std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed,
-                                                    Session& session);
+std::shared_ptr<const Statement> plan_schema_change(const ParsedStatement& parsed, Session& session,
+                                                    std::shared_ptr<QueryParameters> parameters);
 
 }  // namespace interlock::sql

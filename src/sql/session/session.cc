@@ -257,8 +257,8 @@ Task<> Session::execute_statement(CachedStatement& statement, Row parameters, bo
       return execute_command(*this, *parsed.node, plan->get_description());
     default:
       if (is_whole_transaction_ && should_stage_rows(*parsed.node))
-        return execute_staged_load(parsed, plan, {});
-      return execute_schema_change(parsed, ends_batch);
+        return execute_staged_load(parsed, plan, std::move(parameters));
+      return execute_schema_change(parsed, ends_batch, plan, std::move(parameters));
   }
 }
 
@@ -383,7 +383,8 @@ Task<> Session::execute_staged_load(ParsedStatement parsed, std::shared_ptr<cons
   if (error) throw Error(*error);
   Task<> execution = parsed.node->node_case == PG_QUERY__NODE__NODE_INSERT_STMT
                          ? execute_part(std::move(plan), std::move(parameters))
-                         : execute_schema_change(parsed, /*ends_batch=*/true);
+                         : execute_schema_change(parsed, /*ends_batch=*/true, std::move(plan),
+                                                 std::move(parameters));
   co_await execution;
 }
 
@@ -405,8 +406,8 @@ void Session::record_sole_truncation(const Node& node) {
 }
 
 Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_batch,
-                                      std::shared_ptr<const Statement> routine_plan,
-                                      Row parameters) {
+                                      std::shared_ptr<const Statement> prepared, Row parameters) {
+  auto routine_plan = prepared->get_description().may_change_schema ? prepared : nullptr;
   if (routine_plan) catalog_.record_execution(routine_plan->get_description());
   co_await scheduler_.finish_statements();
   // Only this may change a table of an open cursor.
@@ -421,8 +422,9 @@ Task<> Session::execute_schema_change(const ParsedStatement& parsed, bool ends_b
   if (parsed.node->node_case == PG_QUERY__NODE__NODE_DROPDB_STMT)
     co_await wait_until_database_unused(*this, *parsed.node->dropdb_stmt);
   record_sole_truncation(*parsed.node);
-  std::shared_ptr<const Statement> plan = prepare_schema_change(
-      parsed, *this, repeat_count_ == 0 && scheduler_.can_restart(), std::move(routine_plan));
+  std::shared_ptr<const Statement> plan =
+      prepare_schema_change(parsed, *this, repeat_count_ == 0 && scheduler_.can_restart(),
+                            std::move(routine_plan), prepared->get_description().parameter_types);
   check_writable(plan->get_description());
   settings_.forbid_read_write_mode();
   const std::shared_ptr<const Catalog> earlier_catalog = get_unrecorded_catalog();

@@ -245,10 +245,9 @@ class Session {
   Task<> execute_staged_load(ParsedStatement parsed, std::shared_ptr<const Statement> plan,
                              Row parameters);
   void record_sole_truncation(const PgQuery__Node& node);
-  // For `routine_plan`, see prepare_schema_change().
+  // `prepared` is the result of get_plan().
   Task<> execute_schema_change(const ParsedStatement& parsed, bool ends_batch,
-                               std::shared_ptr<const Statement> routine_plan = nullptr,
-                               Row parameters = {});
+                               std::shared_ptr<const Statement> prepared, Row parameters);
   // A client that has only prepared statements has no transaction yet.
   bool has_deadline() const { return transaction_.is_open(); }
   Task<Error> confirm_failure(Error error);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "kv/size_limit_hint.h"
+#include "sql/bind/query_parameters.h"
 #include "sql/catalog/name_reads.h"
 #include "sql/catalog/pending_change.h"
 #include "sql/ddl/commands.h"
@@ -91,6 +92,8 @@ void SessionLoad::end_load(const Error& error) {
 void SessionLoad::plan_statement(std::span<const Type> parameter_types) {
   PrepareEnvironment schema_environment = make_schema_environment(session_);
   schema_environment.catalog = catalog_;
+  schema_environment.query_parameters = std::make_shared<QueryParameters>(
+      std::vector<Type>(parameter_types.begin(), parameter_types.end()));
   const std::unique_ptr<StatementContext> binding_context =
       create_staging_context(session_, nullptr);
   SchemaContext schema(*binding_context, parsed_, schema_environment);
@@ -118,7 +121,7 @@ void SessionLoad::plan_statement(std::span<const Type> parameter_types) {
     const TableQuery query = make_table_query(schema, *created_table);
     environment.catalog = query.catalog;
     exempt_tables_ = {query.table_name};
-    plan = prepare_statement(parse_query(query.text).front(), environment, {});
+    plan = prepare_statement(parse_query(query.text).front(), environment, parameter_types);
   }
   const StatementDescription& description = plan->get_description();
   if (!description.staged_insert || !is_loadable_table(*description.staged_insert->target)) return;

@@ -97,6 +97,13 @@ bool may_use_catalog(const ParsedStatement& parsed) {
   return has_name;
 }
 
+// True for a CREATE TABLE AS with parameters, whose types depend on the catalog.
+bool has_query_parameters(const ParsedStatement& parsed) {
+  return parsed.node != nullptr &&
+         parsed.node->node_case == PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT &&
+         count_parameters(parsed.text) != 0;
+}
+
 bool needs_current_catalog(StatementKind kind, const ParsedStatement& parsed) {
   switch (kind) {
     case StatementKind::planned:
@@ -126,7 +133,8 @@ CachedStatement::CachedStatement(ParsedStatement parsed, std::span<const Type> d
     : parsed_(std::move(parsed)),
       declared_types_(declared_types.begin(), declared_types.end()),
       kind_(classify_statement(parsed_.node)),
-      uses_catalog_(needs_current_catalog(kind_, parsed_) ||
+      has_query_parameters_(has_query_parameters(parsed_)),
+      uses_catalog_(needs_current_catalog(kind_, parsed_) || has_query_parameters_ ||
                     std::ranges::any_of(declared_types, &Type::is_user_defined)) {}
 
 std::shared_ptr<CachedStatement> CachedStatement::fix_parameter_types(
@@ -161,7 +169,13 @@ std::shared_ptr<const Statement> CachedStatement::prepare_plan(
   environment.role = std::move(role);
   environment.literal_environment = literal_environment_.get();
   try {
-    return prepare_statement(parsed_, environment, declared_types_);
+    if (!has_query_parameters_) return prepare_statement(parsed_, environment, declared_types_);
+    ParsedStatement query = parsed_;
+    query.node = parsed_.node->create_table_as_stmt->query;
+    const std::shared_ptr<const Statement> plan =
+        prepare_statement(query, environment, declared_types_);
+    return make_description_only(
+        {.parameter_types = plan->get_description().parameter_types, .names = environment.names});
   } catch (const Error&) {
     if (uses_catalog_ || !environment.names->reads.empty()) failed_names_ = environment.names;
     throw;
@@ -171,7 +185,7 @@ std::shared_ptr<const Statement> CachedStatement::prepare_plan(
 const std::shared_ptr<const Statement>* CachedStatement::find_plan(
     const std::shared_ptr<const Catalog>& catalog,
     absl::FunctionRef<double(const Table&)> get_row_count) const {
-  if (kind_ != StatementKind::planned) return plan_ ? &plan_ : nullptr;
+  if (!has_plan_per_catalog()) return plan_ ? &plan_ : nullptr;
   const auto is_outdated = [&](const std::pair<const Table*, double>& assumed) {
     const double ratio = clamp_row_count(get_row_count(*assumed.first)) / assumed.second;
     return ratio > max_row_count_ratio || ratio < 1 / max_row_count_ratio;
@@ -188,7 +202,7 @@ const std::shared_ptr<const Statement>& CachedStatement::get_plan(
     const std::shared_ptr<const Catalog>& catalog,
     absl::FunctionRef<double(const Table&)> get_row_count) {
   if (const auto* plan = find_plan(catalog, get_row_count)) return *plan;
-  if (kind_ != StatementKind::planned) {
+  if (!has_plan_per_catalog()) {
     StatementDescription description;
     if (kind_ == StatementKind::session_command) description = describe_command(*parsed_.node);
     description.parameter_types = declared_types_;

@@ -93,6 +93,9 @@ class CachedStatement {
   std::size_t take_uncounted_bytes() { return std::exchange(uncounted_bytes_, 0); }
 
  private:
+  bool has_plan_per_catalog() const {
+    return kind_ == StatementKind::planned || has_query_parameters_;
+  }
   std::shared_ptr<const Statement> prepare_plan(std::shared_ptr<const Catalog> catalog,
                                                 RowCountEstimator estimate_row_count,
                                                 std::optional<std::string> role);
@@ -101,6 +104,7 @@ class CachedStatement {
   std::vector<Type> declared_types_;
   std::shared_ptr<const Environment> literal_environment_;
   StatementKind kind_ = StatementKind::empty;
+  bool has_query_parameters_ = false;
   bool uses_catalog_ = false;
   std::shared_ptr<const Statement> plan_;
   std::shared_ptr<const PlanNames> failed_names_;

@@ -21,6 +21,11 @@ INSERT INTO fares VALUES (1, widen())
 -- expected: ERROR 0A000
 SELECT count(*) FROM fares
 -- expected: 0
+DO $$ DECLARE fare fares; BEGIN
+  fare.id := 1; ALTER TABLE fares DROP price; PERFORM fare.*; END $$
+-- expected: ERROR 0A000
+DO $$ DECLARE zone text; BEGIN SHOW TimeZone INTO zone; END $$
+-- expected: ERROR 0A000
 CREATE FUNCTION rate(tons numeric) RETURNS integer RETURN 1
 CREATE VIEW rates AS SELECT rate(1)
 CREATE FUNCTION rate(tons integer, discount integer DEFAULT 0) RETURNS integer RETURN 2

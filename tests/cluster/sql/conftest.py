@@ -12,6 +12,16 @@ def private_cluster():
 
 
 @pytest.fixture
+def database_comparison(private_cluster, postgresql, table_name):
+    """Each server has a new, empty database."""
+    for server in (private_cluster, postgresql):
+        server.execute(f"CREATE DATABASE {table_name}")
+    with (private_cluster.connect(dbname=table_name) as actual,
+          postgresql.connect(dbname=table_name) as expected):
+        yield Comparison(actual, expected)
+
+
+@pytest.fixture
 def comparison(private_cluster, postgresql, table_name):
     """Both servers have the tables of schema.sql, and no others."""
     postgresql.execute(f"CREATE SCHEMA {table_name}")

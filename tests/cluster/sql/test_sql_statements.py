@@ -29,6 +29,13 @@ def test_session_script_has_the_results_of_postgresql(comparison, name, is_simpl
     comparison.assert_no_differences()
 
 
+@pytest.mark.parametrize("is_simple", [True, False], ids=["simple", "extended"])
+@pytest.mark.parametrize("name", ["routine_schema_change"])
+def test_database_script_has_the_results_of_postgresql(database_comparison, name, is_simple):
+    database_comparison.run_script(f"{name}.sql", is_simple)
+    database_comparison.assert_no_differences()
+
+
 @pytest.mark.parametrize("name", ["plpgsql", "plpgsql_state", "plpgsql_layouts", "plpgsql_values",
                                   "null_record", "row_count", "row_type", "statement_end"])
 def test_late_routines_have_the_results_of_postgresql(comparison, name):

@@ -1,0 +1,39 @@
+#include "sql/bind/query_parameters.h"
+
+#include <utility>
+
+#include "sql/expression/expression_builder.h"
+
+namespace interlock::sql {
+
+void QueryParameters::add_value(Expression& parameter, std::vector<Expression>& sources) {
+  sources.push_back(std::exchange(parameter, make_parameter(value_count++, parameter.type)));
+}
+
+void QueryParameters::add_variables(VariableScope& scope, std::vector<Expression>& sources) {
+  variables.emplace().conflict_rule = scope.conflict_rule;
+  for (Variable& original : scope.variables) {
+    if (original.name == plpgsql::case_operand_name) continue;
+    Variable& variable = variables->variables.emplace_back(original);
+    add_value(variable.value, sources);
+    variable.fields = original.read_fields();
+    variable.record = nullptr;
+    for (Variable& field : variable.fields) add_value(field.value, sources);
+  }
+}
+
+void QueryParameters::remove_unassigned_fields(std::span<const Value> values) {
+  if (!variables) return;
+  for (Variable& variable : variables->variables) {
+    if (variable.kind == Variable::Kind::record && values[variable.value.index].is_null())
+      variable.fields.clear();
+  }
+}
+
+void QueryParameters::declare_in(BindContext& context) {
+  context.parameter_types = types;
+  context.get_plan().allocate_columns(value_count);
+  context.variables = variables ? &*variables : nullptr;
+}
+
+}  // namespace interlock::sql
