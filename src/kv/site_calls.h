@@ -4,7 +4,12 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.h"
+
 namespace interlock::kv {
+
+// A gateway sends a call again after this long without an answer, so a site may run it twice.
+inline constexpr Duration site_call_resend_interval = 500ms;
 
 struct ViewColumn {
   std::string_view name;
@@ -69,6 +74,11 @@ inline constexpr std::string_view fence_site = "fence_site";
 // Cluster version 5. Argument: a proto::NotificationRequest. Returns one value: a
 // proto::NotificationPage, as soon as that has a notification, or after about 1 s.
 inline constexpr std::string_view read_notifications = "read_notifications";
+// Cluster version 6. Arguments: the name of a queue; the sender, whose queued call this one
+// replaces; a flag, which unless it is empty lets the call pass the others; and a proto::Part with
+// one idempotent operation. The site commits that together with other operations of the queue.
+// Returns one value: its proto::OperationResult.
+inline constexpr std::string_view run_batched_operation = "run_batched_operation";
 // These return a row for each lock request that waits, and the first also for locks that are held:
 // site, transaction id, table, key, mode and, if it waits, for how many microseconds and the ids of
 // its blockers between commas.

@@ -273,6 +273,8 @@ void SiteCallHandler::run_call(const proto::SiteCall& call, const Callback& on_r
   }
   if (call.name() == kv::site_call::read_notifications)
     return notifications.serve_call(call, context.now, on_result);
+  if (call.name() == kv::site_call::run_batched_operation)
+    return coordinator.receive_batched_call(call, on_result);
   if (call.name() == "interlock_jobs") return list_jobs(*this, on_result);
   if (call.name() == kv::site_call::estimate_sizes) return estimate_sizes(*this, call, on_result);
   if (call.name() == kv::site_call::read_prepared_writes)

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "kv/round.h"
 #include "sql/execute/advisory_lock.h"
 
 namespace interlock::sql {
@@ -45,6 +46,9 @@ class AdvisoryLease {
 
   Task<Result<bool>> acquire_lock(TimePoint deadline);
   Task<Result<AdvisoryLockResult>> send_request(Action action);
+  // The lock's site coordinates the first, and the home site the second.
+  Task<Result<proto::OperationResult>> run_at_lock_site(kv::Part part);
+  Task<Result<proto::OperationResult>> run_transaction(kv::Part part);
   Task<> sleep_for(Duration duration);  // request_release() ends it early.
   TimePoint get_time() const;
 

@@ -145,14 +145,15 @@ void AdvisoryLocks::release_lock_at(std::size_t index) {
   releases_.back()->request_release();
 }
 
-bool AdvisoryLocks::release_lock(DatabaseId database, const Row& key, Mode mode) {
+AdvisoryLocks::Release AdvisoryLocks::release_lock(DatabaseId database, const Row& key, Mode mode) {
   const std::string lock_key = encode_lock_key(database, key);
   for (std::size_t index = locks_.size(); index-- > 0;) {
     if (locks_[index].key != lock_key || locks_[index].mode != mode) continue;
+    const bool is_valid = locks_[index].lease->is_valid();
     release_lock_at(index);
-    return true;
+    return is_valid ? Release::released : Release::lapsed;
   }
-  return false;
+  return Release::not_held;
 }
 
 void AdvisoryLocks::release_locks(bool ends_with_transaction) {
@@ -221,8 +222,12 @@ Task<Value> call_lock(AdvisoryLocks::Mode mode, bool should_wait, Session& sessi
 Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
   if (std::ranges::any_of(key, &Value::is_null)) co_return Value();
   AdvisoryLocks& locks = get_locks_for_change(session);
-  const bool was_held = locks.release_lock(session.get_database().id, key, mode);
-  if (!was_held) {
+  const AdvisoryLocks::Release outcome = locks.release_lock(session.get_database().id, key, mode);
+  if (outcome == AdvisoryLocks::Release::lapsed) {
+    session.send_notice(
+        NoticeLevel::warning,
+        Error(error_code::warning, "the advisory lock could not be renewed, and may have expired"));
+  } else if (outcome == AdvisoryLocks::Release::not_held) {
     session.send_notice(
         NoticeLevel::warning,
         Error(error_code::warning, fmt::format("you don't own a lock of type {}Lock",
@@ -230,7 +235,7 @@ Task<Value> call_unlock(AdvisoryLocks::Mode mode, Session& session, Row key) {
   }
   Task<> release = session.get_scheduler().wait_for_task(locks.wait_for_releases(session));
   co_await release;
-  co_return Value(was_held);
+  co_return Value(outcome == AdvisoryLocks::Release::released);
 }
 
 Task<Value> call_unlock_all(Session& session, Row) {

@@ -43,8 +43,9 @@ class AdvisoryLocks {
   Task<bool> acquire_lock(Session& session, Row key, Mode mode, bool should_wait);
   // See sql/session/table_leases.h. It ends with the transaction. Throws Error.
   Task<> acquire_table_lease(Session& session, const Table& table, bool may_pass_waiters);
-  // These only start the release. The first returns false if the session has no such lock.
-  bool release_lock(DatabaseId database, const Row& key, Mode mode);
+  // These only start the release.
+  enum class Release { released, not_held, lapsed };  // Another session may have a lapsed lock.
+  Release release_lock(DatabaseId database, const Row& key, Mode mode);
   void release_locks(bool ends_with_transaction);
   // Releases the locks that end with the transaction, and were acquired since `savepoint`.
   void roll_back_to_savepoint(std::uint64_t savepoint);

@@ -220,6 +220,7 @@ void Coordinator::admit_transactions() {
     admission_queue_.push_back(*id);
   }
   if (stop_deadline_) return;
+  start_batches();
   while (const std::optional<TransactionId> id = remote_admission_.take_ready_waiter())
     try_admit(*find_transaction(*id));
   while (!admission_queue_.empty()) {
@@ -461,6 +462,7 @@ void Coordinator::start_due_home_parts() {
 }
 
 TimePoint Coordinator::get_next_deadline() const {
+  if (batcher_.has_ready_batch() && !stop_deadline_) return context_.now;
   return std::min(
       deferred_home_parts_.empty() ? TimePoint::max() : deferred_home_parts_.begin()->first,
       backoff_queue_.get_next_deadline());
@@ -754,15 +756,18 @@ void Coordinator::propose_commit(Transaction& transaction) {
   commit.set_prepared_sites(prepared_sites);
   commit.set_timestamp(transaction.timestamp);
   commit.set_intent_index(intent_index);
-  *commit.mutable_gateway() = transaction.gateway;
-  commit.set_round_number(transaction.request.round_number());
-  commit.mutable_results()->Swap(&transaction.results);
+  if (!transaction.is_batch) {
+    *commit.mutable_gateway() = transaction.gateway;
+    commit.set_round_number(transaction.request.round_number());
+    commit.mutable_results()->Swap(&transaction.results);
+  }
   context_.log.append_record(std::move(record), [this, &transaction, prepared_sites, intent_index] {
     for (const SiteState& site : transaction.sites) context_.record_vote(site.site, site.vote_time);
     delivery_.deliver_commit(transaction.id, prepared_sites, transaction.timestamp);
     release_sites(transaction, /*is_committed=*/true);
     transaction.phase = Phase::provisional;
     context_.log.run_when_final(intent_index, [this, &transaction] {
+      if (transaction.is_batch) finish_batch(transaction, transaction.results[0]);
       end_transaction(transaction, AttemptOutcome::committed);
     });
   });
@@ -782,6 +787,11 @@ void Coordinator::describe_locks(Transaction& transaction, proto::RoundReply& re
 
 // Answers a round that logs no commit record.
 void Coordinator::send_result(Transaction& transaction) {
+  if (transaction.is_batch) {
+    finish_batch(transaction, transaction.results[0]);
+    return end_transaction(transaction, transaction.has_failed ? AttemptOutcome::other_abort
+                                                               : AttemptOutcome::committed);
+  }
   proto::GatewayReply reply;
   reply.mutable_round()->set_transaction_id(to_integer(transaction.id));
   reply.mutable_round()->set_round_number(transaction.request.round_number());
@@ -804,7 +814,8 @@ void Coordinator::abort_transaction(Transaction& transaction, const proto::Error
         abort_transaction(transaction, error, cause, details);
       }))
     return;
-  send_abort_reply(transaction.gateway, transaction.id, error, details);
+  transaction.is_batch ? finish_batch(transaction, kv::decode_error(error))
+                       : send_abort_reply(transaction.gateway, transaction.id, error, details);
   transaction.expects_retry =
       cause != AbortCause::rollback && kv::decode_error(error).is_retryable();
   if (transaction.expects_retry) expect_retry(transaction, cause);
@@ -919,7 +930,7 @@ std::optional<Error> Coordinator::find_abort_cause(const Transaction& transactio
   if (stop_deadline_ && context_.now >= *stop_deadline_) {
     return make_leader_change_error(context_.site);
   }
-  if (!gateways_.contains(get_gateway_key(transaction.gateway))) {
+  if (!transaction.is_batch && !gateways_.contains(get_gateway_key(transaction.gateway))) {
     return make_site_error(context_.site, "lost contact with the transaction's node");
   }
   for (const SiteState& site : transaction.sites) {

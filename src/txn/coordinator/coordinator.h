@@ -25,6 +25,7 @@
 #include "txn/coordinator/commit_delivery.h"
 #include "txn/coordinator/id_allocator.h"
 #include "txn/coordinator/latency_window.h"
+#include "txn/coordinator/operation_batcher.h"
 #include "txn/coordinator/retry_tracker.h"
 #include "txn/leader_context.h"
 #include "txn/participant/participant.h"
@@ -62,6 +63,10 @@ class Coordinator {
 
   // Handles every body but a call.
   void receive_gateway_request(proto::GatewayRequest request);
+  // Serves kv::site_call::run_batched_operation.
+  void receive_batched_call(const proto::SiteCall& call, OperationBatcher::Callback on_result) {
+    batcher_.add_call(call, std::move(on_result));
+  }
   // Loads what the replies of `message` will need; see base/prefetch.h.
   void prefetch_replies(const proto::SiteMessage& message) const;
   void receive_execute_reply(SiteId source, proto::ExecuteReply& reply);
@@ -154,6 +159,7 @@ class Coordinator {
     std::uint64_t serial = 0;  // 0 until it is admitted.
     proto::GatewayAddress gateway;
     bool is_maintenance = false;  // As in proto::GatewayRequest.
+    bool is_batch = false;        // It is one of `batcher_`, and has no gateway.
     Phase phase = Phase::queued;
     Attempt attempt;
     Rank rank = lowest_rank;
@@ -227,6 +233,11 @@ class Coordinator {
   void log_final_intent(Transaction& transaction);
   bool try_withdraw_intent(Transaction& transaction, std::function<void()> on_witnessed);
 
+  // batches.cc.
+  std::optional<TransactionId> allocate_batch_id();
+  void start_batches();
+  void finish_batch(const Transaction& transaction, const Result<std::string>& result);
+
   std::optional<Error> find_abort_cause(const Transaction& transaction) const;
   enum class AbortCause { rollback, lock_timeout, local_deadlock, failed_validation, failure };
   void abort_transaction(Transaction& transaction, const proto::Error& error,
@@ -269,6 +280,10 @@ class Coordinator {
     std::size_t waiting_count = 0;  // As in proto::GatewayRequest.
   };
   absl::btree_map<GatewayKey, GatewayState> gateways_;
+  OperationBatcher batcher_;
+  absl::btree_map<TransactionId, std::string> batch_queue_names_;
+  std::uint64_t next_batch_id_ = 0;
+  TimePoint batch_id_expiry_;
   CoordinatorStatistics statistics_;
 };
 

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/random.h"
 #include "kv/error_conversion.h"
+#include "kv/site_calls.h"
 #include "txn/errors.h"
 #include "txn/protocol.h"
 #include "txn/router/routed_transaction.h"
@@ -337,7 +338,7 @@ class GatewayImpl final : public Gateway, private RouterEnvironment {
   }
 
   void send_call(PendingCall& pending) {
-    pending.resend_time = environment_.get_time() + probe_interval;
+    pending.resend_time = environment_.get_time() + kv::site_call_resend_interval;
     proto::GatewayRequest request = make_request();
     *request.mutable_call() = pending.request;
     environment_.send_request(std::move(request));
