@@ -54,9 +54,10 @@ NodeSet get_region_nodes(const Topology::Site& site, RegionId region) {
 RegionId get_home_region(const Topology::Site& site) {
   const RegionId chosen = site.home_region != 0 ? site.home_region : site.nodes.front().region;
   const NodeSet voters = site.get_target_voters();
-  return voters.empty() || get_regions(site, voters).contains(chosen)
-             ? chosen
-             : site.nodes[voters.get_max() - 1].region;
+  if (voters.empty() || get_regions(site, voters).contains(chosen)) return chosen;
+  const NodeSet joining_nodes = site.get_nodes(NodeState::joining);
+  return site.nodes[(joining_nodes.empty() ? voters.get_max() : joining_nodes.get_min()) - 1]
+      .region;
 }
 
 void set_home_region(Topology::Site& site, RegionId region) {

@@ -17,7 +17,7 @@ RegionSet get_regions(const Topology::Site& site, NodeSet nodes);
 NodeSet get_region_nodes(const Topology::Site& site, RegionId region);  // Removed ones too.
 
 // Returns the region that the site's leader should be in. If the chosen one has no target voter
-// left, it is that of the newest target voter.
+// left, it is that of the first joining node, or else of the newest target voter.
 RegionId get_home_region(const Topology::Site& site);
 void set_home_region(Topology::Site& site, RegionId region);
 
@@ -25,6 +25,8 @@ void set_home_region(Topology::Site& site, RegionId region);
 RegionId find_critical_region(const Topology::Site& site, NodeSet voters);
 
 inline constexpr std::size_t min_standby_site_count = 3;
+// It follows "site N" while that site has no region lease.
+inline constexpr std::string_view no_witness_condition = "is not witnessed by any other site";
 
 // Throws Error if there are too few sites for survival standby, or two have one home region.
 void check_standby_sites(const Topology& topology);

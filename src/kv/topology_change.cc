@@ -211,6 +211,7 @@ Topology advance_change(Topology topology) {
   const SiteId id = topology.find_changing_site();
   Topology::Site& site = continue_change(topology);
   if (site.state == SiteState::active) {
+    set_home_region(site, get_home_region(site));
     replace_node_states(site, NodeState::active, NodeState::removed);
   } else if (site.state == SiteState::closed || site.is_lost()) {
     retire_site(topology, id);

@@ -14,6 +14,7 @@ Campaign::Campaign(NodeState& node, Phase phase, std::uint64_t round,
   votes_[node.membership.node] = {.incarnation = node.incarnation,
                                   .is_granted = true,
                                   .is_admitted = !node.is_recovering,
+                                  .is_recovering = node.is_recovering,
                                   .is_initialized = node.log.get_hard_state().is_initialized,
                                   .allows_forced_recovery = node.options.force_recovery};
 }
@@ -46,8 +47,13 @@ void Campaign::receive_response(NodeId source, const proto::RaftMessage& message
       .is_granted = response.is_granted(),
       .is_admitted = !message.is_recovering() &&
                      message.incarnation() == node_.admitted_incarnations.get_incarnation(source),
+      .is_recovering = message.is_recovering(),
       .is_initialized = response.is_initialized(),
       .allows_forced_recovery = response.allows_forced_recovery()};
+  const NodeSet current_voters =
+      select_granted_votes(&Vote::is_granted) - select_granted_votes(&Vote::is_recovering);
+  if (!current_quorum_time_ && node_.is_recovering && configuration_.is_quorum(current_voters))
+    current_quorum_time_ = node_.now;
 }
 
 NodeSet Campaign::select_granted_votes(bool Vote::* condition) const {
@@ -67,6 +73,11 @@ bool Campaign::is_unanimous() const {
     return false;
   }
   if (!is_pre_vote()) return get_voters() == pre_voters_;
+  // Voters that have kept running prove by their own election that no committed entry is lost.
+  if (current_quorum_time_ &&
+      node_.now - *current_quorum_time_ < node_.options.forced_recovery_delay / 2) {
+    return false;
+  }
   // If the voters' disks are old, a learner may have been promoted since. Its response would tell
   // the GenerationGuard. But it may also never have started, so the wait is short.
   return silent_learners_.empty() || node_.now - start_time_ >= node_.options.election_timeout;

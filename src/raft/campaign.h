@@ -51,6 +51,7 @@ class Campaign {
     Incarnation incarnation = 0;
     bool is_granted = false;
     bool is_admitted = false;
+    bool is_recovering = false;
     bool is_initialized = false;
     bool allows_forced_recovery = false;
   };
@@ -66,6 +67,9 @@ class Campaign {
   IncarnationTable pre_voters_;
   absl::btree_map<NodeId, Vote> votes_;  // Of the voters that have responded.
   NodeSet silent_learners_;
+  // When a quorum of voters that are not recovering had granted their votes to this recovering
+  // node.
+  std::optional<TimePoint> current_quorum_time_;
 };
 
 }  // namespace interlock::raft

@@ -399,6 +399,7 @@ void Consensus::become_leader(Quorum quorum) {
   const std::string voters = format_nodes(incarnations.get_nodes());
   if (quorum != Quorum::majority) {
     node_.admitted_incarnations = incarnations;
+    node_.admitted_incarnations.set_restart_term(node_.get_term());
     // A node that is being removed gets no entries, so it could not be made to recover.
     node_.admitted_incarnations.retain_nodes(node_.get_configuration().voters);
   }
@@ -443,6 +444,7 @@ void Consensus::take_over(Term term, LogIndex kept_index, std::vector<LogEntry> 
       .index = log.get_last_index() + 1};
   log.append({term, std::make_shared<const std::string>(encode_configuration(configuration))});
   node_.admitted_incarnations = {};
+  node_.admitted_incarnations.set_restart_term(term);
   node_.admitted_incarnations.set_incarnation(node_.membership.node, node_.incarnation);
   node_.finish_recovery();
   start_campaign(Campaign::Phase::election);

@@ -28,11 +28,15 @@ class IncarnationTable {
   void retain_nodes(NodeSet nodes) {
     for (const NodeId node : nodes_ - nodes) set_incarnation(node, 0);
   }
+  // See Status::restart_term. It is UINT64_MAX until it is set.
+  Term get_restart_term() const { return restart_term_; }
+  void set_restart_term(Term term) { restart_term_ = term; }
   bool operator==(const IncarnationTable&) const = default;
 
   // `Message` is RaftLeaderState or RaftStopRecord.
   template <typename Message>
   void write_to(Message& message, NodeSet founding_voters) const {
+    message.set_restart_term(restart_term_);
     const bool has_later_node = !(nodes_ - founding_voters).empty();
     if (has_later_node) message.set_listed_nodes(nodes_.get_mask());
     for (const NodeId node : has_later_node ? nodes_ : founding_voters) {
@@ -48,6 +52,7 @@ class IncarnationTable {
         message.listed_nodes() == 0 ? founding_voters : NodeSet::from_mask(message.listed_nodes());
     if (std::cmp_not_equal(message.incarnations_size(), nodes.size())) return std::nullopt;
     IncarnationTable table;
+    table.restart_term_ = message.restart_term();
     int index = 0;
     for (const NodeId node : nodes) table.set_incarnation(node, message.incarnations(index++));
     return table;
@@ -56,6 +61,7 @@ class IncarnationTable {
  private:
   std::array<Incarnation, node_id_limit> incarnations_{};
   NodeSet nodes_;
+  Term restart_term_ = UINT64_MAX;
 };
 
 }  // namespace interlock::raft

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/check.h"
 #include "raft/membership_change.h"
 
 namespace interlock::raft {
@@ -90,10 +91,10 @@ LogIndex Leader::get_retained_index() const {
   return index;
 }
 
-std::optional<LogIndex> Leader::get_standby_index() const {
+std::optional<LogIndex> Leader::get_stored_index(NodeSet nodes) const {
   absl::InlinedVector<LogIndex, 9> indexes;
   for (const auto& replicator : replicators_) {
-    if (node_.target.learners.contains(replicator->get_follower()) && replicator->is_responsive() &&
+    if (nodes.contains(replicator->get_follower()) && replicator->is_responsive() &&
         replicator->get_counted_index() != 0)
       indexes.push_back(replicator->get_counted_index());
   }
@@ -273,6 +274,12 @@ void Leader::advance_configuration() {
     node_.callbacks.log_event(fmt::format(
         "handing leadership to node={}: this node is leaving the site", transfer_->target));
   }
+}
+
+void Leader::raise_generation(std::uint64_t generation) {
+  Configuration next = node_.get_configuration();
+  CHECK(node_.commit_index >= std::max(first_index_, next.index));
+  if (std::exchange(next.generation, generation) < generation) append_configuration(next);
 }
 
 void Leader::append_configuration(Configuration configuration) {

@@ -33,8 +33,10 @@ class Leader {
   bool is_disk_stalled() const;
   // Returns the index after which some follower needs entries.
   LogIndex get_retained_index() const;
-  std::optional<LogIndex> get_standby_index() const;  // As in ReplicatedLog.
-  bool awaits_follower() const;                       // As in ReplicatedLog.
+  // These three are as in ReplicatedLog.
+  std::optional<LogIndex> get_stored_index(NodeSet nodes) const;
+  bool awaits_follower() const;
+  void raise_generation(std::uint64_t generation);
   TimePoint get_next_deadline() const;
 
   LogIndex append_entry(std::string payload);

@@ -76,6 +76,7 @@ struct NodeState {
   MembershipTarget target;                    // See ReplicatedLog::set_target().
   proto::RaftBranch branch;                   // See ReplicatedLog::set_branch().
   Duration member_retention_timeout{};        // See ReplicatedLog::set_member_retention_timeout().
+  Duration learner_round_trip_time{};         // See ReplicatedLog::set_learner_round_trip_time().
   TimePoint now;            // Excludes the time for which this process was stalled.
   Duration clock_offset{};  // The caller's clock minus `now`.
 };

@@ -105,6 +105,10 @@ class Driver final : public ReplicatedLog {
     options.acknowledgement_timeout = round_trip_time > 0us ? 0us : base.acknowledgement_timeout;
   }
 
+  void set_learner_round_trip_time(Duration round_trip_time) override {
+    node_.learner_round_trip_time = round_trip_time;
+  }
+
   bool transfer_leadership() override {
     Leader* leader = consensus_.get_leader();
     return leader != nullptr && leader->start_transfer(std::nullopt);
@@ -123,11 +127,14 @@ class Driver final : public ReplicatedLog {
   void take_over(Term term, LogIndex kept_index, std::vector<LogEntry> entries) override {
     consensus_.take_over(term, kept_index, std::move(entries));
   }
+  void raise_generation(std::uint64_t generation) override {
+    consensus_.get_leader()->raise_generation(generation);
+  }
   void set_branch(proto::RaftBranch branch) override { node_.branch = std::move(branch); }
   bool is_installing_snapshot() const override { return consensus_.is_installing_snapshot(); }
-  std::optional<LogIndex> get_standby_index() const override {
+  std::optional<LogIndex> get_stored_index(NodeSet nodes) const override {
     const Leader* leader = consensus_.get_leader();
-    return leader != nullptr ? leader->get_standby_index() : std::nullopt;
+    return leader != nullptr ? leader->get_stored_index(nodes) : std::nullopt;
   }
 
   bool awaits_follower() const override {
@@ -159,6 +166,7 @@ class Driver final : public ReplicatedLog {
             .is_recovering = node_.is_recovering || !node_.is_voter(),
             .is_caught_up = !node_.is_recovering,
             .forced_recovery_term = node_.log.get_hard_state().forced_recovery_term,
+            .restart_term = node_.admitted_incarnations.get_restart_term(),
             .is_stop_recorded = consensus_.is_stop_recorded(),
             .voters = configuration.voters,
             .learners = configuration.learners,

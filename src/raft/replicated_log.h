@@ -74,12 +74,15 @@ class ReplicatedLog {
   // has every entry that anybody relies on, and that no other group uses such terms to any effect.
   // The other members become learners, and replace their data with a snapshot.
   virtual void take_over(Term term, LogIndex kept_index, std::vector<LogEntry> entries) = 0;
+  // Makes this log supersede those of every take_over() before the term `generation`. Allowed only
+  // in on_leadership_acquired().
+  virtual void raise_generation(std::uint64_t generation) = 0;
   // While this node leads, a learner whose log ends beyond `branch` replaces its data.
   virtual void set_branch(proto::RaftBranch branch) = 0;
   virtual bool is_installing_snapshot() const = 0;
-  // Returns the index that a majority of the running permanent learners has stored, if this node
-  // leads and has any.
-  virtual std::optional<LogIndex> get_standby_index() const = 0;
+  // Returns the index that a majority of the running followers among `nodes` has made durable, if
+  // this node leads and has any.
+  virtual std::optional<LogIndex> get_stored_index(NodeSet nodes) const = 0;
 
   // Makes this node, whenever it leads, change the configuration until it equals `target`.
   // Idempotent. A target without voters, such as the initial one, changes nothing.
@@ -92,6 +95,8 @@ class ReplicatedLog {
   // farthest member in another region, or 0. `timeout_factor` multiplies the election and quorum
   // timeouts.
   virtual void set_link_conditions(Duration round_trip_time, int timeout_factor) = 0;
+  // A learner that lags by this round trip, to the farthest one, can still be promoted.
+  virtual void set_learner_round_trip_time(Duration round_trip_time) = 0;
 
   // Ends this node's part in the protocol, and leaves its state with another member, so that its
   // next process counts again even if no majority can admit it. Status::is_stop_recorded shows

@@ -52,8 +52,11 @@ bool Replicator::is_active() const {
 }
 
 bool Replicator::is_caught_up() const {
+  // The election timeout has two round trips only to the voters.
+  const Duration extra_round_trip_time =
+      std::max(node_.learner_round_trip_time - node_.options.round_trip_time, 0us);
   return is_active() && caught_up_time_ &&
-         node_.now - *caught_up_time_ < node_.options.election_timeout;
+         node_.now - *caught_up_time_ < node_.options.election_timeout + 2 * extra_round_trip_time;
 }
 
 bool Replicator::supports_quorum() const {

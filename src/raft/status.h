@@ -20,6 +20,9 @@ struct Status {
   bool is_recovering = true;
   bool is_caught_up = false;      // Unlike `!is_recovering`, it can also hold for a learner.
   Term forced_recovery_term = 0;  // Of the last forced recovery in this node's history.
+  // Of the last election that no majority of admitted voters has won. Old disks may have lost
+  // committed entries in it, but in no later one. Meaningful only if `is_caught_up`.
+  Term restart_term = 0;
   bool is_stop_recorded = false;
   // The latest configuration in this node's log. It takes effect before it commits.
   NodeSet voters;

@@ -118,6 +118,8 @@ Leader::Leader(const LeaderResources& resources, Term term, std::uint64_t seed)
   context_.clock.start_at(resources.state.get_clock_bound() + 1, context_.now);
   renew_clock_bound();
   participant_.restore_prepared(resources.state.list_prepared_ids());
+  // Its log may lack the outcome of a transaction, and its records survive a resumption.
+  if (resources.stream_role == StreamRole::unverified) return;
   for (const auto& [id, commit] : resources.state.get_unacknowledged_commits()) {
     delivery_.deliver_commit(id, commit.prepared_sites, commit.timestamp);
   }
@@ -138,6 +140,7 @@ void Leader::follow_topology() {
   tuner_.set_sites(topology.get_sites());
   delivery_.set_removed_sites(removed_sites.get_mask());
   resolver_.set_sites(topology.get_data_sites(), removed_sites);
+  set_standby_nodes();
 }
 
 void Leader::update_time() {
@@ -450,10 +453,12 @@ void Leader::sweep_timeouts() {
         site, context_.failure_detector.get_health(site) == txn::SiteHealth::healthy);
   }
   coordinator_.sweep_timeouts();
-  delivery_.sweep_timeouts();
-  participant_.sweep_timeouts();
-  resolver_.sweep_timeouts();
-  intent_resolver_.sweep_timeouts();
+  if (resources_.stream_role != StreamRole::unverified) {
+    delivery_.sweep_timeouts();
+    participant_.sweep_timeouts();
+    resolver_.sweep_timeouts();
+    intent_resolver_.sweep_timeouts();
+  }
   follow_survival();
   snapshots_.sweep_timeouts();
   backup_.sweep_timeouts();

@@ -52,6 +52,11 @@ struct LeaderResources {
   proto::LogStream stream;
 };
 
+// True if the site must send its log to witnesses.
+inline bool should_stream(const TopologyTracker& topology, const ReplicatedState& state) {
+  return topology.is_standby_applied() && state.get_cluster_version() >= ClusterVersion::v5;
+}
+
 // Everything that exists only while a node leads its site, for one term. It routes messages to the
 // coordinator, the participant and the tuner, and keeps the logical clock and its logged bound.
 class Leader {
@@ -66,12 +71,23 @@ class Leader {
       NodeAddress candidate, const proto::TakeoverRequest& request);
   bool is_fenced(SiteId site, Term term) const { return witness_.is_fenced(site, term); }
   // False while another region may be taking the site over.
-  bool has_region_lease() const { return log_.has_region_lease(); }
-  // True during the first round trips of a primary's term.
-  bool is_awaiting_witness() const { return streamer_ && !streamer_->has_been_witnessed(); }
+  bool has_region_lease() const { return log_.has_region_lease() && !is_stream_pending(); }
+  // True if survival "standby" applies, and this term does not send the log.
+  bool is_stream_pending() const {
+    return resources_.stream_role == StreamRole::none &&
+           should_stream(resources_.topology, resources_.state);
+  }
+  // True during the first round trips of a stream, and of a primary's term.
+  bool is_awaiting_witness() const {
+    return streamer_ ? !streamer_->has_been_witnessed() : is_stream_pending();
+  }
   LogIndex get_final_index() const { return log_.get_final_index(); }
   // Returns why the site would not survive the loss of its region, or nothing.
   std::string find_standby_problem() const;
+  // Returns the index that a standby must have stored for a takeover. The witnesses have the rest.
+  LogIndex get_min_standby_index() const {
+    return streamer_ ? streamer_->get_min_standby_index() : LogIndex();
+  }
   void on_entry_applied(LogIndex index, std::size_t record_count);
   void on_leadership_confirmed(std::uint64_t sequence);
 
@@ -127,6 +143,7 @@ class Leader {
 
   // standby_leader.cc.
   void start_stream();
+  void set_standby_nodes();
   void log_stream_floor();
   void follow_survival();
   // A primary sends nothing before the first entry of its term, which every message depends on.
@@ -154,6 +171,7 @@ class Leader {
   NotificationServer notifications_{resources_.state.get_notifications()};
   const SiteCallHandler call_handler_;
   std::optional<LogStreamer> streamer_;
+  proto::LogStream stream_ = resources_.stream;  // As last proposed.
   bool has_stopped_stream_ = false;
   Witness witness_{context_,
                    resources_.state.get_standby(),

@@ -20,9 +20,15 @@ bool is_cross_site(const proto::Record& record) {
          record.has_standby();
 }
 
+bool is_transaction_step(const proto::Record& record) {
+  return record.has_prepare() || record.has_decision() || record.has_commit() ||
+         record.has_recovery() || record.standby().has_intent();
+}
+
 }  // namespace
 
 void LeaderLog::append_record(proto::Record record, std::function<void()> on_applied) {
+  CHECK(stream_role_ != StreamRole::unverified || !is_transaction_step(record));
   const std::size_t byte_count = estimate_size(record);
   // The decision of a home part and its commit record must survive a failover together.
   const bool follows_decision =

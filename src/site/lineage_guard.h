@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -89,6 +90,10 @@ class LineageGuard {
   // accepted, or if it lacks a required acceptance. It must then not be served.
   bool is_site_refused() const {
     return refusing_sites_ != 0 || is_copy() || is_fenced() || lacks_required_acceptance();
+  }
+  // True if another site has accepted the log of this leader in this term, and none refuses it.
+  bool is_leader_accepted() const {
+    return !is_site_refused() && std::ranges::any_of(peers_, &Peer::has_accepted_leader);
   }
   // Requires is_site_refused(). A copy becomes get_problem() once it has waited for acceptance.
   std::string describe_refusal() const;

@@ -116,6 +116,23 @@ std::string MembershipController::describe_replacement_wait(const kv::Topology::
   return {};
 }
 
+// The end of the change removes the leaving standby nodes, which may have the only remote copies.
+std::string MembershipController::describe_standby_wait(const kv::Topology::Site& site) const {
+  const NodeSet all_joining_nodes = site.get_nodes(kv::NodeState::joining);
+  const NodeSet joining_nodes = all_joining_nodes & standby_nodes_;
+  // A cancellation makes earlier nodes join again, which may have failed for good.
+  const NodeSet earlier_nodes =
+      NodeSet::from_count((site.get_connected_nodes() - all_joining_nodes).get_max());
+  for (const NodeId node : joining_nodes - earlier_nodes) {
+    if (!raft_log_.get_stored_index({node}) || !protection_.find_node_problem(node, {}).empty())
+      return fmt::format("standby node {} to start and catch up", node);
+  }
+  if (joining_nodes.empty() ||
+      protection_.find_takeover_problem(standby_nodes_ & site.get_target_voters()).empty())
+    return {};
+  return fmt::format("standby node {} to start and catch up", joining_nodes.get_min());
+}
+
 // A deposed leader's empty answer is right too: its successors have applied the same row, so they
 // start no other work.
 std::string MembershipController::describe_change_wait(const raft::Status& status) const {
@@ -130,9 +147,7 @@ std::string MembershipController::describe_change_wait(const raft::Status& statu
     return wait;
   if (const NodeId node = (status.voters - site->get_target_voters()).get_min(); node != 0)
     return fmt::format("the removal of node {}", node);
-  if (const NodeId node = (site->get_nodes(kv::NodeState::joining) & standby_nodes_).get_min();
-      node != 0 && !raft_log_.get_standby_index())
-    return fmt::format("standby node {} to start and catch up", node);
+  if (std::string wait = describe_standby_wait(*site); !wait.empty()) return wait;
   if (!status.is_configuration_committed || !(status.learners - standby_nodes_).empty())
     return "the commit of the new set of nodes";
   return {};

@@ -21,14 +21,13 @@ class MembershipController {
   // The references must outlive the controller.
   MembershipController(NodeAddress address, TopologyTracker& topology,
                        raft::ReplicatedLog& raft_log, const NodeMonitor& node_monitor,
-                       const StandbyState& standby,
-                       std::function<std::string()> find_standby_problem)
+                       const StandbyState& standby, ProtectionMonitor::Callbacks callbacks)
       : address_(address),
         topology_(topology),
         raft_log_(raft_log),
         node_monitor_(node_monitor),
         standby_(standby),
-        protection_(address, node_monitor, std::move(find_standby_problem)) {}
+        protection_(address, raft_log, node_monitor, std::move(callbacks)) {}
 
   TimePoint get_next_deadline() const { return next_update_time_; }
   // Call it at get_next_deadline(), and before a new leader serves.
@@ -54,6 +53,7 @@ class MembershipController {
   NodeSet find_standby_nodes() const;
   // These return what they wait for, or nothing.
   std::string describe_replacement_wait(const kv::Topology::Site& site, NodeSet voters) const;
+  std::string describe_standby_wait(const kv::Topology::Site& site) const;
   std::string describe_change_wait(const raft::Status& status) const;
   bool may_have_clients(NodeSet nodes) const;
 

@@ -130,6 +130,14 @@ std::vector<NodeId> NodeMonitor::list_disconnected_nodes() const {
   return nodes;
 }
 
+bool NodeMonitor::has_link_to_silent_site(NodeId node) const {
+  const proto::NodeReport* report = find_report(node);
+  return report != nullptr &&
+         std::ranges::any_of(SiteSet::from_mask(get_linked_sites(*report)) &
+                                 SiteSet::from_count(site_nodes_.size()),
+                             [this](SiteId site) { return get_heard_nodes(site) == 0; });
+}
+
 LogIndex NodeMonitor::get_commit_index(NodeId node) const {
   const proto::NodeReport* report =
       node >= 1 && node <= members_.size() ? find_report(node) : nullptr;
@@ -270,7 +278,7 @@ void NodeMonitor::update_report(const raft::Status& status) {
   const NodeMask heard_nodes = get_heard_nodes(address_.site);
   report_.set_heard_nodes(heard_nodes);
   const bool is_current = !status.is_recovering || (status.is_caught_up && is_standby_);
-  report_.set_commit_index(is_current ? status.commit_index : LogIndex{});
+  report_.set_commit_index(is_current ? status.applied_index : LogIndex{});
   report_.set_is_held_down(now_ < hold_down_end_time_);
   const Duration mean_sync(report_.mean_sync_us());
   report_.set_mean_sync_us(

@@ -73,6 +73,8 @@ class NodeMonitor {
   NodeMask get_recovering_nodes() const;
   // Returns the available nodes of this site that lack a link to a site which this node reaches.
   std::vector<NodeId> list_disconnected_nodes() const;
+  // True if `node` of this site has a link to a site of which this node hears no node.
+  bool has_link_to_silent_site(NodeId node) const;
   // Returns the recent report of `node`, which the topology has in this site, or null.
   const proto::NodeReport* find_report(NodeId node) const;
   // Returns the commit index that `node` has recently reported, or 0.

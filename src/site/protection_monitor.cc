@@ -49,19 +49,30 @@ std::string ProtectionMonitor::find_node_problem(NodeId node, NodeSet voters) co
   return time && now_ - *time >= max_voter_disconnection ? "cannot reach other sites" : "";
 }
 
+std::string ProtectionMonitor::find_takeover_problem(NodeSet nodes) const {
+  std::string problem = "it has no running standby";
+  for (const NodeId node : nodes) {
+    const std::optional<LogIndex> stored_index = raft_log_.get_stored_index({node});
+    if (!stored_index) continue;
+    if (*stored_index < callbacks_.get_min_standby_index()) {
+      problem = "its standby has not caught up";
+      continue;
+    }
+    const std::string node_problem = find_node_problem(node, {});
+    if (node_problem.empty()) return {};
+    problem = fmt::format("standby node {} {}", node, node_problem);
+  }
+  return problem;
+}
+
 std::string ProtectionMonitor::find_problem(const kv::Topology& topology,
                                             const raft::Status& status) const {
-  if (topology.survival == kv::Survival::standby) {
-    std::string problem = find_standby_problem_();
-    if (!problem.empty()) return problem;
-    for (const NodeId node : status.learners) {
-      problem = find_node_problem(node, {});
-      if (problem.empty()) break;
-      problem = fmt::format("standby node {} {}", node, problem);
-    }
-    return problem;
-  }
   const kv::Topology::Site& site = topology.get_site(address_.site);
+  if (topology.survival == kv::Survival::standby) {
+    if (std::string problem = callbacks_.find_standby_problem(); !problem.empty()) return problem;
+    return find_takeover_problem((status.learners & site.get_connected_nodes()) -
+                                 kv::get_region_nodes(site, topology.find_node(address_)->region));
+  }
   const NodeSet voters = status.voters & site.get_connected_nodes();
   if (const kv::RegionId region = kv::find_critical_region(site, voters); region != 0) {
     return fmt::format(fmt::runtime(kv::get_regions(site, voters).size() == 1

@@ -7,7 +7,7 @@
 
 #include "kv/topology.h"
 #include "proto/operation.pb.h"
-#include "raft/status.h"
+#include "raft/replicated_log.h"
 #include "site/node_monitor.h"
 
 namespace interlock::site {
@@ -16,12 +16,19 @@ namespace interlock::site {
 // leader's answer is meaningful. Not thread-safe. Performs no I/O. See docs/survival.md.
 class ProtectionMonitor {
  public:
-  // `node_monitor` must outlive it.
-  ProtectionMonitor(NodeAddress address, const NodeMonitor& node_monitor,
-                    std::function<std::string()> find_standby_problem)
+  // These are as in Leader.
+  struct Callbacks {
+    std::function<std::string()> find_standby_problem;
+    std::function<LogIndex()> get_min_standby_index;
+  };
+
+  // The references must outlive it.
+  ProtectionMonitor(NodeAddress address, const raft::ReplicatedLog& raft_log,
+                    const NodeMonitor& node_monitor, Callbacks callbacks)
       : address_(address),
+        raft_log_(raft_log),
         node_monitor_(node_monitor),
-        find_standby_problem_(std::move(find_standby_problem)) {}
+        callbacks_(std::move(callbacks)) {}
 
   // Call it every 100 ms.
   void record_sample(const raft::Status& status, TimePoint now);
@@ -31,14 +38,16 @@ class ProtectionMonitor {
   // Returns the row of the view interlock_survival.
   proto::TextTable get_survival_rows(const kv::Topology& topology,
                                      const raft::Status& status) const;
+  // Returns why `node` could not take over or help another to, or nothing. It must hear `voters`.
+  std::string find_node_problem(NodeId node, NodeSet voters) const;
+  // Returns why none of `nodes` could take the site over as its standby, or nothing.
+  std::string find_takeover_problem(NodeSet nodes) const;
 
  private:
-  // Returns why `node` could not take over or help another to, or nothing.
-  std::string find_node_problem(NodeId node, NodeSet voters) const;
-
   const NodeAddress address_;
+  const raft::ReplicatedLog& raft_log_;
   const NodeMonitor& node_monitor_;
-  const std::function<std::string()> find_standby_problem_;
+  const Callbacks callbacks_;
   TimePoint now_;
   // This node's commit index at two recent times. A voter must have reached the older one.
   LogIndex older_commit_index_ = 0;

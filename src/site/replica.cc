@@ -12,6 +12,7 @@
 #include "base/random.h"
 #include "kv/error_conversion.h"
 #include "kv/forced_recovery.h"
+#include "kv/survival.h"
 #include "site/commit_reply_cache.h"
 #include "site/graceful_stop.h"
 #include "site/leader.h"
@@ -35,8 +36,6 @@ constexpr Duration garbage_collection_interval = 500ms;
 // From other sites a follower gets only heartbeats and rare requests.
 constexpr Duration follower_tick_interval = 50ms;
 constexpr std::size_t arena_block_bytes = std::size_t{64} << 10;
-
-constexpr std::string_view no_witness_condition = "is not witnessed by any other site";
 
 StreamKind choose_stream_kind(std::size_t byte_count) {
   return byte_count > txn::max_control_bytes ? StreamKind::bulk : StreamKind::control;
@@ -113,12 +112,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   void receive_message(NodeAddress source, proto::PeerMessage message) override {
     if (!topology_.admit_message(source, message, environment_.get_time())) return;
     node_monitor_.record_message(source);
-    if (message.has_site() && drop_if_fenced(source, message.site())) return;
+    const bool is_fenced = message.has_site() && drop_if_fenced(source, message.site());
+    // A leader that sends no log needs no witness, so only a verdict keeps it from serving.
+    if (is_fenced && message.lineage().is_streaming()) return;
     if ((message.has_raft() || message.has_site()) &&
         !lineage_guard_.admit_message(source, message, raft_log_->get_status(),
                                       environment_.get_time())) {
       return;
     }
+    if (is_fenced) return;
     if (message.has_node_report()) {
       return node_monitor_.receive_report(source, std::move(*message.mutable_node_report()),
                                           environment_.get_time());
@@ -165,6 +167,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     update_node_monitor();
     if (leader_ && !early_requests_.empty()) release_early_requests();
     if (leader_) leader_->run_pending_work();
+    if (leader_ && leader_->is_stream_pending() && lineage_guard_.is_leader_accepted())
+      candidate_.approve_stream();
     raft_log_->process_pending_work(environment_.get_time());
     if (caught_up_index_ == UINT64_MAX) {
       const raft::Status status = raft_log_->get_status();
@@ -227,9 +231,10 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
             is_serving,
             state_.get_cluster_version(),
             is_isolated,
-            is_unwitnessed ? fmt::format("site {} {}", options_.address.site, no_witness_condition)
-            : is_serving   ? ""
-                           : lineage_guard_.get_problem(),
+            is_unwitnessed
+                ? fmt::format("site {} {}", options_.address.site, kv::no_witness_condition)
+            : is_serving ? ""
+                         : lineage_guard_.get_problem(),
             node_monitor_.get_silent_nodes(),
             node_monitor_.get_recovering_nodes(),
             lineage_guard_.get_repair_term(),
@@ -331,9 +336,8 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                               mirror_controller_,
                               std::bind_front(&ReplicaImpl::send_to_gateway, this),
                               std::bind_front(&ReplicaImpl::get_recovery_status, this)};
-    resources.stream_role = candidate_.begin_leadership(
-        term, topology_.is_standby_applied() && state_.get_cluster_version() >= ClusterVersion::v5,
-        resources.stream);
+    resources.stream_role =
+        candidate_.begin_leadership(term, should_stream(topology_, state_), resources.stream);
     leader_ = std::make_unique<Leader>(resources, term, random_.draw_bits());
     announce_term(term);
     release_early_requests();
@@ -462,7 +466,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
         : lineage_guard_.is_site_refused()
             ? Error(error_code::serialization_failure, lineage_guard_.describe_refusal())
         : is_fenced ? txn::make_recovering_site_error(options_.address.site, get_recovery_status())
-                    : txn::make_site_error(options_.address.site, no_witness_condition));
+                    : txn::make_site_error(options_.address.site, kv::no_witness_condition));
     for (proto::GatewayReply& reply : make_refusals(request, error))
       send_to_gateway(request.gateway(), std::move(reply));
   }
@@ -541,13 +545,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
     environment_.send_message(destination, stream_kind, std::move(envelope));
   }
 
-  // A leader on old disks must not overwrite the standby.
+  // A leader on old disks must not overwrite the standby. They may predate the stream.
   bool may_replicate_to(NodeId node) const {
-    if (candidate_.may_replicate_to_standby() || !raft_log_->get_status().learners.contains(node))
+    const std::optional<StreamRole> role = candidate_.get_role();
+    if (role == StreamRole::primary || !raft_log_->get_status().learners.contains(node))
       return true;
+    const kv::Topology& topology = *topology_.get_known();
     return !state_.get_standby().is_streaming() &&
-           !topology_.get_known()->are_in_different_regions(options_.address,
-                                                            {options_.address.site, node});
+           ((role && topology.survival != kv::Survival::standby) ||
+            !topology.are_in_different_regions(options_.address, {options_.address.site, node}));
   }
 
   void report_incompatible_node(NodeAddress source, ClusterVersion supported_version) {
@@ -649,6 +655,7 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
                                        ? node_monitor_.get_round_trip_time()
                                        : 0us,
                                    node_monitor_.get_timeout_factor());
+    raft_log_->set_learner_round_trip_time(node_monitor_.get_round_trip_time());
     if (leader_) leader_->record_sync_duration(node_monitor_.get_site_sync_duration());
     if (node_monitor_.is_isolated() == was_isolated) return;
     environment_.log_event(
@@ -665,7 +672,9 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
 
   bool transfer_leadership(const Successor& successor) {
     // An unverified leader reaches no site until its campaign ends, and so would any successor.
-    if (!candidate_.may_replicate_to_standby() && state_.get_standby().is_streaming()) return false;
+    if (candidate_.get_role() != StreamRole::primary && state_.get_standby().is_streaming() &&
+        !node_monitor_.has_link_to_silent_site(successor.node))
+      return false;
     if (!raft_log_->transfer_leadership_to(successor.node)) return false;
     environment_.log_event(
         fmt::format("handing leadership to node={}: {}", successor.node, successor.reason));
@@ -702,9 +711,15 @@ class ReplicaImpl final : public Replica, private raft::StateMachine {
   const std::unique_ptr<raft::ReplicatedLog> raft_log_;
   NodeMonitor node_monitor_;
   MembershipController membership_{
-      options_.address, topology_, *raft_log_, node_monitor_, state_.get_standby(), [this] {
-        return leader_ ? leader_->find_standby_problem() : "it has no leader";
-      }};
+      options_.address,
+      topology_,
+      *raft_log_,
+      node_monitor_,
+      state_.get_standby(),
+      {.find_standby_problem =
+           [this] { return leader_ ? leader_->find_standby_problem() : "it has no leader"; },
+       .get_min_standby_index =
+           [this] { return leader_ ? leader_->get_min_standby_index() : LogIndex(); }}};
   TakeoverCandidate candidate_{
       options_.address,
       *raft_log_,

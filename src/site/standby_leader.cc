@@ -23,25 +23,38 @@ void Leader::start_stream() {
   if (resources_.stream_role == StreamRole::primary)
     streamer_.emplace(context_, resources_.raft_log, resources_.stream);
   log_.set_stream(resources_.stream_role, streamer_ ? &*streamer_ : nullptr);
+  set_standby_nodes();
   log_stream_floor();
+}
+
+// Only a copy in another region protects an entry, whatever its node's part in the Raft group.
+void Leader::set_standby_nodes() {
+  if (!streamer_) return;
+  const kv::Topology& topology = *resources_.topology.get_known();
+  const kv::Topology::Site& site = topology.get_site(context_.site);
+  const kv::RegionId region = topology.find_node(resources_.options.address)->region;
+  const NodeSet nodes = site.get_connected_nodes() - kv::get_region_nodes(site, region);
+  streamer_->set_standby_nodes(nodes, nodes & site.get_target_voters());
 }
 
 void Leader::log_stream_floor() {
   if (!streamer_ || has_stopped_stream_) return;
-  proto::LogStream stream = resources_.stream;
-  stream.set_floor_index(streamer_->get_floor_index());
-  log_.append_record(make_stream_record(std::move(stream)), nullptr);
+  stream_.set_floor_index(streamer_->get_floor_index());
+  // A takeover ends with the removal of its region's nodes, so a later node there is a standby.
+  if (const std::optional<kv::Topology>& topology = resources_.topology.get_applied()) {
+    const kv::Topology::Site& site = topology->get_site(context_.site);
+    if (!kv::get_regions(site, site.get_target_voters()).contains(stream_.takeover_region()))
+      stream_.clear_takeover_region();
+  }
+  log_.append_record(make_stream_record(stream_), nullptr);
 }
 
 // A term has one mode, so that no transaction runs under two.
 void Leader::follow_survival() {
-  const bool should_stream = resources_.topology.is_standby_applied() &&
-                             resources_.state.get_cluster_version() >= ClusterVersion::v5;
-  if (resources_.stream_role == StreamRole::none && should_stream) resources_.raft_log.end_term();
   witness_.sweep_timeouts();
   if (!streamer_) return;
   streamer_->sweep_timeouts();
-  if (!should_stream) streamer_->begin_stop();
+  if (!should_stream(resources_.topology, resources_.state)) streamer_->begin_stop();
   if (streamer_->is_stopping() && streamer_->can_stop() &&
       !std::exchange(has_stopped_stream_, true)) {
     proto::LogStream stream;
@@ -59,6 +72,8 @@ void Leader::receive_site_message(SiteId source, proto::SiteMessage message, boo
   if (resources_.stream_role == StreamRole::unverified) return;
   update_time();
   if (message.has_heartbeat()) receive_heartbeat(source, message);
+  if (streamer_ && message.has_heartbeat())
+    streamer_->record_heard_sites(source, SiteSet::from_mask(message.heartbeat().heard_sites()));
   if (streamer_ && message.has_receipt()) {
     streamer_->receive_receipt(source, message.term(), message.receipt());
     log_.confirm_provisional_commits();

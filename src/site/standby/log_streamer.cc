@@ -24,6 +24,11 @@ constexpr std::uint64_t max_backlog_bytes = std::uint64_t{8} << 20;
 constexpr Duration max_segment_queue_delay = 500ms;
 constexpr Duration max_delay_per_write_byte = 2us;
 constexpr Duration max_write_delay = 8s;
+// A leader proposes an entry twice a second. If none commits for this long, as with stalled disks,
+// it stops renewing its region lease, so that the standby takes over.
+constexpr Duration commit_stall_timeout = 4s;
+// A witness that lags by more could not log a promise within a campaign.
+constexpr Duration max_witness_lag = campaign_timeout;
 
 }  // namespace
 
@@ -32,6 +37,7 @@ LogStreamer::LogStreamer(txn::LeaderContext& context, const raft::ReplicatedLog&
     : context_(context),
       raft_log_(raft_log),
       stream_term_(stream.stream_term()),
+      commit_time_(context.now),
       cursor_(raft_log.get_log()) {
   floor_.index = std::max<LogIndex>(stream.floor_index(), raft_log.get_log().get_base_index());
   floor_.term = raft_log.get_log().get_term(floor_.index);
@@ -79,7 +85,7 @@ void LogStreamer::advance_window() {
     window_.push_back({entry->term, end_offset, std::move(encoded)});
   }
 
-  const std::optional<LogIndex> standby_index = raft_log_.get_standby_index();
+  const std::optional<LogIndex> standby_index = get_standby_index();
   const bool is_standby_current = standby_index && *standby_index >= floor_.index;
   const bool is_full = get_end_offset(get_window_end()) - floor_offset_ >
                        (is_standby_current ? max_window_bytes : max_window_bytes_without_standby);
@@ -92,6 +98,20 @@ void LogStreamer::advance_window() {
   }
 }
 
+// A node that replaces another must be able to take over as soon as that one is removed.
+std::optional<LogIndex> LogStreamer::get_standby_index() const {
+  const std::optional<LogIndex> index = raft_log_.get_stored_index(standby_nodes_);
+  if (!index || staying_standby_nodes_ == standby_nodes_) return index;
+  return std::min(*index, raft_log_.get_stored_index(staying_standby_nodes_).value_or(*index));
+}
+
+// A witness that was a standby lacks the entries of that time.
+LogIndex LogStreamer::get_min_standby_index() const {
+  LogIndex index = floor_.index;
+  for (const auto& [site, peer] : peers_) index = std::max(index, peer.missing_index);
+  return index;
+}
+
 raft::LogPosition LogStreamer::get_position(LogIndex index) const {
   if (index <= floor_.index) return floor_;
   return {window_[index - floor_.index - 1].term, index};
@@ -102,7 +122,7 @@ std::uint64_t LogStreamer::get_end_offset(LogIndex index) const {
 }
 
 bool LogStreamer::has_backlog(std::uint64_t added_bytes) const {
-  const LogIndex standby_index = raft_log_.get_standby_index().value_or(get_window_end());
+  const LogIndex standby_index = get_standby_index().value_or(get_window_end());
   if (standby_index < floor_.index) return true;
   std::uint64_t offset = get_end_offset(std::min(standby_index, get_window_end()));
   for (const auto& [site, peer] : peers_) {
@@ -139,7 +159,8 @@ std::optional<proto::LogSegment> LogStreamer::take_segment(SiteId site) {
       peer.sent_index < std::min(required_index_, get_window_end()) && is_heard(site) &&
       get_end_offset(peer.sent_index) - get_end_offset(peer.acknowledged_index) <
           max_unacknowledged_segment_bytes;
-  if (!has_entries && context_.now < peer.segment_time + lease_renewal_interval / 2)
+  if (!has_entries && (context_.now < peer.segment_time + lease_renewal_interval / 2 ||
+                       context_.now >= commit_time_ + commit_stall_timeout))
     return std::nullopt;
   peer.segment_time = context_.now;
   proto::LogSegment segment;
@@ -184,12 +205,12 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
   peer.sent_index = std::max(peer.sent_index, index);
   if (peer.sent_index < std::min(required_index_, get_window_end()))
     context_.outbox.get_message(source);
+  peer.logged_time = std::max(peer.logged_time, TimePoint(Duration(receipt.send_time_us())));
   peer.missing_index = receipt.missing_index();
   peer.is_final = peer.is_final || receipt.is_final();
   is_stopping_ = is_stopping_ || receipt.is_final();  // An earlier leader has begun to stop.
   if (!has_lease()) lease_start_time_ = context_.now;
-  lease_end_time_ = std::max(lease_end_time_,
-                             TimePoint(Duration(receipt.send_time_us())) + region_lease_duration);
+  lease_end_time_ = std::max(lease_end_time_, peer.logged_time + region_lease_duration);
 
   witnessed_index_ = std::max(witnessed_index_, index);
   while (!unwitnessed_bounds_.empty() && unwitnessed_bounds_.front().first <= witnessed_index_) {
@@ -204,6 +225,9 @@ void LogStreamer::receive_receipt(SiteId source, Term source_term,
 }
 
 void LogStreamer::sweep_timeouts() {
+  if (const LogIndex index = raft_log_.get_status().commit_index;
+      std::exchange(commit_index_, index) != index)
+    commit_time_ = context_.now;
   for (auto& [site, peer] : peers_) {
     const Duration timeout =
         segment_retransmission_timeout + 2 * context_.round_trip_times.get_estimate(site) +
@@ -225,17 +249,20 @@ std::string LogStreamer::find_problem() const {
   for (const SiteId site : context_.get_sites()) {
     const auto peer = peers_.find(site);
     if (site != context_.site && (peer == peers_.end() || peer->second.acknowledged_index == 0 ||
+                                  context_.now >= peer->second.logged_time + max_witness_lag ||
                                   !context_.is_reachable(site) || !has_lease()))
       return fmt::format("site {} does not witness its log", site);
   }
-  const std::optional<LogIndex> standby_index = raft_log_.get_standby_index();
-  if (!standby_index) return "it has no running standby";
-  // A witness that was a standby lacks the entries of that time.
-  const bool is_behind =
-      *standby_index < floor_.index ||
-      std::ranges::any_of(
-          peers_, [&](const auto& entry) { return *standby_index < entry.second.missing_index; });
-  return is_behind ? "its standby has not caught up" : "";
+  // A witness answers a candidate only while it has a lease, which it needs a third site for.
+  const SiteSet witnesses = context_.get_sites() - SiteSet{context_.site};
+  for (const SiteId site : witnesses) {
+    const SiteSet others = (witnesses - SiteSet{site}) & peers_.at(site).heard_sites;
+    if (witnesses.size() > 1 && std::ranges::none_of(others, [&](SiteId other) {
+          return peers_.at(other).heard_sites.contains(site);
+        }))
+      return fmt::format("site {} has no other witness", site);
+  }
+  return {};
 }
 
 }  // namespace interlock::site

@@ -23,6 +23,13 @@ class LogStreamer {
   LogStreamer(txn::LeaderContext& context, const raft::ReplicatedLog& raft_log,
               const proto::LogStream& stream);
 
+  // `nodes` are the site's in other regions than this leader's, and `staying_nodes` those of them
+  // that are not being removed.
+  void set_standby_nodes(NodeSet nodes, NodeSet staying_nodes) {
+    standby_nodes_ = nodes;
+    staying_standby_nodes_ = staying_nodes;
+  }
+
   // Call it before the callbacks of the entry's records. No message depends on an entry that has
   // only witness records, so it is not `is_required`.
   void record_applied_entry(LogIndex index, LogicalTime clock_bound, bool is_required);
@@ -38,6 +45,7 @@ class LogStreamer {
   // Returns the next segment for the leader of `site`, if one is due.
   std::optional<proto::LogSegment> take_segment(SiteId site);
   void receive_receipt(SiteId source, Term source_term, const proto::WitnessReceipt& receipt);
+  void record_heard_sites(SiteId source, SiteSet sites) { peers_[source].heard_sites = sites; }
   // Reads applied entries, and drops those that are no longer needed. Call it in each turn.
   void advance_window();
   // Call it every sweep_interval.
@@ -63,7 +71,9 @@ class LogStreamer {
   LogIndex get_witnessed_index() const { return witnessed_index_; }
   LogicalTime get_clock_bound() const { return witnessed_clock_bound_; }
   LogIndex get_floor_index() const { return floor_.index; }
-  // Returns why no standby could take over with the witnesses' help, or nothing.
+  // Returns the index after which every witness keeps the entries that it has logged.
+  LogIndex get_min_standby_index() const;
+  // Returns why the witnesses could not help a standby to take over, or nothing.
   std::string find_problem() const;
 
  private:
@@ -85,7 +95,9 @@ class LogStreamer {
     LogIndex acknowledged_index = 0;
     LogIndex missing_index = 0;  // As in proto::WitnessedSite.
     bool is_final = false;
+    SiteSet heard_sites;      // In its last heartbeat.
     TimePoint segment_time;   // Of the last that was sent.
+    TimePoint logged_time;    // When the last segment that it has logged was sent.
     TimePoint progress_time;  // Of the last advance of its receipts, or the first send after it.
   };
 
@@ -97,6 +109,8 @@ class LogStreamer {
   // `index` is at most the window's end. One below the floor counts as the floor.
   raft::LogPosition get_position(LogIndex index) const;
   std::uint64_t get_end_offset(LogIndex index) const;
+  // Returns the index that the running standby has made durable, if there is one.
+  std::optional<LogIndex> get_standby_index() const;
   // True if the standby, or a witness that is heard, is too far behind for `added_bytes` more.
   bool has_backlog(std::uint64_t added_bytes) const;
   void request_messages(LogIndex required_index);
@@ -104,6 +118,10 @@ class LogStreamer {
   txn::LeaderContext& context_;
   const raft::ReplicatedLog& raft_log_;
   const Term stream_term_;
+  NodeSet standby_nodes_;
+  NodeSet staying_standby_nodes_;
+  LogIndex commit_index_ = 0;
+  TimePoint commit_time_;  // When `commit_index_` last advanced.
   raft::LogCursor cursor_;
   raft::LogPosition floor_;  // The window has the entries after it.
   std::uint64_t floor_offset_ = 0;

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
 #include "kv/survival.h"
 #include "site/standby/log_segment.h"
 #include "site/standby/timeouts.h"
@@ -55,9 +56,9 @@ void TakeoverCandidate::record_applied_entry(LogIndex index, const proto::EntryP
     stream_change_index_ = index;
     raft_log_.request_checkpoint();
   }
+  is_last_entry_unverified_ = entry.is_unverified();
   if (entry.is_unverified()) return;
   state_.set_verified_index(index);
-  if (index > caught_up_index_) is_verified_ = true;
   if (entry.lacks_lease()) return;
   lease_time_ = now;
   fetched_segments_.clear();
@@ -67,10 +68,28 @@ void TakeoverCandidate::record_restore(TimePoint now) {
   lease_time_ = now;  // A snapshot stands for the entries that this node has not applied.
   stream_term_and_epoch_ = get_term_and_epoch(state_.get_stream());
   stream_change_index_ = 0;
+  is_last_entry_unverified_ = false;
 }
 
 bool TakeoverCandidate::has_stream_checkpoint() const {
   return state_.is_streaming() && raft_log_.get_status().checkpoint_index >= stream_change_index_;
+}
+
+// An epoch has one log, with every witnessed entry. Only an election by admitted voters is certain
+// to keep that log, so after any other one a campaign must have made a primary. A leader of release
+// 0.4.0 reports no restart term, and its entries then tell.
+bool TakeoverCandidate::continues_epoch(const raft::Status& status) const {
+  return status.is_caught_up && status.restart_term <= state_.get_stream().primary_term() &&
+         !is_last_entry_unverified_ &&
+         get_takeover_epoch(raft_log_.get_log().get_last_position().term) ==
+             state_.get_stream().epoch();
+}
+
+void TakeoverCandidate::approve_stream() {
+  CHECK(role_ == StreamRole::none);
+  const raft::Status status = raft_log_.get_status();
+  approved_restart_term_ = status.restart_term;
+  raft_log_.skip_to_term(status.term + 1);
 }
 
 StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
@@ -80,15 +99,17 @@ StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
   campaign_.reset();
   fetched_segments_.clear();
   stream = state_.get_stream();
+  const bool is_stream_approved = std::exchange(approved_restart_term_, {}) == status.restart_term;
+  if (!state_.is_streaming() && !(should_stream && is_stream_approved))
+    return *(role_ = StreamRole::none);
   // After a forced recovery, the witnesses have entries that this log will never have.
   if (!state_.is_streaming() || status.forced_recovery_term > stream.stream_term()) {
-    is_verified_ = true;
-    if (!should_stream && !state_.is_streaming()) return *(role_ = StreamRole::none);
     stream.clear_previous_epoch_index();
     stream.set_stream_term(term);
     stream.set_floor_index(status.applied_index);
-  } else if (adoption_ && adoption_->epoch == epoch) {
-    is_verified_ = true;
+  } else if (adoption_ && adoption_->epoch == epoch &&
+             adoption_->restart_term == status.restart_term) {
+    if (adoption_->has_rival) raft_log_.raise_generation(txn::get_first_term(epoch).get_value());
     if (stream.epoch() != epoch) {
       stream.set_previous_epoch(stream.epoch());
       stream.set_previous_epoch_index(adoption_->verified_index);
@@ -97,7 +118,7 @@ StreamRole TakeoverCandidate::begin_leadership(Term term, bool should_stream,
       stream.set_takeover_region(callbacks_.get_topology().find_node(address_)->region);
       stream.set_topology_epoch(callbacks_.get_topology().epoch);
     }
-  } else if (!is_verified_ || epoch != stream.epoch()) {
+  } else if (!continues_epoch(status)) {
     return *(role_ = StreamRole::unverified);
   }
   stream.set_epoch(epoch);
@@ -143,15 +164,12 @@ bool TakeoverCandidate::should_campaign(const raft::Status& status, TimePoint no
                       standby_campaign_spacing * static_cast<int>(lower_learners.size());
   }
   // The entries of an unverified leader can have the terms and indexes of other entries.
-  return is_verified_ && now >= *lease_time_ + voter_campaign_delay &&
-         get_takeover_epoch(raft_log_.get_log().get_last_position().term) <=
-             state_.get_stream().epoch();
+  return continues_epoch(status) && now >= *lease_time_ + voter_campaign_delay;
 }
 
 void TakeoverCandidate::advance_time(TimePoint now) {
   const raft::Status status = raft_log_.get_status();
   if (!lease_time_) lease_time_ = now;
-  if (caught_up_index_ == UINT64_MAX && status.is_caught_up) caught_up_index_ = status.last_index;
   if (withdrawal_ && now >= withdrawal_->deadline) withdrawal_.reset();
   if (withdrawal_) send_requests(*withdrawal_);
   if (campaign_) {
@@ -365,13 +383,42 @@ bool TakeoverCandidate::has_witnessed_entries() const {
   return is_verified || (!role_ && has_entry(best));
 }
 
+// Entries of an earlier epoch may be applied, although this process does not know them committed.
+LogIndex TakeoverCandidate::get_min_kept_index() const {
+  const raft::LogPosition own_end = raft_log_.get_log().get_last_position();
+  const bool may_truncate =
+      get_takeover_epoch(own_end.term) == get_takeover_epoch(find_best_position().term);
+  return may_truncate ? raft_log_.get_status().commit_index : own_end.index;
+}
+
+// True if the tails have another entry than this log where it must continue. Two logs that differ
+// at one index differ at every later one.
+bool TakeoverCandidate::has_diverged_log() const {
+  const LogIndex min_kept_index = get_min_kept_index();
+  absl::btree_map<LogIndex, Term> terms;
+  const auto add_segment = [&](const proto::LogSegment& segment) {
+    const raft::LogPosition previous = to_position(segment.previous());
+    terms[previous.index] = previous.term;
+    terms[segment.last().index()] = segment.last().term();
+    if (previous.term == segment.last().term() && previous.index < min_kept_index &&
+        min_kept_index < segment.last().index())
+      terms[min_kept_index] = previous.term;
+  };
+  std::ranges::for_each(fetched_segments_, add_segment);
+  for (const auto& [site, reply] : campaign_->replies)
+    std::ranges::for_each(reply.site().tail(), add_segment);
+  const auto first = terms.lower_bound(min_kept_index);
+  return first != terms.end() && first->first <= raft_log_.get_log().get_last_position().index &&
+         !has_entry({first->second, first->first});
+}
+
+// It must predict take_over_log(), because each promise uses up an epoch and fences the primary.
 bool TakeoverCandidate::can_complete_log() const {
   if (has_witnessed_entries()) return true;
   LogIndex index = raft_log_.get_log().get_last_position().index;
   const raft::LogPosition best = find_best_position();
-  // A leader takes no entries. Another node may first truncate some, if it is in the same epoch.
-  if (role_ || (index >= best.index && get_takeover_epoch(best.term) > state_.get_stream().epoch()))
-    return false;
+  // A leader takes no entries.
+  if (role_ || get_min_kept_index() >= best.index || has_diverged_log()) return false;
   index = get_fetched_index(index);
   for (LogIndex earlier_index = 0; std::exchange(earlier_index, index) != index;) {
     for (const auto& [site, reply] : campaign_->replies) {
@@ -384,19 +431,26 @@ bool TakeoverCandidate::can_complete_log() const {
   return index >= best.index;
 }
 
+// True if a reply has a promise of an epoch after this log's, to a node that `is_selected`.
+bool TakeoverCandidate::has_later_promise(absl::FunctionRef<bool(NodeId)> is_selected) const {
+  return std::ranges::any_of(std::views::values(campaign_->replies), [&](const auto& reply) {
+    return std::ranges::any_of(reply.site().promises(), [&](const proto::Promise& promise) {
+      return promise.epoch() > state_.get_stream().epoch() && is_selected(promise.node());
+    });
+  });
+}
+
 // After a restart of the whole cluster no site can witness a promise. A group that only succeeds
 // itself needs none, because its earlier processes have ended.
 bool TakeoverCandidate::needs_witnessed_promises() const {
-  if (!role_) return true;
-  const std::uint64_t own_epoch = state_.get_stream().epoch();
-  return std::ranges::any_of(std::views::values(campaign_->replies), [&](const auto& reply) {
-    return get_takeover_epoch(reply.site().leader_term()) > own_epoch ||
-           std::ranges::any_of(reply.site().promises(), [&](const proto::Promise& promise) {
-             return promise.epoch() > own_epoch &&
-                    callbacks_.get_topology().are_in_different_regions(
-                        address_, {address_.site, promise.node()});
-           });
-  });
+  const auto has_later_primary = [this](const proto::TakeoverReply& reply) {
+    return get_takeover_epoch(reply.site().leader_term()) > state_.get_stream().epoch();
+  };
+  return !role_ || std::ranges::any_of(std::views::values(campaign_->replies), has_later_primary) ||
+         has_later_promise([this](NodeId node) {
+           return callbacks_.get_topology().are_in_different_regions(address_,
+                                                                     {address_.site, node});
+         });
 }
 
 void TakeoverCandidate::finish_pre_vote(TimePoint now) {
@@ -412,6 +466,9 @@ void TakeoverCandidate::finish_pre_vote(TimePoint now) {
     next_campaign_time_ = now + max_campaign_backoff;
     return campaign_.reset();
   }
+  if (needs_witnessed_promises() && std::ranges::any_of(std::views::values(campaign_->replies),
+                                                        &proto::TakeoverReply::lacks_lease))
+    return end_campaign(now);
   if (const SiteId source = choose_tail_source(); source != 0) {
     callbacks_.log_event(fmt::format("fetching {} bytes of this site's log from site {}",
                                      campaign_->replies[source].tail_bytes(), source));
@@ -436,7 +493,8 @@ bool TakeoverCandidate::adopt_epoch() {
   if (term <= status.term || (status.role == raft::Role::leader) != role_.has_value()) return false;
   if (role_ ? !has_witnessed_entries() : !take_over_log(term)) return false;
   if (role_) raft_log_.skip_to_term(term);
-  adoption_ = {epoch, !role_, state_.get_verified_index()};
+  adoption_ = {epoch, !role_, state_.get_verified_index(), raft_log_.get_status().restart_term,
+               has_later_promise([this](NodeId node) { return node != address_.node; })};
   callbacks_.log_event(fmt::format("{} at term={}, with the witnessed entries up to index={}",
                                    role_ ? "the site resumes" : "taking the site over", term,
                                    find_best_position().index));
@@ -466,11 +524,7 @@ bool TakeoverCandidate::take_over_log(Term term) {
   std::ranges::for_each(fetched_segments_, add_segment);
   for (const auto& [site, reply] : campaign_->replies)
     std::ranges::for_each(reply.site().tail(), add_segment);
-  // Entries of an earlier epoch may be applied, although this process does not know them committed.
-  const bool may_truncate = get_takeover_epoch(own_end.term) == get_takeover_epoch(best.term);
-  if (!kept_index ||
-      *kept_index < (may_truncate ? raft_log_.get_status().commit_index : own_end.index))
-    return false;
+  if (!kept_index || *kept_index < get_min_kept_index()) return false;
   std::vector<raft::LogEntry> missing_entries;
   for (LogIndex index = *kept_index + 1; index <= best.index; ++index) {
     const auto entry = entries.find(index);

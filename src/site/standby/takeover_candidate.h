@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <functional>
@@ -21,7 +22,8 @@ namespace interlock::site {
 enum class StreamRole {
   none,
   primary,
-  // Its disks may be old, or another region may have taken over. It only answers candidates.
+  // Its log may be old, or another region may have taken over. It only answers candidates: it logs
+  // no step of a transaction, and sends nothing to the standby.
   unverified,
 };
 
@@ -48,11 +50,14 @@ class TakeoverCandidate {
   // has.
   bool has_stream_checkpoint() const;
   // Returns the role for `term`. A primary logs `stream` first. Without a stream in the log, it
-  // starts one if `should_stream`.
+  // starts one if `should_stream`, but only after approve_stream().
   StreamRole begin_leadership(Term term, bool should_stream, proto::LogStream& stream);
   void end_leadership();
-  // True if this node's entries may be sent to a standby, whose own may be the only copy.
-  bool may_replicate_to_standby() const { return role_ && role_ != StreamRole::unverified; }
+  // Makes this leader, whose log has no stream, succeed itself as the primary of a new one. Another
+  // site must have accepted the log, because it may be from before an earlier stream.
+  void approve_stream();
+  // Returns nothing unless this node leads.
+  std::optional<StreamRole> get_role() const { return role_; }
 
   // True if no leader that this node follows has had a region lease for so long that its clients
   // should go to another region.
@@ -79,8 +84,11 @@ class TakeoverCandidate {
     std::uint64_t epoch = 0;
     bool has_moved = false;  // This node was not the leader.
     LogIndex verified_index = 0;
+    Term restart_term;       // The campaign proves nothing about the log of a later restart.
+    bool has_rival = false;  // Another node may have taken over without any witness's knowledge.
   };
 
+  bool continues_epoch(const raft::Status& status) const;
   bool should_campaign(const raft::Status& status, TimePoint now) const;
   SiteSet get_witnesses() const;
   void send_requests(const Campaign& campaign) const;
@@ -97,7 +105,10 @@ class TakeoverCandidate {
   raft::LogPosition find_best_position() const;
   bool has_entry(raft::LogPosition position) const;
   bool has_witnessed_entries() const;
+  LogIndex get_min_kept_index() const;
+  bool has_diverged_log() const;
   bool can_complete_log() const;
+  bool has_later_promise(absl::FunctionRef<bool(NodeId)> is_selected) const;
   bool needs_witnessed_promises() const;
   bool is_final(const proto::TakeoverReply& reply) const;
   void finish_pre_vote(TimePoint now);
@@ -113,10 +124,9 @@ class TakeoverCandidate {
 
   std::pair<Term, std::uint64_t> stream_term_and_epoch_;
   LogIndex stream_change_index_ = 0;  // Of the applied entry that last changed them.
-  LogIndex caught_up_index_ = UINT64_MAX;
-  // This process has followed a primary, so its log has every committed entry of its epoch.
-  bool is_verified_ = false;
-  std::optional<StreamRole> role_;       // While it leads.
+  bool is_last_entry_unverified_ = false;
+  std::optional<Term> approved_restart_term_;  // At approve_stream(), until the next leadership.
+  std::optional<StreamRole> role_;             // While it leads.
   std::optional<TimePoint> lease_time_;  // Of the last applied entry whose leader had a lease.
   TimePoint first_fence_time_;
   TimePoint last_fence_time_;

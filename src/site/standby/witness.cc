@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "kv/transaction_service.h"
+#include "site/standby/log_segment.h"
 #include "site/standby/timeouts.h"
 
 namespace interlock::site {
@@ -26,6 +27,16 @@ bool has_only_transaction_steps(const proto::SiteMessage& message) {
   return message.inquiries().empty() && message.calls().empty() && !message.has_recovery() &&
          message.unresolved_term() == 0 && !message.lists_earlier_commits() &&
          message.intent_queries().empty() && message.intent_votes().empty();
+}
+
+// Appends the positions from `previous` to `last`. Consecutive ranges of one term are merged.
+void append_range(google::protobuf::RepeatedPtrField<proto::LogSegment>& ranges,
+                  raft::LogPosition previous, raft::LogPosition last) {
+  if (!ranges.empty() && last.index <= ranges.rbegin()->last().index()) return;
+  if (ranges.empty() || ranges.rbegin()->last().index() < previous.index ||
+      ranges.rbegin()->previous().term() != last.term)
+    set_point(*ranges.Add()->mutable_previous(), previous);
+  set_point(*ranges.rbegin()->mutable_last(), last);
 }
 
 }  // namespace
@@ -265,6 +276,7 @@ proto::TakeoverReply Witness::make_reply(SiteId site, const proto::TakeoverReque
   if (!is_granted) return reply;
   const StandbyState::WitnessedSite& applied = state_.get_site(site);
   *reply.mutable_site() = applied.summary;
+  reply.set_lacks_lease(!has_lease());
   reply.set_primary_term(state_.is_streaming() ? state_.get_stream().primary_term()
                                                : context_.term.get_value());
   for (SiteId other = 1; other <= context_.get_sites().get_max(); ++other) {
@@ -282,9 +294,14 @@ proto::TakeoverReply Witness::make_reply(SiteId site, const proto::TakeoverReque
       *tail.Add() = *segment;
       continue;
     }
-    if (tail.empty() || tail.rbegin()->last().index() < segment->previous().index())
-      *tail.Add()->mutable_previous() = segment->previous();
-    *tail.rbegin()->mutable_last() = segment->last();
+    raft::LogPosition previous = to_position(segment->previous());
+    if (previous.term == segment->last().term()) {
+      append_range(tail, previous, to_position(segment->last()));
+      continue;
+    }
+    visit_segment_entries(*segment, [&](raft::LogPosition position, const std::string&) {
+      append_range(tail, std::exchange(previous, position), position);
+    });
   }
   return reply;
 }
